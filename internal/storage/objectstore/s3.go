@@ -125,7 +125,7 @@ func (b *s3Bucket) requestSize(ctx context.Context, name string) (int64, error) 
 	return info.Size, translateS3Error(err)
 }
 
-// probeName is requested to confirm an empty listing. No object has it.
+// probeName is requested to confirm the end of a listing. No object has it.
 const probeName = ".probe"
 
 func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
@@ -152,14 +152,14 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 		}
 	}
 	// The iterator ends silently when ctx does.
-	if len(objects) > 0 || ctx.Err() != nil {
-		return objects, ctx.Err()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	// A server whose metadata service is down may list no object with status 200, but fails a GET.
+	// A server whose metadata service is down may end a listing early with status 200, but fails a GET.
 	if err := b.ReadObject(ctx, path.Join(directory, probeName), 0, 1, io.Discard); err != nil && !errors.Is(err, ErrNotFound) {
-		return nil, fmt.Errorf("confirm the empty listing: %w", err)
+		return nil, fmt.Errorf("confirm the end of the listing: %w", err)
 	}
-	return nil, nil
+	return objects, nil
 }
 
 func (b *s3Bucket) DeleteObject(ctx context.Context, name string) error {

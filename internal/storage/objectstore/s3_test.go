@@ -174,3 +174,18 @@ func TestS3DeleteAcceptsStatus200WithoutABody(t *testing.T) {
 	bucket, _ = openMockBucket(t, objectstore.Options{}, respondWith(200, "<html>no backend</html>"))
 	require.Error(t, bucket.DeleteObject(t.Context(), "a"))
 }
+
+func TestS3PartialListingOfAFailingServerIsAnOutage(t *testing.T) {
+	for statusCode, code := range map[int]string{404: "NoSuchKey", 500: "InternalError"} {
+		bucket, _ := openMockBucket(t, objectstore.Options{}, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("list-type") {
+				respondWith(200, "<ListBucketResult><Contents><Key>d/1</Key></Contents></ListBucketResult>")(writer, request)
+			} else {
+				respondWith(statusCode, "<Error><Code>"+code+"</Code></Error>")(writer, request)
+			}
+		})
+		objects, err := bucket.ListObjects(t.Context(), "d", "", 2)
+		require.Equal(t, statusCode == 500, objectstore.IsRequestFailure(err), "status %d gives %v", statusCode, err)
+		require.Equal(t, statusCode == 404, len(objects) == 1)
+	}
+}

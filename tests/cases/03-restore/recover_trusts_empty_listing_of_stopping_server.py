@@ -9,40 +9,13 @@ The case needs weed in PATH. CASE_CONTROL=1 leaves out the signal."""
 import contextlib
 import json
 import os
-import shutil
-import subprocess
 
 import harness
-
-COMPONENTS = ("s3", "master", "volume", "filer")
-
-
-def start_seaweedfs(cleanup):
-    """Returns the process and the S3 port of a server that accepts anonymous requests, and has the bucket "backups"."""
-    harness.require_setup(shutil.which("weed"), "weed in PATH", None)
-    directory = harness.create_directory("weed")
-    ports = {f"{component}.port{suffix}": harness.reserve_port() for component in COMPONENTS for suffix in ("", ".grpc")}
-    for component in COMPONENTS:  # No flag moves these sockets, and a killed server leaves them.
-        cleanup.callback(subprocess.run, ["rm", "-f", f"/tmp/seaweedfs-{component}-grpc-{ports[component + '.port.grpc']}.sock"])
-    administrator = {"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": "test", "secretKey": "test-secret"}]}
-    (directory / "s3.json").write_text(json.dumps({"identities": [administrator, {"name": "anonymous", "actions": ["Admin"]}]}))
-    process = harness.start_process(
-        [shutil.which("weed"), "server", "-dir=.", "-ip=127.0.0.1", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false", "-master.peers=none",
-         "-master.volumeSizeLimitMB=1024", "-volume.max=64", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
-         *(f"-{flag}={port}" for flag, port in ports.items())],
-        cwd=directory, env={"HOME": str(directory), "TMPDIR": str(directory)}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-
-    def is_writable():
-        harness.send_http_request(ports["s3.port"], "PUT", "/backups")
-        return all(harness.send_http_request(ports["s3.port"], "PUT", "/backups/ready", bytes(300 << 10), timeout=30)[0] == 200 for _ in range(3))
-
-    harness.require_setup(harness.wait_until(is_writable, 60), "SeaweedFS accepts writes within 60 s", process.poll())
-    return process, ports["s3.port"]
 
 
 def check_behavior():
     with contextlib.ExitStack() as cleanup:
-        server, port = start_seaweedfs(cleanup)
+        server, port = harness.start_seaweedfs(cleanup)
         location = f"s3://backups/ports?endpoint=http://127.0.0.1:{port}&region=us-east-1"
         cluster = harness.start_cluster(3, "--insecure")
         cluster.put_value("container", "held by A")
