@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"io"
 	"testing"
 
@@ -68,4 +69,24 @@ func TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas(t *testing.T) {
 	require.GreaterOrEqual(t, node.chunks.GetLastDeferredVersion(), lost.LastVersion)
 	require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition())
 	node.closeFiles()
+}
+
+func TestDeferredCopyUsesTheDetachedChunkThatNoPeerHas(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	expected, fs := source.readFiles("ledger", ".chunk"), source.options.FS
+	node := h.newNode(t, 6)
+	heldCount, sealed := len(node.listFiles("ledger", ".chunk")), source.chunks.ListSealedChunks()
+	// The node has the last copy of one chunk, and a later one is unavailable during the catch-up.
+	unavailablePath, savedPath := source.getPath("ledger", sealed[heldCount+1].String()), source.getPath("saved")
+	require.NoError(t, errors.Join(fs.Remove(source.getPath("ledger", sealed[heldCount-1].String())), fs.Rename(unavailablePath, savedPath)))
+	options := node.getOptions(peer, peer)
+	options.HasArchive = true
+	require.NoError(t, errors.Join(Run(t.Context(), options), fs.Rename(savedPath, unavailablePath)))
+	node.openFiles()
+	defer node.closeFiles()
+	require.Greater(t, node.chunks.GetLastDeferredVersion(), sealed[heldCount].LastVersion)
+	for node.chunks.IsIncomplete() {
+		require.NoError(t, CopyDeferredChunk(t.Context(), node.chunks, []Peer{peer}, nil), "the last copy is not used")
+	}
+	require.Equal(t, expected, node.readFiles("ledger", ".chunk"))
 }

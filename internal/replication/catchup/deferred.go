@@ -113,10 +113,10 @@ func (s *session) deferOldChunks(ctx context.Context) error {
 }
 
 // CopyDeferredChunk copies the newest deferred chunk of chunks, which may be in use.
-// It returns ErrNoSource if no peer has an authentic copy, and otherwise moves that peer to the front of peers.
+// It returns ErrNoSource if neither a peer nor a detached file has an authentic copy. The peer that has one moves to the front of peers.
 func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Peer, throttle pacing.Throttle) error {
 	triedCount := 0
-	return tryPeers(ctx, peers, func(peer Peer) error {
+	err := tryPeers(ctx, peers, func(peer Peer) error {
 		triedCount++
 		header, err := readChunkRange(ctx, peer, chunks.GetLastDeferredVersion(), 0, nil)
 		if err != nil {
@@ -135,6 +135,11 @@ func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Pe
 		}
 		return attributeInvalidData(err, chunkstore.ErrInvalidCopy)
 	})
+	// The deferral may have detached the last copy. The next call repeats a failed attempt.
+	if errors.Is(err, ErrNoSource) && chunks.PrependDetachedChunk() == nil {
+		return nil
+	}
+	return err
 }
 
 // PeerChunks reads deferred chunks from peers. It implements chunkstore.Archive, whose caller authenticates them.

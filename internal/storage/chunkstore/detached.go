@@ -2,7 +2,9 @@ package chunkstore
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +25,7 @@ func (s *Store) detachChunks(names []ledger.ChunkName) ([]ledger.ChunkName, erro
 	return names, nil
 }
 
-// ListDetachedChunks returns the files that DeferChunksBefore or an interrupted Prune left.
+// ListDetachedChunks returns the files that DeferChunksBefore or Prune left.
 func (s *Store) ListDetachedChunks() ([]ledger.ChunkName, error) {
 	sealed, unsealed, err := listChunks(s.fs, s.directory+detachedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -35,6 +37,25 @@ func (s *Store) ListDetachedChunks() ([]ledger.ChunkName, error) {
 // OpenDetachedChunk opens a file of ListDetachedChunks. The caller closes it.
 func (s *Store) OpenDetachedChunk(name ledger.ChunkName) (vfs.File, error) {
 	return s.fs.Open(s.GetDetachedPath(name))
+}
+
+// PrependDetachedChunk is PrependChunk for a copy of the detached chunk that ends at GetLastDeferredVersion.
+func (s *Store) PrependDetachedChunk() error {
+	names, err := s.ListDetachedChunks()
+	if err != nil {
+		return err
+	}
+	last := s.GetLastDeferredVersion()
+	index := slices.IndexFunc(names, func(name ledger.ChunkName) bool { return name.LastVersion == last })
+	if index < 0 {
+		return fmt.Errorf("detached chunk with last version %d is %w", last, ErrNotFound)
+	}
+	file, err := s.OpenDetachedChunk(names[index])
+	if err != nil {
+		return err
+	}
+	defer closeReadOnly(file)
+	return s.PrependChunk(names[index], file)
 }
 
 // RemoveDetachedChunk deletes a file of ListDetachedChunks.
