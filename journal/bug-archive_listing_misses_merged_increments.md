@@ -22,7 +22,7 @@ The first fix failed each listing with a vanished name, and so discarded its pro
 
 ## Test
 
-`objectstore/TestCompleteListingReportsAListedObjectThatIsGone`. The case passes, with its three restores in 92 s.
+`objectstore/TestCompleteListingReportsAListedObjectThatIsGone`, `archive/TestAuditRepeatsAListingThatAMergeDisturbed`, `TestTailsAreListedAgainAfterAMerge`, and three mutations. The case passes, with its three restores in 92 s.
 
 ## Cost
 

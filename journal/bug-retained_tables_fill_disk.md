@@ -13,6 +13,6 @@ A lower tier that is behind delays flushes as the first does, by at most 1.6 s. 
 
 **Tests.** The case: at least 144 MiB stayed free. `node/TestRetainersCountEachReplacedTableOnce`, `TestFewestRetainersEndBeforeTheDiskIsFull`, `engine/TestViewCountsTheTablesThatWereReplaced`, `TestBacklogOfALowerTierDelaysIngests`,
 `history/TestScanContinuesAfterItsSnapshotWasEnded`, `archive/TestCanceledUploadFreesItsFilesAndIsRepeated`, `cosign/TestCanceledJobEndsAndCanStartAgain`, `catchup/TestFilesThatOnlyLeasesRetainAreListedAndFreed`, and two mutations.
-The end of a scrub was seen once on a real node, and has no test.
+`node/TestLowDiskCancelsTheScrubWhichFreesItsFilesAndStartsAgain` and `TestLowDiskDeletesDamagedOriginalsOnlyAfterTheRepair` run on a real node, and have three more mutations.
 
 **Cost.** Near a full disk a backup fails, and the other work starts again. Bulk writes are slower while a lower tier is behind; that was not measured.

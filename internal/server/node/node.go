@@ -86,9 +86,13 @@ type Node struct {
 }
 
 // Run serves until ctx ends, then transfers leadership, drains and returns nil.
-func Run(ctx context.Context, options Options) (err error) {
-	fileSystem := newCountingFileSystem(host.NewFileSystem(), options.DataDirectory)
-	n := &Node{options: options, config: options.Config, logger: options.Logger, fileSystem: fileSystem, repairs: newRepairState()}
+func Run(ctx context.Context, options Options) error {
+	return new(Node).runOnFileSystem(ctx, options, host.NewFileSystem())
+}
+
+func (n *Node) runOnFileSystem(ctx context.Context, options Options, base vfs.FS) (err error) {
+	fileSystem := newCountingFileSystem(base, options.DataDirectory)
+	n.options, n.config, n.logger, n.fileSystem, n.repairs = options, options.Config, options.Logger, fileSystem, newRepairState()
 	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
 	n.governor = pacing.NewGovernor(fileSystem.counters[n.getDataPath(datadir.LedgerDirectoryName)].getWrittenBytes)
 	if n.admission, err = n.newAdmissionController(); err != nil {

@@ -33,26 +33,31 @@ type retainer struct {
 
 func (m *maintainer) limitRetainedFiles(ctx context.Context) {
 	for timing.SleepUntilTick(ctx, retentionCheckInterval) {
-		if !m.isDiskLow() {
-			continue
-		}
-		retainers := m.listRetainers()
-		sizes := measureRetainers(retainers, m.getDataPath(datadir.StoreDirectoryName), m.getDataPath(datadir.SnapshotsDirectoryName))
-		freeBytes, resumeBytes, err := m.getDiskSpace()
-		if err != nil {
-			continue
-		}
-		count := countExcessRetainers(sizes, freeBytes, lowDiskFactor*resumeBytes)
-		for index, excess := range retainers[:count] {
-			if sizes[index].totalBytes > 0 {
-				m.logger.Warn("freeing retained files before the disk is full", "retained_for", excess.name, "bytes", sizes[index].totalBytes, "free_bytes", freeBytes)
-				excess.release()
-			}
-		}
-		if count > 0 {
+		if m.releaseExcessRetainers() {
 			timing.SleepContext(ctx, releaseDelay)
 		}
 	}
+}
+
+// releaseExcessRetainers reports whether there were any.
+func (m *maintainer) releaseExcessRetainers() bool {
+	if !m.isDiskLow() {
+		return false
+	}
+	retainers := m.listRetainers()
+	sizes := measureRetainers(retainers, m.getDataPath(datadir.StoreDirectoryName), m.getDataPath(datadir.SnapshotsDirectoryName))
+	freeBytes, resumeBytes, err := m.getDiskSpace()
+	if err != nil {
+		return false
+	}
+	count := countExcessRetainers(sizes, freeBytes, lowDiskFactor*resumeBytes)
+	for index, excess := range retainers[:count] {
+		if sizes[index].totalBytes > 0 {
+			m.logger.Warn("freeing retained files before the disk is full", "retained_for", excess.name, "bytes", sizes[index].totalBytes, "free_bytes", freeBytes)
+			excess.release()
+		}
+	}
+	return count > 0
 }
 
 // listRetainers orders them by the cost of their loss. The order is fixed, so the last one finishes if it fits alone.

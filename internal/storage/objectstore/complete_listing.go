@@ -9,3 +9,8 @@ type completeListingKey struct{}
 func WithCompleteListings(ctx context.Context) context.Context {
 	return context.WithValue(ctx, completeListingKey{}, true)
 }
+
+// RequiresCompleteListing reports whether ctx derives from WithCompleteListings.
+func RequiresCompleteListing(ctx context.Context) bool {
+	return ctx.Value(completeListingKey{}) != nil
+}

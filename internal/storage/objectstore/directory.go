@@ -189,7 +189,7 @@ func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter
 				err = visitDirectory(subdirectory)
 			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
 				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
-			} else if err = b.confirmRemoval(name, err); err == nil && ctx.Value(completeListingKey{}) != nil {
+			} else if err = b.confirmRemoval(name, err); err == nil && RequiresCompleteListing(ctx) {
 				objects = append(objects, Object{Name: name, IsDeleted: true})
 			}
 			if err != nil || len(objects) >= limit {

@@ -16,5 +16,11 @@ func init() {
 			replaceText("storage/engine/policy.go", "runCount > 1 {", "runCount < 0 {")),
 		newMutation("shared-table-counts-twice", "server/node", "TestRetainersCountEachReplacedTableOnce", "Not equal",
 			replaceText("server/node/retained_files.go", " - min(later[inode], sizeBytes)", "")),
+		newMutation("original-is-deleted-before-the-repair", "server/node", "TestLowDiskDeletesDamagedOriginalsOnlyAfterTheRepair", "deleted before the repair",
+			replaceText("server/node/retained_files.go", " && m.isRepaired()", "")),
+		newMutation("original-is-never-deleted", "server/node", "TestLowDiskDeletesDamagedOriginalsOnlyAfterTheRepair/repaired", "the originals stay",
+			replaceText("server/node/retained_files.go", "m.fileSystem.RemoveAll(path)", "path")),
+		newMutation("scrub-is-not-canceled", "server/node", "TestLowDiskCancelsTheScrubWhichFreesItsFilesAndStartsAgain", "is not canceled and repeated",
+			replaceText("server/node/retained_files.go", "release: cancelDigestPass}", "release: func() {}}")),
 	)
 }
