@@ -255,6 +255,8 @@ type session struct {
 	// checkedAt is nil before the first successful checkLocation.
 	checkedAt     atomic.Pointer[time.Time]
 	sealedVersion atomic.Uint64
+	// skippedVersion ends the last chunk that the uploader has skipped as an accepted loss.
+	skippedVersion atomic.Uint64
 
 	role uploaderRole
 }

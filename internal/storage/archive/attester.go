@@ -121,7 +121,7 @@ func (a *attester) archiveChunk(ctx context.Context, name ledger.ChunkName) erro
 func (a *attester) attestChunk(ctx context.Context, name ledger.ChunkName, earlier *ledger.ChunkAttestation) error {
 	own, err := a.storeChunk(ctx, name)
 	if err != nil {
-		return err
+		return a.skipLostChunk(name, err)
 	}
 	digest := getAttestedDigest(own)
 	a.Chunks.EvictChunk(name.FirstVersion)

@@ -136,7 +136,7 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 	if err != nil {
 		return end, err
 	}
-	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned)
+	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned, ledger.Version(s.skippedVersion.Load()))
 	hasLostEnd, err := s.hasLostEnd(ctx, s.lastChunk, last)
 	if err != nil {
 		return end, err

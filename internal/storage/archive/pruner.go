@@ -44,18 +44,25 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 	lastPrunable := min(p.getPrunableArchivedVersion(), p.getLastPrunableVersion())
 	first := p.Chunks.GetFirstLocalVersion()
 	next, prunedBytes := first, int64(0)
-	for range min(p.Chunks.CountSealedChunks()-p.GetRetainedChunkCount(), maxPruneChunkCount) {
-		name, _ := p.Chunks.FindSealedChunk(next)
-		if name.LastVersion > lastPrunable || prunedBytes >= maxPruneBytes {
+	var name ledger.ChunkName
+	var lostNames []ledger.ChunkName
+	for index := range p.Chunks.CountSealedChunks() - p.GetRetainedChunkCount() {
+		name, _ = p.Chunks.FindSealedChunk(max(first, name.LastVersion+1))
+		if name.LastVersion > lastPrunable || next > first && (prunedBytes >= maxPruneBytes || index >= maxPruneChunkCount) {
 			break
 		}
-		var own *ledger.ChunkAttestation
-		if own, err = p.verifyArchivedCopy(ctx, name); err != nil {
+		if own, copyErr := p.verifyArchivedCopy(ctx, name); copyErr == nil {
+			prunedBytes += own.SizeBytes
+		} else if !objectstore.IsRequestFailure(copyErr) && p.isLost(name) {
+			lostNames = append(lostNames, name)
+		} else {
 			// The attester's recheck restores a lost object, and clears the alarm.
-			err = p.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, err)
+			err = p.updateAlarm(alarmKey{alarmConflict, name.FirstVersion}, copyErr)
 			break
 		}
-		next, prunedBytes = name.LastVersion+1, prunedBytes+own.SizeBytes
+		if !p.hasLostHeader(name.LastVersion + 1) {
+			next = name.LastVersion + 1
+		}
 	}
 	if next == first {
 		return false, err
@@ -67,7 +74,20 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 	if checkErr != nil || p.getPrunableArchivedVersion() < next-1 {
 		return false, checkErr
 	}
-	return true, errors.Join(err, p.Chunks.Prune(next))
+	return true, errors.Join(err, p.Chunks.Prune(next, lostNames...))
+}
+
+func (p *pruner) isLost(name ledger.ChunkName) bool {
+	return name.LastVersion <= p.options.AcceptedLossVersion && p.isAcceptedLoss(name.LastVersion, p.Chunks.VerifyChunk(name.FirstVersion, nil))
+}
+
+// hasLostHeader reports whether an accepted loss prevents the local ledger from starting at version first.
+func (p *pruner) hasLostHeader(first ledger.Version) bool {
+	if first > p.options.AcceptedLossVersion {
+		return false
+	}
+	_, err := p.Chunks.ReadChunkHeader(first)
+	return p.isAcceptedLoss(first, err)
 }
 
 // verifyArchivedCopy reads the object, and compares it with what this node signed for its own copy.

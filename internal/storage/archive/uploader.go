@@ -147,7 +147,13 @@ func (s *session) uploadLocalChunk(ctx context.Context, name ledger.ChunkName, w
 	case errors.Is(err, objectstore.ErrExists):
 		s.role.isActive.Store(false)
 	case err != nil:
-		return err
+		if err = s.skipLostChunk(name, err); err == nil && waitForPredecessor != nil {
+			err = waitForPredecessor()
+		}
+		if err != nil {
+			return err
+		}
+		s.skippedVersion.Store(uint64(name.LastVersion))
 	default:
 		s.uploadedChunks.addItem(own)
 		s.lag.raiseArchivedVersion(name.LastVersion, time.Now())

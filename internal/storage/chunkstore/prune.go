@@ -47,8 +47,8 @@ func (s *Store) SetArchivedVersion(version ledger.Version) {
 }
 
 // Prune deletes the sealed chunks before the one that starts at first. The
-// caller has verified their archived copies.
-func (s *Store) Prune(first ledger.Version) error {
+// caller has verified their archived copies, except for those of detachedNames, which are detached instead.
+func (s *Store) Prune(first ledger.Version, detachedNames ...ledger.ChunkName) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	if first <= s.GetFirstLocalVersion() {
@@ -66,7 +66,12 @@ func (s *Store) Prune(first ledger.Version) error {
 	}
 	// The removals are not synced: Open detaches the files that a crash brings back.
 	for _, name := range s.advanceStart(&start) {
-		if err := s.fs.Remove(s.getChunkPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if slices.Contains(detachedNames, name) {
+			err = s.moveChunkToSibling(name, detachedSuffix)
+		} else {
+			err = s.fs.Remove(s.getChunkPath(name))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("prune chunk %s: %w", name, err)
 		}
 	}

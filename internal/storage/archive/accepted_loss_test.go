@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// destroyLocalChunk deletes the file of chunk name, and with keepsFile leaves invalid content in it.
+func (n *testNode) destroyLocalChunk(name ledger.ChunkName, keepsFile bool) {
+	path := "/data/ledger/" + name.String()
+	require.NoError(n.t, n.options.FS.Remove(path))
+	if keepsFile {
+		file, err := n.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(n.t, err)
+		_, err = file.Write(make([]byte, 4000))
+		require.NoError(n.t, errors.Join(err, file.Close()))
+	}
+}
+
+func TestAcceptedLossOfAnUnarchivedChunkResumesArchivingAndPruning(t *testing.T) {
+	for lostIndex := range 6 {
+		for _, keepsFile := range []bool{false, true} {
+			t.Run(fmt.Sprintf("index=%d/keeps_file=%t", lostIndex, keepsFile), func(t *testing.T) {
+				c := newTestCluster(t, 4096, 600)
+				c.commitSnapshots(12)
+				node := c.nodes[0]
+				sealed := node.Chunks.ListSealedChunks()
+				lost := sealed[lostIndex]
+				node.destroyLocalChunk(lost, keepsFile)
+				node.options.AcceptedLossVersion = lost.LastVersion - 1
+				require.ErrorIs(t, node.runUntilIdle(node.archiveChunks), ledger.ErrCorrupt, "a required chunk is skipped")
+
+				node.options.AcceptedLossVersion = lost.LastVersion
+				node.restartArchiver()
+				require.NoError(t, node.runUntilIdle(node.archiveChunks), "the accepted loss stops the archive")
+				// Each retention makes one more chunk the start of the local ledger.
+				for retainedCount := len(sealed); retainedCount >= 0; retainedCount-- {
+					node.options.RetentionBytes = int64(retainedCount) * 4096
+					node.archiveAndPrune()
+				}
+				require.Empty(t, node.GetStatus().Alarms)
+				require.Equal(t, sealed[len(sealed)-1].LastVersion, node.GetStatus().ArchivedVersion)
+				require.Zero(t, node.Chunks.CountSealedChunks())
+				detached, err := node.Chunks.ListDetachedChunks()
+				require.NoError(t, err)
+				for _, name := range sealed {
+					if _, err := node.archive.FindChunk(t.Context(), name); name.FirstVersion > lost.LastVersion {
+						require.NoError(t, err)
+					} else if err != nil && (name != lost || keepsFile) {
+						require.Contains(t, detached, name, "an unarchived file is deleted")
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestIncrementsFollowAnAcceptedLossOfTheLastSealedChunk(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(4)
+	c.commitSigned(1)
+	node := c.nodes[0]
+	require.NoError(t, node.Chunks.Sync())
+	sealed := node.Chunks.ListSealedChunks()
+	lost := sealed[len(sealed)-1]
+	node.destroyLocalChunk(lost, false)
+	node.options.AcceptedLossVersion = lost.LastVersion
+	require.NoError(t, errors.Join(node.runUntilIdle(node.archiveChunks), node.archiveRecordsAtLag(testMaxLag)))
+	require.EqualValues(t, len(c.frames), node.lag.getArchivedVersion())
+}
+
+func TestPeerArchivesTheChunkThatTheUploaderSkipped(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(8)
+	lost := c.nodes[0].Chunks.ListSealedChunks()[2]
+	c.nodes[0].destroyLocalChunk(lost, false)
+	for _, node := range c.nodes {
+		node.options.AcceptedLossVersion = lost.LastVersion
+		node.archiveAndPrune()
+		require.Zero(t, node.Chunks.CountSealedChunks())
+	}
+	c.requireAllFrames(c.nodes[0])
+}
