@@ -10,4 +10,10 @@
 
 **Tests.** The case and `catchup/TestStoreIsNotReplacedByOneBehindThePrunedVersion`.
 
-**What remains.** If the store is really damaged, the node waits for a peer that has reached its pruned version. Only a sole voter rebuilds from its own snapshot files.
+**Siblings.** With a damaged `MANIFEST`, the catch-up had no required index, so it also accepted a store that preceded the start of the WAL. `repairFiles` now computes that bound for every rebuild.
+A refusal alone left the cluster waiting, because the peer cannot advance without this node. If the failure to open is the only known damage, the node now rebuilds from its own snapshot files. Other damage may be a wrong state, which its deltas would repeat.
+The tests are `tests/TestDamagedStoreIsRebuiltLocallyIfTheOnlyPeerLags` and `node/TestSuspectStateIsNotRebuiltFromItsOwnDeltas`.
+
+**Failed attempt.** A local rebuild after every failed catch-up also ran when the peers contradicted each other, which `tests/TestCatchUpDoesNotCopyTheAlteredStateOfOnePeer` rejects. It now needs a lagging peer.
+
+**Cost.** Each attempt at a rebuild reads the WAL once more.

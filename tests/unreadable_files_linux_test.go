@@ -68,3 +68,40 @@ func TestPeersCopyTheLongestLogFromAnUnreadableWAL(t *testing.T) {
 	forEachNode(t, c.Nodes, (*localcluster.Node).Start)
 	c.requireRecovery()
 }
+
+func TestOnlyVoterRebuildsAnUnreadableStore(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	local := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: storageSnapshotInterval})
+	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[0], writer: newClient(t, local.GetEndpoints()...)}
+	c.writeKeys(3 * storageSnapshotInterval)
+	c.stopTarget()
+	makeUnreadable(t, c.listFiles("store/MANIFEST")[0])
+	require.NoError(t, c.target.Start())
+	c.requireRecovery()
+}
+
+// The only peer precedes the start of the target's WAL, and cannot advance without the target.
+func TestDamagedStoreIsRebuiltLocallyIfTheOnlyPeerLags(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	c.trimWALs(c.Nodes...)
+	require.NoError(t, c.Nodes[1].Kill())
+	c.writeKeys(baseWriteCount)
+	c.trimWALs(c.Nodes[0], c.target)
+	require.NoError(t, c.Nodes[0].Kill())
+	require.NoError(t, c.target.Terminate(c.ctx))
+	flipMiddleByte(t, c.listFiles("store/MANIFEST")[0])
+	require.NoError(t, c.Nodes[1].Start())
+	waitUntil(c.ctx, t, "the lagging peer answers", func() bool {
+		_, err := c.Nodes[1].GetStatus(c.ctx)
+		return err == nil
+	})
+	require.NoError(t, c.target.Start())
+	waitUntil(c.ctx, t, "the target is ready", func() bool {
+		status, err := c.target.GetStatus(c.ctx)
+		return err == nil && status.Ready
+	})
+	require.NoError(t, c.Nodes[0].Start())
+	c.requireRecovery()
+}

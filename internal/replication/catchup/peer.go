@@ -28,6 +28,9 @@ import (
 // local files are consistent, and the caller retries later.
 var ErrNoSource = errors.New("no peer can supply the missing data")
 
+// ErrLaggingPeer accompanies ErrNoSource if a peer has answered with a store that is too old for this replica.
+var ErrLaggingPeer = errors.New("a peer lags behind this node")
+
 // Peer is another replica's committed state. The caller closes each stream.
 type Peer interface {
 	// GetInventory lists the snapshot files. It starts or renews the lease of

@@ -88,6 +88,7 @@ type receiver struct {
 	// unservedVersion starts the last copy of frames that failed. mustDefer is set once no peer has supplied that version.
 	unservedVersion ledger.Version
 	mustDefer       bool
+	hasLaggingPeer  bool
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -126,7 +127,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		r.mustDefer = true
 		err = tryPeers(ctx, r.orderPeers(ctx), copyState)
 	}
-	if err != nil {
+	if errors.Is(err, ErrNoSource) && r.hasLaggingPeer {
+		return fmt.Errorf("%w; %w", err, ErrLaggingPeer)
+	} else if err != nil {
 		return err
 	}
 	return r.staging.removeAll()
@@ -237,13 +240,11 @@ func (s *session) copyState(ctx context.Context) error {
 
 func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent bool, err error) {
 	if peerIndex := inventory.GetDurableIndex(); peerIndex < s.RequiredIndex {
-		s.releaseLease(ctx)
-		return false, newPeerError("its store is at log index %d, expected at least %d", peerIndex, s.RequiredIndex)
+		return false, s.refuseLaggingPeer(ctx, "its store is at log index %d, expected at least %d", peerIndex, s.RequiredIndex)
 	}
 	if peerVersion := inventory.getDurableVersion(); s.committed == nil && s.chunks.IsRootPruned(peerVersion) {
 		// No replica opens with such a store, and the rebuild would delete the local snapshot files.
-		s.releaseLease(ctx)
-		return false, newPeerError("its store is at version %d, and this node has pruned through version %d", peerVersion, s.chunks.GetFirstLocalVersion()-1)
+		return false, s.refuseLaggingPeer(ctx, "its store is at version %d, and this node has pruned through version %d", peerVersion, s.chunks.GetFirstLocalVersion()-1)
 	}
 	if deltas := inventory.Deltas; len(deltas) > 0 && s.chunks.GetLastID().Version < deltas[0].Version && !s.canApplyDeltas(inventory) {
 		// Copying a long ledger can take hours, and needs no retained snapshot files.
@@ -269,6 +270,12 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 	}
 	isCurrent, s.previousDeltaCount = s.isLastRound(deltas), len(deltas)
 	return isCurrent, nil
+}
+
+func (s *session) refuseLaggingPeer(ctx context.Context, format string, arguments ...any) error {
+	s.releaseLease(ctx)
+	s.hasLaggingPeer = true
+	return newPeerError(format, arguments...)
 }
 
 // isLastRound reports whether a round after the one that applied deltas would not

@@ -24,6 +24,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -54,8 +55,8 @@ type repairState struct {
 	// copied from that peer. It is 0 for several peers. unconfirmedMutex orders its writes.
 	unconfirmedSourceID atomic.Pointer[ledger.NodeID]
 	unconfirmedMutex    sync.Mutex
-	// lacksLocalSource is set once the node's own files have failed to repair storeDamage.
-	lacksLocalSource atomic.Bool
+	// localRebuildRetryAt is nil unless the node's own files have failed to repair storeDamage.
+	localRebuildRetryAt atomic.Pointer[time.Time]
 	// isDiverged is set once the node refuses service because its ledger differs from the cluster's.
 	isDiverged atomic.Bool
 	// isClosedForRepair is unset while the replica opens, after which it may confirm a peer's copy.
@@ -121,6 +122,10 @@ func (s *supervisor) recordStoreDamage(cause error) {
 	if s.repairs.needsRebuild() && !s.repairs.hasDigestMismatch() {
 		return
 	}
+	if s.repairs.needsRebuild() && !store.IsDigestMismatch(cause.Error()) {
+		// The reason must differ from a later failure to open; see canFallBackToLocalRebuild.
+		cause = fmt.Errorf("%w; the state was already suspect", cause)
+	}
 	if s.repairs.storeDamage.Swap(new(cause.Error())) == nil {
 		s.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
 	}
@@ -137,18 +142,19 @@ func (s *supervisor) clearDamage() error {
 	if s.repairs.storeDamage.Swap(nil) != nil {
 		// The rebuild has replaced the snapshot files too.
 		s.repairs.hasSnapshotDamage.Store(false)
-		s.repairs.lacksLocalSource.Store(false)
+		s.repairs.localRebuildRetryAt.Store(nil)
 	}
 	return durable.SyncDirectory(vfs.Default, s.options.DataDirectory)
 }
 
-// runCatchUp repairs what stopped the replica, which is closed.
-func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
+// runCatchUp repairs what stopped the replica, which is closed. It accepts no store before requiredIndex.
+func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex cluster.LogIndex) error {
 	var latestProgress atomic.Pointer[catchup.Progress]
 	latestProgress.Store(&catchup.Progress{Step: "asking peers for their files"})
 	options := catchup.Options{
 		Store:               s.getStoreOptions(),
 		NodeID:              s.config.NodeID,
+		RequiredIndex:       requiredIndex,
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
 		HasArchive:          s.archive != nil,
 		StoreDamaged:        s.repairs.needsRebuild(),
@@ -162,7 +168,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error) error {
 	}
 	var leaderID ledger.NodeID
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
-		options.RequiredIndex, leaderID = behind.RequiredIndex, behind.LeaderID
+		options.RequiredIndex, leaderID = max(requiredIndex, behind.RequiredIndex), behind.LeaderID
 	}
 	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -13,42 +16,80 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
 
-// canRebuildLocally is true once per damage for the only voter. Its own deltas would repeat a digest mismatch.
+const (
+	// A failed local rebuild is repeated, because its cause may be transient. The delay is
+	// localRebuildDelayFactor times the duration of the attempt, and at least minLocalRebuildDelay.
+	minLocalRebuildDelay    = 30 * time.Second
+	localRebuildDelayFactor = 10
+)
+
+// isLocalRebuildDue is false after a digest mismatch, which the node's own deltas would repeat.
+func (s *repairState) isLocalRebuildDue() bool {
+	retryAt := s.localRebuildRetryAt.Load()
+	return !s.hasDigestMismatch() && (retryAt == nil || time.Now().After(*retryAt))
+}
+
+// prefersLocalRebuild is true for the only voter, which may have no peer.
+func (n *Node) prefersLocalRebuild() bool {
+	return n.repairs.isLocalRebuildDue() && !n.members.hasOtherVoter(n.config.NodeID)
+}
+
 func (n *Node) canRebuildLocally() bool {
-	return n.repairs.needsRebuild() && !n.repairs.hasDigestMismatch() && !n.repairs.lacksLocalSource.Load() && !n.members.hasOtherVoter(n.config.NodeID)
+	return n.repairs.needsRebuild() && n.prefersLocalRebuild()
+}
+
+// canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening. Without
+// this replica's vote and log, a lagging peer may never become a source. Any other damage may be a wrong state, which the deltas share.
+func (s *supervisor) canFallBackToLocalRebuild(cause error) bool {
+	damage := s.repairs.storeDamage.Load()
+	return damage != nil && *damage != "" && strings.Contains(cause.Error(), *damage) && !s.hasOpenedReplica.Load() && s.repairs.isLocalRebuildDue()
 }
 
 // rebuildLocally replaces the store of the closed replica with an earlier one, from which the WAL continues.
 // The ledger is no source, because it lacks the outcomes of refused requests.
 func (s *supervisor) rebuildLocally(ctx context.Context) error {
 	s.setUnavailableReason("rebuilding its store from its snapshot files and its write-ahead log")
-	err := s.replaceStoreFromOwnFiles(ctx)
+	startedAt := time.Now()
+	// The responder rewrites the WAL's manifest and appends groups, which a concurrent reader would take for damage.
+	bounds, err := s.readLogBounds()
+	if err == nil && bounds.LogEndIndex == cluster.GenesisPosition.Index {
+		// If the snapshot files are lost too, nothing else shows that the store holds more than the empty one.
+		err = fmt.Errorf("%w: the write-ahead log has no entry", wal.ErrCorrupt)
+	}
+	if err == nil {
+		if responderErr := s.runWithResponder(ctx, func(ctx context.Context) { err = s.replaceStoreFromOwnFiles(ctx, bounds) }); responderErr != nil {
+			return responderErr
+		}
+	}
 	s.repairs.metrics.recordRepair(kindStore, err)
 	if errors.Is(err, store.ErrDamaged) || errors.Is(err, wal.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		s.repairs.lacksLocalSource.Store(true)
+		s.repairs.localRebuildRetryAt.Store(new(time.Now().Add(max(minLocalRebuildDelay, localRebuildDelayFactor*time.Since(startedAt)))))
 		return fmt.Errorf("%w, and the node's own files cannot rebuild it: %w", store.ErrDamaged, err)
 	} else if err != nil {
 		return err
 	}
 	s.logger.Info("rebuilt the store from the node's own files")
-	return s.clearDamage()
+	return errors.Join(os.RemoveAll(s.getDataPath(datadir.CatchUpDirectoryName)), s.clearDamage())
 }
 
-func (s *supervisor) replaceStoreFromOwnFiles(ctx context.Context) error {
+// readLogBounds leaves PrunedVersion unset. While a responder runs, it may report damage that the WAL does not have.
+func (s *supervisor) readLogBounds() (store.ReplayBounds, error) {
 	log, recovery, err := wal.Open(wal.Options{FS: s.fileSystem, Directory: s.getDataPath(datadir.WALDirectoryName), IsReadOnly: true})
 	if err != nil {
-		return err
+		return store.ReplayBounds{}, err
 	}
 	firstIndex, firstErr := log.FirstIndex()
 	lastIndex, lastErr := log.LastIndex()
-	if err := errors.Join(recovery.Damage, firstErr, lastErr, log.Close()); err != nil {
-		return err
-	}
+	bounds := store.ReplayBounds{LogStartIndex: cluster.LogIndex(firstIndex - 1), LogEndIndex: cluster.LogIndex(lastIndex)}
+	return bounds, errors.Join(recovery.Damage, firstErr, lastErr, log.Close())
+}
+
+func (s *supervisor) replaceStoreFromOwnFiles(ctx context.Context, bounds store.ReplayBounds) error {
 	chunks, err := chunkstore.Open(s.fileSystem, s.getDataPath(datadir.LedgerDirectoryName), s.config.Genesis)
 	if err != nil {
 		return err
 	}
-	bounds := store.ReplayBounds{LogStartIndex: cluster.LogIndex(firstIndex - 1), LogEndIndex: cluster.LogIndex(lastIndex), PrunedVersion: chunks.GetFirstLocalVersion() - 1}
+	bounds.PrunedVersion = chunks.GetFirstLocalVersion() - 1
 	if err := chunks.Close(); err != nil {
 		return err
 	}

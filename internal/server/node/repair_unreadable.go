@@ -13,12 +13,10 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
-	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
-	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -27,7 +25,7 @@ import (
 const unreadableTimeout = 4 * time.Second
 
 // handleUnreadableFile follows a failed read. The error may be transient, and may have hit every node, so it
-// changes no file and writes no marker until the file stays unreadable while a peer has all that it holds.
+// changes no file and writes no marker until the file stays unreadable while a peer, or the only voter's other files, have all that it holds.
 func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) error {
 	path := iofault.FindUnreadablePath(cause)
 	kind, keptDirectory := s.classifyUnreadableFile(path, cause)
@@ -49,10 +47,7 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 		if reason := new(cause.Error()); s.repairs.storeDamage.CompareAndSwap(nil, reason) {
 			defer s.repairs.storeDamage.CompareAndSwap(reason, nil)
 		}
-		if requiredIndex, err := s.readRequiredIndex(); err == nil {
-			return s.repairFiles(ctx, fmt.Errorf("%w: %w", errRebuildDue, &consensus.BehindError{RequiredIndex: requiredIndex}))
-		}
-		return s.repairFiles(ctx, errRebuildDue)
+		return s.repairFiles(ctx, fmt.Errorf("%w: %s", errRebuildDue, cause.Error()))
 	}
 	s.logger.Error("replacing the unreadable blocks of a file", "path", path, "original_directory", keptDirectory)
 	err := iofault.ReplaceUnreadableBlocks(s.fileSystem, path, keptDirectory)
@@ -92,6 +87,9 @@ func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind st
 // hasReplacementSource accepts a ready peer, whose leader has every committed entry. For a file
 // outside the WAL, a peer's store at readRequiredIndex suffices, because the WAL holds the rest.
 func (s *supervisor) hasReplacementSource(ctx context.Context, kind string) bool {
+	if kind == kindStore && s.prefersLocalRebuild() {
+		return true // The rebuild verifies its source before it changes a file.
+	}
 	if slices.ContainsFunc(s.listMemberStatuses(), func(member cluster.MemberStatus) bool {
 		return member.ID != s.config.NodeID && member.Connected && s.fetchMemberReadiness(ctx, member.ID, peerStallTimeout)
 	}) {
@@ -114,18 +112,12 @@ func (s *supervisor) readRequiredIndex() (cluster.LogIndex, error) {
 	if err != nil {
 		return 0, err
 	}
-	log, recovery, err := wal.Open(wal.Options{FS: s.fileSystem, Directory: s.getDataPath(datadir.WALDirectoryName), IsReadOnly: true})
-	if err != nil {
-		return 0, err
-	}
-	firstIndex, firstErr := log.FirstIndex()
-	lastIndex, lastErr := log.LastIndex()
-	err = errors.Join(recovery.Damage, firstErr, lastErr, log.Close())
-	// The newest delta bounds the flush point, which exceeds lastIndex after an interrupted catch-up.
-	if flushIndex := slices.Max(append(contents.Deltas, 0)); flushIndex > cluster.LogIndex(lastIndex) {
+	bounds, err := s.readLogBounds()
+	// The newest delta bounds the flush point, which exceeds the end of the log after an interrupted catch-up.
+	if flushIndex := slices.Max(append(contents.Deltas, 0)); flushIndex > bounds.LogEndIndex {
 		return flushIndex, err
 	}
-	return cluster.LogIndex(firstIndex - 1), err
+	return bounds.LogStartIndex, err
 }
 
 func (s *supervisor) newIOError(cause error) error {

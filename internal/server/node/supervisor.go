@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
@@ -136,15 +137,23 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 // help, so that it votes until the next attempt.
 func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 	var err error
+	var usesOwnFiles bool
+	var requiredIndex cluster.LogIndex
+	if s.repairs.needsRebuild() {
+		// A damaged WAL must not prevent the rebuild, so the bound that is readable applies.
+		requiredIndex, _ = s.readRequiredIndex()
+	}
 	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
 		timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
-		if s.canRebuildLocally() {
-			err = s.rebuildLocally(ctx)
-		} else {
-			err = s.runCatchUp(ctx, cause)
+		if usesOwnFiles = s.canRebuildLocally(); !usesOwnFiles {
+			err = s.runCatchUp(ctx, cause, requiredIndex)
+			usesOwnFiles = errors.Is(err, catchup.ErrLaggingPeer) && s.canFallBackToLocalRebuild(cause)
 		}
 	}); responderErr != nil {
 		return responderErr
+	}
+	if usesOwnFiles && ctx.Err() == nil {
+		err = s.rebuildLocally(ctx)
 	}
 	switch class := iofault.Classify(err); {
 	case err == nil || ctx.Err() != nil:

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/wal"
+)
+
+// newSupervisorWithLog returns a supervisor whose WAL has one entry.
+func newSupervisorWithLog(t *testing.T) *supervisor {
+	options := newTestOptions(t)
+	options.Config.Members = nil
+	s := newUnstartedSupervisor(options.DataDirectory)
+	s.config, s.fileSystem, s.members, s.directory = options.Config, vfs.Default, newMemberState(options), &dataDirectory{}
+	var err error
+	s.admission, err = s.newAdmissionController()
+	require.NoError(t, err)
+	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: s.getDataPath(datadir.WALDirectoryName)})
+	require.NoError(t, err)
+	entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(cluster.GenesisPosition.Index + 1))}
+	_, err = log.Append([]wal.Update{{Entries: []*raftpb.Entry{entry}}})
+	require.NoError(t, errors.Join(err, log.Close()))
+	return s
+}
+
+func TestLocalRebuildDoesNotReadTheLogWhileTheResponderMayWriteIt(t *testing.T) {
+	s := newSupervisorWithLog(t)
+	s.recordStoreDamage(store.ErrDamaged)
+	s.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if s.repairs.isClosedForRepair.Load() && filepath.Dir(operation.Path) == s.getDataPath(datadir.WALDirectoryName) {
+			return wal.ErrCorrupt
+		}
+		return nil
+	}))
+	require.NoError(t, s.repairFiles(t.Context(), store.ErrDamaged))
+	require.False(t, s.repairs.needsRebuild())
+}
+
+func TestFailedLocalRebuildIsRepeated(t *testing.T) {
+	s := newSupervisorWithLog(t)
+	require.NoError(t, vfs.Default.RemoveAll(s.getDataPath(datadir.WALDirectoryName)))
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorIs(t, s.rebuildLocally(t.Context()), store.ErrDamaged)
+		require.False(t, s.repairs.isLocalRebuildDue())
+		time.Sleep(minLocalRebuildDelay + time.Second)
+		require.True(t, s.repairs.isLocalRebuildDue())
+	})
+}
+
+func TestSuspectStateIsNotRebuiltFromItsOwnDeltas(t *testing.T) {
+	openFailure := fmt.Errorf("open the store: %w", store.ErrDamaged)
+	for _, earlierDamage := range []error{nil, &store.DigestMismatchError{}, errors.New("the voters have another state")} {
+		s := newUnstartedSupervisor(t.TempDir())
+		if earlierDamage != nil {
+			s.recordStoreDamage(earlierDamage)
+		}
+		s.recordStoreDamage(openFailure)
+		require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(openFailure), "%v", earlierDamage)
+	}
+}
