@@ -35,7 +35,7 @@ func ReplaceUnreadableBlocks(fileSystem vfs.FS, path, keptDirectory string) erro
 	if err := durable.CreateDirectory(fileSystem, keptDirectory, 0o750); err != nil {
 		return err
 	}
-	keptPath := fileSystem.PathJoin(keptDirectory, fmt.Sprintf("%s.unreadable-%d", fileSystem.PathBase(path), time.Now().UnixNano()))
+	keptPath := formatKeptPath(fileSystem, path, keptDirectory)
 	copyPath := fileSystem.PathJoin(keptDirectory, "replacement.tmp")
 	if err := copyReadableBlocks(fileSystem, path, copyPath); err != nil {
 		return errors.Join(fmt.Errorf("copy the readable blocks of %s: %w", path, err), fileSystem.RemoveAll(copyPath))
@@ -47,6 +47,18 @@ func ReplaceUnreadableBlocks(fileSystem vfs.FS, path, keptDirectory string) erro
 		return err
 	}
 	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// MoveUnreadableDirectory moves the directory at path into keptDirectory, which exists.
+func MoveUnreadableDirectory(fileSystem vfs.FS, path, keptDirectory string) error {
+	if err := fileSystem.Rename(path, formatKeptPath(fileSystem, path, keptDirectory)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDirectory(fileSystem, keptDirectory), durable.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
+func formatKeptPath(fileSystem vfs.FS, path, keptDirectory string) string {
+	return fileSystem.PathJoin(keptDirectory, fmt.Sprintf("%s.unreadable-%d", fileSystem.PathBase(path), time.Now().UnixNano()))
 }
 
 func copyReadableBlocks(fileSystem vfs.FS, path, copyPath string) (err error) {

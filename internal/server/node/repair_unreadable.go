@@ -49,8 +49,17 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 		}
 		return s.repairFiles(ctx, fmt.Errorf("%w: %s", errRebuildDue, cause.Error()))
 	}
+	return s.replaceUnreadableFile(ctx, cause, path, kind, keptDirectory)
+}
+
+func (s *supervisor) replaceUnreadableFile(ctx context.Context, cause error, path, kind, keptDirectory string) error {
 	s.logger.Error("replacing the unreadable blocks of a file", "path", path, "original_directory", keptDirectory)
 	err := iofault.ReplaceUnreadableBlocks(s.fileSystem, path, keptDirectory)
+	if kind == kindWAL && iofault.Classify(err) == iofault.Unreadable {
+		// A file with a damaged inode can be neither opened nor renamed, unlike its directory. The node rejoins as a lost disk.
+		s.logger.Error("moving the write-ahead log aside", "error", err)
+		err = iofault.MoveUnreadableDirectory(s.fileSystem, s.getDataPath(datadir.WALDirectoryName), keptDirectory)
+	}
 	if iofault.Classify(err) == iofault.Full {
 		return s.handleFailure(ctx, err)
 	} else if err != nil {
@@ -63,7 +72,7 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 func (s *supervisor) classifyUnreadableFile(path string, cause error) (kind, keptDirectory string) {
 	ledgerPath, logPath := s.getDataPath(datadir.LedgerDirectoryName), s.getDataPath(datadir.WALDirectoryName)
 	switch directory := filepath.Dir(path); {
-	case directory == logPath:
+	case directory == logPath, path == logPath:
 		return kindWAL, logPath + datadir.DamagedSuffix
 	case directory == ledgerPath, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix:
 		return kindChunk, ledgerPath + datadir.DamagedSuffix

@@ -118,17 +118,18 @@ func (s *salvager) reportHiddenGroups(format string, arguments ...any) {
 
 func (s *salvager) scanDirectory(log *Log) error {
 	names, err := log.options.FS.List(log.options.Directory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	isUnlisted := iofault.IsDeviceError(err)
+	if err != nil && !isUnlisted && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	numbers := listSegmentNumbers(names)
 	switch s.stored, err = log.readManifest(); {
 	case err == nil:
 		s.hasManifest = true
-	case errors.Is(err, os.ErrNotExist) && len(names) == 0:
+	case errors.Is(err, os.ErrNotExist) && len(names) == 0 && !isUnlisted:
 	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || iofault.IsDeviceError(err):
 		s.reportDamage("read %s: %v", manifestName, err)
-		s.mayHideGroups = len(numbers) == 0
+		s.mayHideGroups = len(numbers) == 0 || isUnlisted
 		for _, number := range numbers {
 			s.stored.segments = append(s.stored.segments, segmentDescriptor{number: number})
 		}
@@ -140,15 +141,21 @@ func (s *salvager) scanDirectory(log *Log) error {
 	}
 	for _, descriptor := range s.stored.segments {
 		file, err := log.options.FS.Open(log.getSegmentPath(descriptor.number))
-		if errors.Is(err, os.ErrNotExist) {
+		switch {
+		case errors.Is(err, os.ErrNotExist):
 			s.reportHiddenGroups("%s is missing", formatSegmentName(descriptor.number))
 			continue
-		} else if err != nil {
+		case iofault.IsDeviceError(err):
+			s.reportHiddenGroups("%v", err)
+			continue
+		case err != nil:
 			return err
 		}
 		opened := &segment{segmentDescriptor: descriptor, file: file}
 		s.segments = append(s.segments, opened)
-		if err := s.scanSegment(opened); err != nil {
+		if err := s.scanSegment(opened); iofault.IsDeviceError(err) {
+			s.reportHiddenGroups("read %s: %v", formatSegmentName(descriptor.number), err)
+		} else if err != nil {
 			return fmt.Errorf("read %s: %w", formatSegmentName(descriptor.number), err)
 		}
 	}

@@ -2,10 +2,13 @@ package wal
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -108,4 +111,28 @@ func FuzzSalvage(f *testing.F) {
 			require.NoError(t, salvage.Close())
 		}
 	})
+}
+
+func TestSalvageTreatsAnUnopenableSegmentAsMissing(t *testing.T) {
+	for seed := range uint64(20) {
+		fs := writeRandomLog(t, rand.New(rand.NewPCG(seed, 0)))
+		names, err := fs.List(testDirectory)
+		require.NoError(t, err)
+		for _, number := range listSegmentNumbers(names) {
+			path, deleted := fs.PathJoin(testDirectory, formatSegmentName(number)), cloneSyncedState(fs)
+			require.NoError(t, deleted.Remove(path))
+			expected, expectedEntries := salvageLog(t, deleted)
+			for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileStat} {
+				actual, actualEntries := salvageLog(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpList || operation.Kind == kind && operation.Path == path {
+						return &os.PathError{Op: "open", Path: operation.Path, Err: syscall.EBADMSG}
+					}
+					return nil
+				})))
+				require.ErrorIs(t, actual.Damage, ErrCorrupt)
+				require.Equal(t, expectedEntries, actualEntries)
+				require.Equal(t, expected.MinLastIndex, actual.MinLastIndex)
+			}
+		}
+	}
 }
