@@ -75,6 +75,8 @@ type Outbox struct {
 	sendSemaphore chan struct{}
 	// principal is nil until the cluster has named it, and after a failure.
 	principal *string
+	// backlogSequence was the last entry when the cluster named the principal.
+	backlogSequence uint64
 
 	mutex       sync.Mutex
 	log         *outboxLog

@@ -29,13 +29,11 @@ type entryIdentity struct {
 	OriginChangeTime int64  `json:"origin_ctime_ns,omitzero"`
 	// LedgerTag is that of the ledger which the outbox knew when the entry was appended, if any.
 	LedgerTag string `json:"ledger_tag,omitzero"`
-	// UsesClaim is set by a release that has each entry claimed for its principal.
-	UsesClaim bool `json:"uses_claim,omitzero"`
 }
 
 // generateSuccessor returns the identity of the next entry. isPending states that the entry of i has no acknowledgement.
 func (i entryIdentity) generateSuccessor(clientID string, directoryInode uint64, isPending bool) entryIdentity {
-	next := entryIdentity{ClientID: clientID, DirectoryInode: directoryInode, UsesClaim: true}
+	next := entryIdentity{ClientID: clientID, DirectoryInode: directoryInode}
 	if isPending {
 		next.ClientIndex = (i.ClientIndex + 1) % maxOutboxBatchEntries
 	}
@@ -45,6 +43,11 @@ func (i entryIdentity) generateSuccessor(clientID string, directoryInode uint64,
 	_, _ = rand.Read(random[:]) // It never fails.
 	next.RequestNumber = max(i.RequestNumber, milliseconds<<requestNumberRandomBits) + 1 + binary.LittleEndian.Uint64(random[:])%(1<<requestNumberRandomBits)
 	return next
+}
+
+// getAge returns the time since the append.
+func (i entryIdentity) getAge() time.Duration {
+	return time.Since(time.UnixMilli(int64(i.RequestNumber >> requestNumberRandomBits)))
 }
 
 func (i entryIdentity) getRequestID(ledgerTag string) RequestID {

@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // maxOutboxBatchEntries keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
 const maxOutboxBatchEntries = 32
+
+// maxUncheckedEntryAge is too short for a copy of the directory to be made and to send an entry.
+const maxUncheckedEntryAge = 10 * time.Second
 
 const copiedEntryRemedy = "check the history of its keys, abandon it, and append it again if it is still needed"
 
@@ -43,7 +46,7 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outb
 		if o.client.getLedgerID() == anyLedgerID {
 			return outboxRecord{}, newError(ErrInvalidResponse, "response has no header %s; set Options.LedgerID", headerLedgerID)
 		}
-		o.principal = &own.Name
+		o.principal, o.backlogSequence = &own.Name, o.GetStatus().LastSequence
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -74,8 +77,8 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
+	matching := requestMatching{taggedPrefix: "*", claimsIDs: true, includesPrincipals: o.needsPrincipalSearch(&records[0])}
 	commitRange := func(first, end int, ledgerTag string) ([]OutboxResult, error) {
-		matching := requestMatching{taggedPrefix: "*", claimsIDs: true, includesPrincipals: slices.ContainsFunc(records[first:end], o.needsPrincipalSearch)}
 		transactions := make([]Transaction, end-first)
 		for index := range transactions {
 			transactions[index] = pending[first+index].Transaction
@@ -107,10 +110,10 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	return results, err
 }
 
-// needsPrincipalSearch reports whether an image of the directory may have sent entry as another principal, without a claim in this ledger.
-// An earlier release makes no claims, and a restore drops them.
-func (o *Outbox) needsPrincipalSearch(entry outboxRecord) bool {
-	return !entry.Identity.UsesClaim || entry.Identity.LedgerTag != ledger.GetClientTag(o.client.getLedgerID())
+// needsPrincipalSearch reports whether an image of the directory may have sent entry as another principal, without a claim. An earlier release makes none,
+// and a restore drops them. The search is too slow for every handoff.
+func (o *Outbox) needsPrincipalSearch(entry *outboxRecord) bool {
+	return entry.Sequence <= o.backlogSequence || entry.Identity.getAge() > maxUncheckedEntryAge
 }
 
 // commitEntries executes transactions, which belong to a prefix of pending, and has the results of sendBatch.

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -72,48 +69,26 @@ func TestConformanceOfOutboxImages(t *testing.T) {
 	})
 }
 
-func TestConformanceOfSearchesAmongPrincipals(t *testing.T) {
+func TestConformanceOfTheSearchForABacklog(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		var header atomic.Value
-		startTerminal := func(ledgerID string) *driverProcess {
-			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if request.Method == http.MethodPost {
-					header.Store(request.Header.Get("Ledger-Match-Principals"))
-				}
-				fmt.Fprint(writer, `{"name":"gate","transaction_id":"2.2","status":"committed"}`)
-			}))
-			t.Cleanup(server.Close)
-			credentials := t.TempDir()
-			for name, content := range map[string]string{"endpoints": server.URL, "ledger_id": ledgerID} {
-				require.NoError(t, os.WriteFile(filepath.Join(credentials, name), []byte(content), 0o600))
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				header.Store(request.Header.Get("Ledger-Match-Principals"))
 			}
-			return startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
-		}
-		d, directory := startTerminal(mockLedgerID), t.TempDir()
+			writer.Header().Set("Ledger-Id", mockLedgerID)
+			fmt.Fprint(writer, `{"name":"gate","transaction_id":"2.2","status":"committed"}`)
+		}))
+		defer server.Close()
+		configuration, directory := conformance.Configuration{Endpoints: []string{server.URL}}, t.TempDir()
+		d := startDriver(ctx, t, program, configuration)
 		d.openOutbox(directory)
 		d.appendEntries(newPutEntry("key", nil))
 		d.killProcess()
-		image, earlierImage := readOutboxLog(t, directory), []byte{}
-		for line := range strings.Lines(string(image)) {
-			_, record, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-			record = strings.ReplaceAll(record, `,"uses_claim":true`, "")
-			earlierImage = fmt.Appendf(earlierImage, "%08x %s\n", crc32.ChecksumIEEE([]byte(record)), record)
-		}
-		for description, testCase := range map[string]struct {
-			ledgerID string
-			image    []byte
-			expected string
-		}{
-			"a backlog":                      {mockLedgerID, image, "claimed"},
-			"an entry from before a restore": {strings.Repeat("f", len(mockLedgerID)), image, "retained"},
-			"an entry of an earlier release": {mockLedgerID, earlierImage, "retained"},
-		} {
-			header.Store("")
-			d := startTerminal(testCase.ledgerID).restoreOutbox(directory, testCase.image)
-			d.runCommand(flushCommand)
-			d.killProcess()
-			require.Equal(t, testCase.expected, header.Load(), description)
-		}
+		d = startDriver(ctx, t, program, configuration)
+		d.openOutbox(directory)
+		d.runCommand(flushCommand)
+		require.Equal(t, "retained", header.Load(), "header of a backlog")
 	})
 }
 

@@ -18,7 +18,7 @@ from ._client import WHOAMI_REQUEST, Client
 from ._codec import JsonObject, check_type, decode_json, decode_transaction, encode_json, encode_transaction
 from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
-from ._outbox_identity import generate_identity, get_request_id
+from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
 from ._request_ids import generate_client_id, get_ledger_tag
 from ._writes import EncodedWrite, commit_in_order
@@ -27,6 +27,8 @@ MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
 MAX_CONTENT_BYTES = (8 << 20) - (1 << 10)
 MAX_BACKOFF_SECONDS = 5.0
+# Too short for a copy of the directory to be made and to send an entry.
+MAX_UNCHECKED_ENTRY_AGE_SECONDS = 10.0
 COPIED_ENTRY_REMEDY = "check the history of its keys, abandon it, and append it again if it is still needed"
 
 _logger = logging.getLogger("ledgerkv")
@@ -111,6 +113,8 @@ class Outbox:
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
         self._principal: str | None = None
+        # The last entry when the cluster named the principal.
+        self._backlog_sequence = 0
         self._last_failure: LedgerError | None = None
 
     def __enter__(self) -> Outbox:
@@ -250,10 +254,8 @@ class Outbox:
     def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, deadline: float) -> Iterator[OutboxResult]:
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
         header_lines = "Ledger-Match-Tags: *\r\n"
-        # An image of the directory may have sent an entry as another principal, without a claim in this ledger.
-        # An earlier release makes no claims, and a restore drops them.
-        current_tag = get_ledger_tag(self._transport.ledger_id or "")
-        if any(not entry["identity"].get("uses_claim") or entry["identity"].get("ledger_tag") != current_tag for entry in entries):
+        # An image of the directory may have sent an entry as another principal, without a claim. The search is too slow for every handoff.
+        if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
             header_lines += "Ledger-Match-Principals: retained\r\n"
         else:
             header_lines += "Ledger-Match-Principals: claimed\r\n"
@@ -280,6 +282,7 @@ class Outbox:
         if self._principal is None:
             winner = Call(self._transport, WHOAMI_REQUEST, deadline, self._closed).execute_request()
             self._principal = decode_json(winner.body, lambda body: str(body["name"]))
+            self._backlog_sequence = self.get_status().last_sequence
         if self._transport.ledger_id is None:
             raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
         with self._log_lock:

@@ -31,8 +31,12 @@ def generate_identity(previous: JsonObject, client_id: str, directory_inode: int
         "client_index": (previous["client_index"] + 1) % MAX_BATCH_ENTRIES if is_previous_pending else 0,
         "request_number": max(previous.get("request_number", 0), milliseconds << RANDOM_BITS) + 1 + secrets.randbits(RANDOM_BITS),
         "directory_inode": directory_inode,
-        "uses_claim": True,
     }
+
+
+def get_age_seconds(identity: JsonObject) -> float:
+    """Returns the time since the append."""
+    return time.time() - (int(identity["request_number"]) >> RANDOM_BITS) / 1000
 
 
 def get_request_id(identity: JsonObject, ledger_tag: str) -> RequestId:

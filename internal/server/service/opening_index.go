@@ -14,6 +14,9 @@ import (
 const (
 	// maxIndexedNameCount bounds the opening IDs and principals in an openingIndex, to a few MiB.
 	maxIndexedNameCount = 50_000
+	// A result is reused for minOpeningLifetime, plus openingLifetimeFactor times the duration of its scan.
+	minOpeningLifetime    = 10 * time.Second
+	openingLifetimeFactor = 10
 	// minOpeningScanInterval lets the openings of many terminals share a scan.
 	minOpeningScanInterval = 100 * time.Millisecond
 )
@@ -24,14 +27,19 @@ func getOpeningID(clientID string) string {
 }
 
 // openingIndex finds the principals that have used the client IDs of an outbox's opening. The request table is ordered by principal,
-// so one scan of it answers all waiting calls. An answer is kept, because any later use leaves a claim.
+// so one scan of it answers all waiting calls. An answer is reused, because only an earlier release leaves no claim of a later use.
 type openingIndex struct {
-	mutex      sync.Mutex
-	principals map[string][]string
-	nameCount  int
+	mutex     sync.Mutex
+	results   map[string]openingResult
+	nameCount int
 	// next collects the opening IDs for the next scan, or is nil.
 	next       *openingScan
 	isScanning bool
+}
+
+type openingResult struct {
+	principals []string
+	expiryTime time.Time
 }
 
 type openingScan struct {
@@ -45,9 +53,9 @@ type openingScan struct {
 // findPrincipals returns names that the caller must not modify.
 func (i *openingIndex) findPrincipals(ctx context.Context, backend LedgerBackend, openingID string) ([]string, error) {
 	i.mutex.Lock()
-	if names, isKnown := i.principals[openingID]; isKnown {
+	if known := i.results[openingID]; time.Now().Before(known.expiryTime) {
 		i.mutex.Unlock()
-		return names, nil
+		return known.principals, nil
 	}
 	if i.next == nil {
 		i.next = &openingScan{openingIDs: map[string]bool{}, principals: map[string][]string{}, done: make(chan struct{})}
@@ -85,7 +93,7 @@ func (i *openingIndex) runScans(backend LedgerBackend) {
 			scan.principals[openingID] = slices.Clone(slices.Compact(names))
 		}
 		if scan.err == nil {
-			i.addResults(scan)
+			i.addResults(scan, time.Now().Add(minOpeningLifetime+openingLifetimeFactor*time.Since(startTime)))
 		}
 		close(scan.done)
 		time.Sleep(max(time.Since(startTime), minOpeningScanInterval))
@@ -99,14 +107,14 @@ func (i *openingIndex) takeNextScan() (scan *openingScan) {
 	return scan
 }
 
-func (i *openingIndex) addResults(scan *openingScan) {
+func (i *openingIndex) addResults(scan *openingScan, expiryTime time.Time) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.principals == nil || i.nameCount >= maxIndexedNameCount {
-		i.principals, i.nameCount = map[string][]string{}, 0
+	if i.results == nil || i.nameCount >= maxIndexedNameCount {
+		i.results, i.nameCount = map[string]openingResult{}, 0
 	}
 	for openingID := range scan.openingIDs {
-		i.principals[openingID] = scan.principals[openingID]
+		i.results[openingID] = openingResult{scan.principals[openingID], expiryTime}
 		i.nameCount += 1 + len(scan.principals[openingID])
 	}
 }

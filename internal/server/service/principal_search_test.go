@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,11 @@ func (m *mockRequestTable) GetRequestStates(context.Context, []RequestKey) ([]tr
 }
 
 func TestOpeningIsSearchedOnce(t *testing.T) {
+	synctest.Test(t, checkOpeningSearches)
+}
+
+func checkOpeningSearches(t *testing.T) {
+	defer time.Sleep(time.Second) // The scanning goroutine ends after its pause.
 	table := &mockRequestTable{listedID: "shared.7@tag"}
 	s := &Service{ledger: table, principals: access.NewTable(access.Record{Name: "other", Grants: []access.Grant{{Rights: access.Write}}})}
 	call := &Call{lazyContext: lazyContext{parent: t.Context(), deadline: time.Now().Add(time.Minute)}, principal: &access.Principal{Record: access.Record{Name: "gate"}}}
@@ -52,4 +58,7 @@ func TestOpeningIsSearchedOnce(t *testing.T) {
 	}
 	require.Equal(t, 2, table.scanCount, "scans for two openings")
 	require.True(t, isUsed("own.0", true), "a request whose claim has expired")
+	table.listedID = "own.3"
+	time.Sleep(minOpeningLifetime)
+	require.True(t, isUsed("own.0", false), "a later use without a claim")
 }

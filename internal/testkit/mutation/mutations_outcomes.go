@@ -31,8 +31,10 @@ func init() {
 		"internal/server/service/request_claim.go", "!call.Matching.ClaimsIDs", "true")
 	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
-	register("every-backlog-is-searched", "./tests", "TestConformanceOfSearchesAmongPrincipals", "a backlog",
-		"client/outbox_send.go", "!entry.Identity.UsesClaim", "true")
+	register("backlog-is-only-claimed", "./tests", "TestConformanceOfTheSearchForABacklog", "header of a backlog",
+		"client/outbox_send.go", "entry.Sequence <= o.backlogSequence ||", "")
+	register("search-result-never-expires", "./internal/server/service", "TestOpeningIsSearchedOnce", "a later use without a claim",
+		"internal/server/service/opening_index.go", "time.Now().Before(known.expiryTime)", "!known.expiryTime.IsZero()")
 	register("expired-claim-trusts-earlier-search", "./internal/server/service", "TestOpeningIsSearchedOnce", "claim has expired",
 		"internal/server/service/principal_search.go", "if isClaimExpired {", "if false {")
 	register("expired-entry-of-another-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an expired entry",
