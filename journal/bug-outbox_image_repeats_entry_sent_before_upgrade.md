@@ -10,6 +10,6 @@ Case: `outbox_image_repeats_entry_sent_before_upgrade`. Found by a model tester 
 
 **Option that lost.** Searching only for entries from before the upgrade needs that time, which no node knows: both builds run cluster version 2, and a node can go back.
 
-**Test.** The case, `tests/TestConformanceOfTheSearchForABacklog`, the last step of `service/TestOpeningIsSearchedOnce`, and a mutation for each.
+**Test.** The case, `tests/TestConformanceOfTheSearchForABacklog`, a step of `service/TestOpeningIsSearchedOnce`, and a mutation for each.
 
 **Cost.** The first entry of a backlog waits for a scan, whose duration grows with [the rows of old openings](bug-outbox_openings_add_permanent_rows.md).

@@ -27,7 +27,7 @@ func getOpeningID(clientID string) string {
 }
 
 // openingIndex finds the principals that have used the client IDs of an outbox's opening. The request table is ordered by principal,
-// so one scan of it answers all waiting calls. An answer is reused, because only an earlier release leaves no claim of a later use.
+// so one scan of it answers all waiting calls. A principal reuses its answer, because only an earlier release leaves no claim of a later use.
 type openingIndex struct {
 	mutex     sync.Mutex
 	results   map[string]openingResult
@@ -39,11 +39,14 @@ type openingIndex struct {
 
 type openingResult struct {
 	principals []string
+	// askers are the principals whose calls preceded the scan. It does not cover the copy that another one sends.
+	askers     []string
 	expiryTime time.Time
 }
 
 type openingScan struct {
-	openingIDs map[string]bool
+	// askers has the principals that wait for each opening ID.
+	askers map[string][]string
 	// principals and err are set before done is closed.
 	principals map[string][]string
 	err        error
@@ -51,21 +54,24 @@ type openingScan struct {
 }
 
 // findPrincipals returns names that the caller must not modify.
-func (i *openingIndex) findPrincipals(ctx context.Context, backend LedgerBackend, openingID string) ([]string, error) {
+func (i *openingIndex) findPrincipals(ctx context.Context, backend LedgerBackend, asker, openingID string) ([]string, error) {
 	i.mutex.Lock()
-	if known := i.results[openingID]; time.Now().Before(known.expiryTime) {
+	if known := i.results[openingID]; slices.Contains(known.askers, asker) && time.Now().Before(known.expiryTime) {
 		i.mutex.Unlock()
 		return known.principals, nil
 	}
 	if i.next == nil {
-		i.next = &openingScan{openingIDs: map[string]bool{}, principals: map[string][]string{}, done: make(chan struct{})}
+		i.next = &openingScan{askers: map[string][]string{}, principals: map[string][]string{}, done: make(chan struct{})}
 	}
 	scan := i.next
-	if len(scan.openingIDs) >= maxIndexedNameCount {
+	if len(scan.askers) >= maxIndexedNameCount {
 		i.mutex.Unlock()
 		return nil, fmt.Errorf("%w: %d openings of outboxes wait for a search", cluster.ErrUnavailable, maxIndexedNameCount)
 	}
-	if scan.openingIDs[openingID] = true; !i.isScanning {
+	if !slices.Contains(scan.askers[openingID], asker) {
+		scan.askers[openingID] = append(scan.askers[openingID], asker)
+	}
+	if !i.isScanning {
 		i.isScanning = true
 		go i.runScans(backend)
 	}
@@ -83,7 +89,7 @@ func (i *openingIndex) runScans(backend LedgerBackend) {
 	for scan := i.takeNextScan(); scan != nil; scan = i.takeNextScan() {
 		startTime := time.Now()
 		var keys []RequestKey
-		keys, scan.err = backend.ListClients(func(clientID string) bool { return scan.openingIDs[getOpeningID(clientID)] })
+		keys, scan.err = backend.ListClients(func(clientID string) bool { return scan.askers[getOpeningID(clientID)] != nil })
 		for _, key := range keys {
 			openingID := getOpeningID(string(key.ClientID))
 			scan.principals[openingID] = append(scan.principals[openingID], string(key.Principal))
@@ -113,8 +119,8 @@ func (i *openingIndex) addResults(scan *openingScan, expiryTime time.Time) {
 	if i.results == nil || i.nameCount >= maxIndexedNameCount {
 		i.results, i.nameCount = map[string]openingResult{}, 0
 	}
-	for openingID := range scan.openingIDs {
-		i.results[openingID] = openingResult{scan.principals[openingID], expiryTime}
-		i.nameCount += 1 + len(scan.principals[openingID])
+	for openingID, askers := range scan.askers {
+		i.results[openingID] = openingResult{scan.principals[openingID], askers, expiryTime}
+		i.nameCount += len(askers) + len(scan.principals[openingID])
 	}
 }

@@ -15,7 +15,7 @@ func (s *Service) listPossibleSenders(call *Call, request *transaction.Request, 
 	if isClaimExpired {
 		return s.principals.ListPrincipals(), nil
 	}
-	names, err := s.openings.findPrincipals(call, s.ledger, getOpeningID(string(request.ClientID)))
+	names, err := s.openings.findPrincipals(call, s.ledger, call.principal.Name, getOpeningID(string(request.ClientID)))
 	for _, name := range names {
 		if principal := s.principals.GetPrincipal(name); principal != nil {
 			senders = append(senders, principal)

@@ -49,7 +49,7 @@ func checkOpeningSearches(t *testing.T) {
 		return result
 	}
 	table.scanError = cluster.ErrUnavailable
-	_, err := s.openings.findPrincipals(t.Context(), table, "shared")
+	_, err := s.openings.findPrincipals(t.Context(), table, "gate", "shared")
 	require.ErrorIs(t, err, cluster.ErrUnavailable)
 	table.scanError, table.scanCount = nil, 0
 	for index := range 32 {
@@ -61,4 +61,7 @@ func checkOpeningSearches(t *testing.T) {
 	table.listedID = "own.3"
 	time.Sleep(minOpeningLifetime)
 	require.True(t, isUsed("own.0", false), "a later use without a claim")
+	require.False(t, isUsed("image.0", false))
+	table.listedID, call.principal.Name = "image.1", "second"
+	require.True(t, isUsed("image.1", false), "the first search of a second principal")
 }

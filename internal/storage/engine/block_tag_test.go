@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,4 +93,19 @@ func TestReplacedTableIsDamage(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 	_, err = OpenView(options, "/base")
 	require.ErrorIs(t, err, ErrDamaged)
+}
+
+// The hash tree of a table also detects these blocks, so the tag has a test of its own.
+func TestTagBindsABlockToItsOffsetAndTable(t *testing.T) {
+	const id, offset = tableID(3), 4096
+	block := append([]byte("rows"), encodingPlain)
+	block = binary.LittleEndian.AppendUint32(block, crc32.Checksum(block, castagnoliTable))
+	stored := id.appendTag(slices.Clone(block), block, offset)
+	content, err := id.decodeTaggedBlock(stored, offset, nil)
+	require.NoError(t, err)
+	require.Equal(t, "rows", string(content))
+	_, err = id.decodeTaggedBlock(stored, 2*offset, nil)
+	require.ErrorIs(t, err, errMisplacedBlock)
+	_, err = (id + 2).decodeTaggedBlock(stored, offset, nil)
+	require.ErrorIs(t, err, errMisplacedBlock)
 }

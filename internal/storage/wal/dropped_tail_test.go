@@ -44,3 +44,22 @@ func readManifestSequence(t *testing.T, log *Log) Sequence {
 	require.NoError(t, err)
 	return stored.state.sequence
 }
+
+func TestDamagedHeaderIsReportedWithoutAnEndMarker(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log, _ := openLog(t, newTestOptions(fs))
+	appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2, 200)}})
+	// An earlier release writes neither the marker nor the flag at the end of the group.
+	active, earlier := log.segments[log.activeIndex], cloneSyncedState(fs)
+	name := formatSegmentName(active.number)
+	content := readFile(t, earlier, name)
+	clear(content[active.usedBytes:])
+	content[active.usedBytes-1] = 0
+	writeFile(t, earlier, name, content)
+	_, recovery := recoverContents(t, cloneSyncedState(earlier))
+	require.False(t, recovery.HasDroppedTail, "an intact log")
+
+	flipByte(t, earlier, name, active.usedBytes-blockBytes+16)
+	_, recovery = recoverContents(t, earlier)
+	require.True(t, recovery.HasDroppedTail, "a damaged header")
+}

@@ -17,7 +17,7 @@ func init() {
 			replaceText("storage/wal/summary.go", "_ = writeAndSync(file, summary.encodeFile(), 0)", "_, _ = file.WriteAt(summary.encodeFile(), 0)")),
 		newElectionUnitMutation("elections/scrub-keeps-damaged-segment", walPackage, "TestScrubDropsOnlyDamagedSummarizedSegments", "write-ahead log is corrupt",
 			replaceText("storage/wal/scrub.go", "durableIndex+1)", "0)")),
-		newElectionUnitMutation("elections/dropped-tail-is-forgotten", walPackage, "TestDroppedTailIsReportedUntilMetadataIsAppended", "group_index=",
+		newElectionUnitMutation("elections/dropped-tail-is-forgotten", walPackage, "TestDamagedHeaderIsReportedWithoutAnEndMarker", "a damaged header",
 			replaceText("storage/wal/replay.go", "if !ok && offset == segment.usedBytes", "if !ok && offset < 0")),
 		newSimulationMutation("elections/dropped-tail-is-confirmed", "TestNodeThatDroppedItsLastWriteIsNotConfirmed", "An error is expected",
 			replaceText("replication/consensus/disk.go", "d.metadata.WriterID = rejoin.DroppedTailWriterID", "d.metadata.WriterID = 0")),

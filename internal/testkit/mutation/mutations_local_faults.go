@@ -16,7 +16,7 @@ func init() {
 			replaceText("storage/datadir/identity.go", "actual.GenesisHash != f.genesisHash:", "false:")),
 		newMutation("peer-with-other-genesis-accepted", "./internal/network/transport", "TestIdentityMismatchIsRefusedAndLoggedOnBothSides", "Routes served a refused request",
 			replaceText("network/transport/identity.go", "case header.Get(genesisHeader) != \"\" &&", "case false &&")),
-		newMutation("block-tag-ignored", "./internal/storage/engine", "TestBlockOfAnotherOffsetOrTableIsDamage", "Expected error with",
+		newMutation("block-tag-ignored", "./internal/storage/engine", "TestTagBindsABlockToItsOffsetAndTable", "Expected error with",
 			replaceText("storage/engine/block_tag.go", "if err == nil && id != 0 &&", "if false &&")),
 		newMutation("untagged-block-not-compared-with-index", "./internal/storage/engine", "TestMisplacedBlockOfAnEarlierReleaseIsDamage", "Expected error with",
 			replaceText("storage/engine/block_tag.go", "if !bytes.Equal(rows.Key, expected) {", "if false {")),

@@ -33,6 +33,8 @@ func init() {
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
 	register("backlog-is-only-claimed", "./tests", "TestConformanceOfTheSearchForABacklog", "header of a backlog",
 		"client/outbox_send.go", "entry.Sequence <= o.backlogSequence ||", "")
+	register("search-result-serves-any-principal", "./internal/server/service", "TestOpeningIsSearchedOnce", "of a second principal",
+		"internal/server/service/opening_index.go", "slices.Contains(known.askers, asker) &&", "")
 	register("search-result-never-expires", "./internal/server/service", "TestOpeningIsSearchedOnce", "a later use without a claim",
 		"internal/server/service/opening_index.go", "time.Now().Before(known.expiryTime)", "!known.expiryTime.IsZero()")
 	register("expired-claim-trusts-earlier-search", "./internal/server/service", "TestOpeningIsSearchedOnce", "claim has expired",
