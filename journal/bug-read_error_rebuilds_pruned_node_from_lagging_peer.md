@@ -14,6 +14,8 @@
 A refusal alone left the cluster waiting, because the peer cannot advance without this node. If the failure to open is the only known damage, the node now rebuilds from its own snapshot files. Other damage may be a wrong state, which its deltas would repeat.
 The tests are `tests/TestDamagedStoreIsRebuiltLocallyIfTheOnlyPeerLags` and `node/TestSuspectStateIsNotRebuiltFromItsOwnDeltas`.
 
+A replica also refuses a store whose pending membership record is pruned, so neither rebuild accepts one (`catchup/TestStoreIsNotReplacedByOneWithAPrunedPendingMembership`; found from the code).
+
 **Failed attempt.** A local rebuild after every failed catch-up also ran when the peers contradicted each other, which `tests/TestCatchUpDoesNotCopyTheAlteredStateOfOnePeer` rejects. It now needs a lagging peer.
 
 **Cost.** Each attempt at a rebuild reads the WAL once more.

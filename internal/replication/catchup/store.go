@@ -50,8 +50,19 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 		return err
 	}
 	// The base comes last, so that its long verification is not lost if the peer fails meanwhile.
-	if _, err := s.assembleDeltas(ctx, deltas); err != nil {
+	prunedVersion := s.chunks.GetFirstLocalVersion() - 1 // A later round makes up for what this one defers.
+	paths, err := s.assembleDeltas(ctx, deltas)
+	if err != nil {
 		return err
+	}
+	if len(paths) > 0 && prunedVersion > 0 {
+		// The inventory does not show a pending membership record.
+		last, err := store.VerifyDelta(s.Store.UseLargeReads(), paths[len(paths)-1])
+		if err != nil {
+			return err
+		} else if version := last.Position.GetMaxPrunedVersion(); version < prunedVersion {
+			return s.refuseLaggingPeer(ctx, "its store needs the root at version %d, and this node has pruned through version %d", version, prunedVersion)
+		}
 	}
 	if len(inventory.BaseFiles) > 0 {
 		if err := s.assembleBase(ctx, inventory); err != nil {

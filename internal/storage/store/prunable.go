@@ -23,6 +23,16 @@ func (s *Store) GetDurableCheckpointVersion() ledger.Version {
 	return durable.describePruning(s.options.Genesis).CheckpointVersion
 }
 
+// GetMaxPrunedVersion returns the highest pruned version with which a replica opens at p. It needs the root
+// at LastID, and at a pending membership record to sign the handover.
+func (p *Position) GetMaxPrunedVersion() ledger.Version {
+	var record ledger.Record
+	if p.PendingMembership != nil && record.DecodeBody(p.PendingMembership) == nil {
+		return record.ID.Version
+	}
+	return p.LastID.Version
+}
+
 // PruningState is what archiving and pruning need of a flush point.
 type PruningState struct {
 	CheckpointVersion, LastPrunableVersion ledger.Version

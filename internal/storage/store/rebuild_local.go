@@ -47,7 +47,7 @@ func RebuildLocally(options Options, bounds ReplayBounds, throttle pacing.Thrott
 			if err != nil && !errors.Is(err, ErrDamaged) {
 				return err
 			}
-			if err == nil && source.end.Log.Index >= bounds.LogStartIndex && source.end.LastID.Version >= bounds.PrunedVersion {
+			if err == nil && source.end.Log.Index >= bounds.LogStartIndex && source.end.GetMaxPrunedVersion() >= bounds.PrunedVersion {
 				sources = append(sources, source)
 			}
 		}
