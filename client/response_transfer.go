@@ -29,6 +29,23 @@ type responseProgress struct {
 	timeout atomic.Pointer[time.Timer]
 	// comparedBytes is receivedBytes at the last comparison, and gainedBytes its increase since the one before. Only the call uses them.
 	comparedBytes, gainedBytes int64
+	// samples has comparedBytes at the comparisons of the last attempt timeout, once it is at least minLinkLimitBytes.
+	samples []int64
+}
+
+// getMeanGain returns the bytes per interval since samples[index].
+func (p *responseProgress) getMeanGain(index int) int64 {
+	return (p.comparedBytes - p.samples[index]) / int64(len(p.samples)-1-index)
+}
+
+// getSustainedGain returns the lowest mean gain since any sample. One interval
+// overstates the speed of a response that arrives in bursts, such as TLS records.
+func (p *responseProgress) getSustainedGain() int64 {
+	gain := p.gainedBytes
+	for index := range len(p.samples) - 1 {
+		gain = min(gain, p.getMeanGain(index))
+	}
+	return gain
 }
 
 // progressReader reads the response of one attempt.
@@ -59,6 +76,7 @@ func (h *hedgedCall) compareCopies(now time.Time) {
 		if progress := a.progress; progress != nil && !progress.isRedundant.Load() {
 			progress.gainedBytes = progress.receivedBytes.Load() - progress.comparedBytes
 			if progress.comparedBytes += progress.gainedBytes; progress.comparedBytes >= minLinkLimitBytes {
+				progress.samples = append(progress.samples[max(len(progress.samples)-comparisonIntervalDivisor, 0):], progress.comparedBytes)
 				copies = append(copies, a)
 			}
 		}
@@ -71,8 +89,8 @@ func (h *hedgedCall) compareCopies(now time.Time) {
 	leading := copies[index]
 	h.transfer.leading, h.transfer.stallTime = leading, now.Add(h.client.options.AttemptTimeout/stallTimeoutDivisor)
 	for _, a := range copies[index+1:] {
-		hasFullInterval := a.progress.comparedBytes-a.progress.gainedBytes >= minLinkLimitBytes
-		if !hasFullInterval || a.progress.gainedBytes > minSpeedRatio*leading.progress.gainedBytes {
+		hasFullInterval := len(a.progress.samples) > 1
+		if !hasFullInterval || a.progress.getMeanGain(0) > minSpeedRatio*leading.progress.getSustainedGain() {
 			continue
 		}
 		if a.startTime.Before(leading.startTime) {

@@ -104,6 +104,34 @@ func TestConformanceOfFailoverFromAResponseThatKeepsArriving(t *testing.T) {
 	}
 }
 
+func TestConformanceOfASlowResponseThatArrivesInBursts(t *testing.T) {
+	// Copies are compared every 500 ms. A burst is over half of what a fast copy gains in that time, but its mean speed is under a tenth.
+	const burstBytes, burstPeriod, blockBytes, blockPeriod = 16 << 10, 4 * time.Second, 5 << 10, 100 * time.Millisecond
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		// The first response never ends. The others stay behind it, and end only if they outlast two of its bursts.
+		var requestCount, burstCount atomic.Int64
+		handler := func(writer http.ResponseWriter, request *http.Request) {
+			writePadding := func(sizeBytes int, delay time.Duration) bool {
+				fmt.Fprint(writer, strings.Repeat(" ", sizeBytes))
+				_ = http.NewResponseController(writer).Flush() // The context reports a disconnect.
+				return timing.SleepContext(request.Context(), delay)
+			}
+			if requestCount.Add(1) == 1 {
+				for sizeBytes := 1 << 20; writePadding(sizeBytes, burstPeriod); sizeBytes = burstBytes {
+					burstCount.Add(1)
+				}
+				return
+			}
+			for finalCount := burstCount.Load() + 3; burstCount.Load() < finalCount && writePadding(blockBytes, blockPeriod); {
+			}
+			fmt.Fprint(writer, `{"key":"photo","value":"large","transaction_id":"2.2","read_at":"2.2"}`)
+		}
+		endpoints := []string{startMockEndpoint(t, handler), startMockEndpoint(t, handler)}
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: endpoints, TimeoutSeconds: 45, AttemptTimeoutSeconds: 10})
+		require.Equal(t, "large", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "photo"})[0].Value))
+	})
+}
+
 // writeSlowResponse sends 8 KiB at once, then 256 bytes every 10 ms for duration, and then the item.
 func writeSlowResponse(writer http.ResponseWriter, request *http.Request, duration time.Duration) {
 	fmt.Fprint(writer, strings.Repeat(" ", 8<<10))

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 
 from ._attempt import Attempt, advance_attempts
 from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
@@ -30,6 +30,11 @@ COMPARISON_INTERVAL_DIVISOR = 20
 MIN_SPEED_RATIO = 2
 # One address can lead to several nodes, of which only some serve another ledger.
 MIN_WRONG_LEDGER_COUNT = 5
+
+
+def _compute_mean_gains(samples: deque[int]) -> list[int]:
+    """Returns the bytes per interval from each earlier sample to the last one."""
+    return [(samples[-1] - samples[index]) // (len(samples) - 1 - index) for index in range(len(samples) - 1)]
 
 
 class UnsuitableEndpoints:
@@ -64,6 +69,8 @@ class Call:
         self._leading: Attempt | None = None
         self._stall_time = 0.0
         self._compared_bytes: Counter[Attempt] = Counter()
+        # The bytes of each copy at the comparisons of the last attempt timeout, once they are at least MIN_LINK_LIMIT_BYTES.
+        self._samples: defaultdict[Attempt, deque[int]] = defaultdict(lambda: deque(maxlen=COMPARISON_INTERVAL_DIVISOR + 1))
         self._dropped_count = 0
         self._attempt_counts: Counter[Endpoint] = Counter()
         self._unsuitable = UnsuitableEndpoints(transport)
@@ -133,13 +140,19 @@ class Call:
         Only a second copy shows whether the slow link is a node's, or the client's own, which all copies share.
         """
         previous_bytes, self._compared_bytes = self._compared_bytes, Counter({attempt: attempt.get_received_bytes() for attempt in self._in_flight})
-        gained_bytes, leading = self._compared_bytes - previous_bytes, None
+        gained_bytes, leading, sustained_gain = self._compared_bytes - previous_bytes, None, 0
         for attempt, received_bytes in self._compared_bytes.most_common():
+            if received_bytes < MIN_LINK_LIMIT_BYTES:
+                break
+            self._samples[attempt].append(received_bytes)
+            mean_gains = _compute_mean_gains(self._samples[attempt])
             if leading is None:
-                if received_bytes >= MIN_LINK_LIMIT_BYTES and gained_bytes[attempt]:
+                if gained_bytes[attempt]:
                     self._leading = leading = attempt
+                    # One interval overstates the speed of a response that arrives in bursts, such as TLS records.
+                    sustained_gain = min([gained_bytes[attempt], *mean_gains])
                     self._stall_time = now + self._transport.attempt_timeout / STALL_TIMEOUT_DIVISOR
-            elif previous_bytes[attempt] >= MIN_LINK_LIMIT_BYTES and gained_bytes[attempt] <= MIN_SPEED_RATIO * gained_bytes[leading]:
+            elif mean_gains and mean_gains[0] <= MIN_SPEED_RATIO * sustained_gain:
                 if attempt.start_time < leading.start_time:
                     self._transport.balancer.penalize_endpoint(attempt.endpoint)
                 self._dropped_count += 1
@@ -207,6 +220,7 @@ class Call:
 
     def _release_attempt(self, attempt: Attempt) -> Attempt:
         self._in_flight.remove(attempt)
+        self._samples.pop(attempt, None)
         self._may_be_submitted |= attempt.may_be_submitted()
         return attempt
 
