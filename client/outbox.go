@@ -66,6 +66,8 @@ type Outbox struct {
 	client *Client
 	// clientID is new at each opening, because a disk image cannot tell that it is a copy.
 	clientID string
+	// inheritedSequence is the last entry of the newest batch at the opening.
+	inheritedSequence uint64
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -95,7 +97,7 @@ func (c *Client) OpenOutbox(directory string) (*Outbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open outbox %s: %w", directory, err)
 	}
-	o := &Outbox{client: c, clientID: generateClientID(c.options.ClientID), log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
+	o := &Outbox{client: c, clientID: generateClientID(c.options.ClientID), inheritedSequence: log.batch.LastSequence, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
 	o.lifetime, o.endLifetime = context.WithCancel(c.lifetime)
 	return o, nil
 }

@@ -118,6 +118,12 @@ func (o *Outbox) needsPrincipalSearch(entry *outboxRecord) bool {
 
 // commitEntries executes transactions, which belong to a prefix of pending, and has the results of sendBatch.
 func (o *Outbox) commitEntries(ctx context.Context, transactions []Transaction, matching requestMatching, pending []OutboxResult) ([]OutboxResult, error) {
+	// An earlier process got no result, and its link limit is lost. A context's deadline may leave no time to find that limit again.
+	if _, hasDeadline := ctx.Deadline(); hasDeadline && pending[0].Sequence <= o.inheritedSequence {
+		if _, sizeBytes := newStreamEntries(transactions); sizeBytes > minLinkLimitBytes {
+			o.client.link.recordTimeout()
+		}
+	}
 	decidedCount := 0
 	err := o.client.commitInOrder(ctx, transactions, matching, func(result Result, err error) {
 		pending[decidedCount].TransactionID, pending[decidedCount].Sums = result.TransactionID, result.GetSums()
@@ -152,11 +158,7 @@ func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, 
 		handleResult(result, err)
 		return nil
 	}
-	entries, sizeBytes := make([]streamEntry, len(transactions)), 0
-	for index := range transactions {
-		entries[index] = newStreamEntry(&transactions[index])
-		sizeBytes += len(entries[index].line)
-	}
+	entries, sizeBytes := newStreamEntries(transactions)
 	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite, requiresOutcomes: true, matching: matching}
 	if sizeBytes >= bulkBodyBytes {
 		stream.class = classBulk
@@ -165,4 +167,13 @@ func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, 
 		return result.failure
 	}
 	return nil
+}
+
+func newStreamEntries(transactions []Transaction) (entries []streamEntry, sizeBytes int) {
+	entries = make([]streamEntry, len(transactions))
+	for index := range transactions {
+		entries[index] = newStreamEntry(&transactions[index])
+		sizeBytes += len(entries[index].line)
+	}
+	return entries, sizeBytes
 }

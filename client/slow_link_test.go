@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,4 +54,37 @@ func TestBatchShrinksAfterATimeout(t *testing.T) {
 		committedCount++
 	}))
 	require.Equal(t, transactionCount, committedCount)
+}
+
+func TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline(t *testing.T) {
+	const entryCount = 4
+	directory := t.TempDir()
+	// Each call is a new process, whose context ends during any request with several entries.
+	flushEntries := func() int {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		var node *mockNode
+		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
+			requests := node.getRequests()
+			switch strings.Count(requests[len(requests)-1], "request_number") {
+			case 0:
+				respondWith(http.StatusOK, `{"name":"gate"}`)(writer, request)
+			case 1:
+				respondWith(http.StatusOK, committedBody+"\n")(writer, request)
+			default:
+				cancel()
+				blockUntilDisconnect(writer, request)
+			}
+		})
+		outbox := openTestOutbox(t, newMockClient(t, Options{LedgerID: "0123456789abcdef"}, node), directory)
+		if outbox.GetStatus().LastSequence == 0 {
+			appendTestEntries(t, outbox, slices.Repeat([]OutboxEntry{newTestEntry("photo", minLinkLimitBytes)}, entryCount)...)
+		}
+		resultCount := 0
+		_ = outbox.Flush(ctx, func(OutboxResult) error { resultCount++; return nil }) // The context may end.
+		require.NoError(t, outbox.Close())
+		return resultCount
+	}
+	require.Zero(t, flushEntries())
+	require.Positive(t, flushEntries(), "results of the second process")
 }

@@ -10,4 +10,4 @@ Case: `halved_deadline_fails_batch_that_fits`. Found by a model tester of the [p
 
 **Test.** `tests/TestConformanceOfBatchThatNeedsMostOfItsTimeout` for both clients.
 
-**Cost.** A batch above 4 KiB that gets no response can take twice the timeout to fail. Under a context's deadline below `AttemptTimeout`, only the client's next call is divided.
+**Cost.** A batch above 4 KiB that gets no response can take twice the timeout to fail. Under a context's deadline below `AttemptTimeout`, only the client's next call is divided, or that of a [reopened outbox](bug-context_deadline_never_divides_batch.md).
