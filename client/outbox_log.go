@@ -31,6 +31,8 @@ type outboxLog struct {
 	sizeBytes, syncedBytes int64
 	// No pending entry precedes pendingOffset.
 	pendingOffset int64
+	// acknowledgedReference is the newest reference before pendingOffset.
+	acknowledgedReference string
 
 	headerSequence                     uint64
 	lastSequence, acknowledgedSequence uint64
@@ -151,7 +153,7 @@ func (l *outboxLog) applyRecord(record outboxRecord) error {
 		l.lastSequence, l.acknowledgedSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Sequence, record.Reference, record.Identity
 	case record.Type == recordEntry && record.Sequence == l.lastSequence+1:
 		l.lastSequence, l.lastIdentity = record.Sequence, record.Identity
-		if record.Transaction != nil || record.Reference != "" { // The reference of a lost entry may be unknown.
+		if record.setsReference() {
 			l.lastReference = record.Reference
 		}
 	case record.Type == recordBatch && record.Sequence <= l.acknowledgedSequence+1 && record.LastSequence <= l.lastSequence:
@@ -248,7 +250,7 @@ func (l *outboxLog) readPendingEntries(thresholdBytes int64) (entries []outboxRe
 	}
 	pendingCount, contentBytes := int(l.lastSequence-l.acknowledgedSequence), 0
 	if pendingCount == 0 {
-		l.pendingOffset = l.sizeBytes
+		l.pendingOffset, l.acknowledgedReference = l.sizeBytes, l.lastReference
 	}
 	lines := newLineScanner(io.NewSectionReader(l.file, l.pendingOffset, l.sizeBytes-l.pendingOffset))
 	for len(entries) < min(pendingCount, maxOutboxBatchEntries) && contentBytes < maxBatchBytes {
@@ -261,13 +263,20 @@ func (l *outboxLog) readPendingEntries(thresholdBytes int64) (entries []outboxRe
 			entries, contentBytes = append(entries, record), contentBytes+len(lines.Bytes())
 		} else if len(entries) == 0 {
 			l.pendingOffset += int64(len(lines.Bytes()))
+			if record.setsReference() {
+				l.acknowledgedReference = record.Reference
+			}
 		}
 	}
 	// The sync marker relies on a higher sequence in each new header.
 	if len(entries) == pendingCount && l.acknowledgedSequence > l.headerSequence && l.pendingOffset >= thresholdBytes {
-		return entries, l.compactFile(entries)
+		err = l.compactFile(entries)
+		// A thresholdBytes of 0 means that a write needs the space. Without the reserve, the entries can still be sent.
+		if err == nil && pendingCount > 0 && thresholdBytes > 0 {
+			_ = l.releaseIfDiskFull(l.allocateReserve(int64(pendingCount), 0))
+		}
 	}
-	return entries, nil
+	return entries, err
 }
 
 // compactFile ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged.
@@ -284,13 +293,14 @@ func (l *outboxLog) compactFile(entries []outboxRecord) error {
 }
 
 // rewriteFile replaces the file with one that has the state and the pending entries.
+// The header has no reference of a pending entry, since the status must not name one that is lost without a result.
 func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
-	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.lastReference, Identity: l.lastIdentity}}, entries...)
+	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.acknowledgedReference, Identity: l.lastIdentity}}, entries...)
 	if l.batch.Type == recordBatch {
 		records = append(records, l.batch)
 	}
 	if l.abandonedSequence > l.acknowledgedSequence {
-		records = append(records, outboxRecord{Type: recordAbandonment, Sequence: l.abandonedSequence})
+		records = append(records, outboxRecord{Type: recordAbandonment, Sequence: l.abandonedSequence, Reference: entries[0].Reference})
 	}
 	var content []byte
 	for _, record := range records {

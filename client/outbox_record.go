@@ -50,6 +50,11 @@ type outboxRecord struct {
 	SyncedBytes int64 `json:"synced_bytes,omitzero"`
 }
 
+// setsReference is false for a lost entry whose reference is unknown, and for a record that only repeats one.
+func (r *outboxRecord) setsReference() bool {
+	return r.Type == recordHeader || r.Type == recordEntry && (r.Transaction != nil || r.Reference != "")
+}
+
 func appendChecksum(buffer, body []byte) []byte {
 	return fmt.Appendf(buffer, "%08x ", crc32.ChecksumIEEE(body))
 }

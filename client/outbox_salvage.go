@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"slices"
 )
 
 // recordStart follows the checksum of a record, and occurs nowhere else.
@@ -23,7 +24,7 @@ func (l *outboxLog) salvageFile() error {
 	if !l.isLossAccepted() {
 		return fmt.Errorf("%s: the synced record at offset %d is damaged; to continue with the intact records, delete %s", l.path, l.sizeBytes, outboxSyncMarkerName)
 	}
-	intact, err := l.replayIntactRecords()
+	intact, references, err := l.replayIntactRecords()
 	if err != nil {
 		return err
 	}
@@ -34,6 +35,11 @@ func (l *outboxLog) salvageFile() error {
 			if entry.Type == recordEntry {
 				l.acknowledgedSequence = min(l.acknowledgedSequence, sequence-1)
 			}
+		}
+	}
+	for _, sequence := range slices.Sorted(maps.Keys(references)) {
+		if sequence <= l.acknowledgedSequence {
+			l.acknowledgedReference = references[sequence]
 		}
 	}
 	var entries []outboxRecord
@@ -51,9 +57,9 @@ func (l *outboxLog) salvageFile() error {
 }
 
 // replayIntactRecords sets the state that the intact records imply, and returns the pending entries among them by sequence.
-// A lost entry whose reference is the newest one appears with only that field.
-func (l *outboxLog) replayIntactRecords() (map[uint64]outboxRecord, error) {
-	entries := map[uint64]outboxRecord{}
+// A lost entry whose reference is the newest one appears with only that field. references has the known ones by sequence.
+func (l *outboxLog) replayIntactRecords() (entries map[uint64]outboxRecord, references map[uint64]string, err error) {
+	entries, references = map[uint64]outboxRecord{}, map[uint64]string{}
 	referenceSequence := l.headerSequence
 	lines := newLineScanner(io.NewSectionReader(l.file, 0, math.MaxInt64))
 	for lines.Scan() {
@@ -61,12 +67,16 @@ func (l *outboxLog) replayIntactRecords() (map[uint64]outboxRecord, error) {
 		start := max(bytes.LastIndex(lines.Bytes(), []byte(recordStart))+1-checksumPrefixBytes, 0)
 		record, isIntact, err := decodeRecord(lines.Bytes()[start:])
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", l.path, err)
+			return nil, nil, fmt.Errorf("%s: %w", l.path, err)
 		} else if !isIntact {
 			continue
 		}
 		l.lastSequence = max(l.lastSequence, record.Sequence, record.LastSequence)
-		if sequence := max(record.Sequence, record.LastSequence); record.Reference != "" && sequence > referenceSequence || record.Transaction != nil {
+		sequence := max(record.Sequence, record.LastSequence)
+		if record.Reference != "" || record.setsReference() {
+			references[sequence] = record.Reference
+		}
+		if record.Reference != "" && sequence > referenceSequence || record.Transaction != nil {
 			l.lastReference, referenceSequence = record.Reference, sequence
 		}
 		switch record.Type {
@@ -88,5 +98,5 @@ func (l *outboxLog) replayIntactRecords() (map[uint64]outboxRecord, error) {
 		entries[referenceSequence] = outboxRecord{Reference: l.lastReference}
 	}
 	maps.DeleteFunc(entries, func(sequence uint64, _ outboxRecord) bool { return sequence <= l.acknowledgedSequence })
-	return entries, lines.Err()
+	return entries, references, lines.Err()
 }

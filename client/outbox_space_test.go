@@ -67,6 +67,34 @@ func TestOutboxSendsAfterAnotherProgramFillsTheDisk(t *testing.T) {
 	acknowledgeEntries(t, outbox, 100)
 }
 
+func TestOutboxReserveCoversEachPendingEntry(t *testing.T) {
+	// With this many small entries, the reserve per entry exceeds half of the log.
+	const entryCount = 1000
+	c, _ := newOutboxClient(t)
+	directory := t.TempDir()
+	outbox := openTestOutbox(t, c, directory)
+	for range entryCount / 20 {
+		appendTestEntries(t, outbox, slices.Repeat([]OutboxEntry{newTestEntry("", 1)}, 20)...)
+	}
+	info, err := os.Stat(outbox.log.getReservePath())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, info.Size(), int64(16<<10+entryCount*384), "the size that docs/outbox.md states")
+}
+
+func TestOutboxSendsAfterACompactionAndAFullDisk(t *testing.T) {
+	c, _ := newOutboxClient(t)
+	directory := t.TempDir()
+	outbox := openTestOutbox(t, c, directory)
+	appendTestEntries(t, outbox, newTestEntry("large", minCompactedBytes), newTestEntry("pending", 1))
+	acknowledgeEntries(t, outbox, 1)
+	_, _, err := outbox.readPendingResults()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, outbox.log.headerSequence)
+	volumeBytes := measureUsedBytes(t, directory)
+	limitVolume(t, outbox, &volumeBytes)
+	acknowledgeEntries(t, outbox, 1)
+}
+
 func TestOutboxWorksAfterAFailedCompaction(t *testing.T) {
 	c, _ := newOutboxClient(t)
 	directory := t.TempDir()

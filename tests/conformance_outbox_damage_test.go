@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -118,5 +119,41 @@ func TestConformanceOfOutboxReferenceAfterAcceptedDamage(t *testing.T) {
 				d.killProcess()
 			}
 		}
+	})
+}
+
+func TestConformanceOfOutboxReferenceAfterDamageToACompactedLog(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		configuration := conformance.Configuration{Endpoints: []string{startMockEndpoint(t, http.NotFound)}}
+		d, directory := startDriver(ctx, t, program, configuration), t.TempDir()
+		d.openOutbox(directory)
+		for index, valueBytes := range []int{600 << 10, 600 << 10, 1, 1, 1} {
+			entry := newPutEntry("key", bytes.Repeat([]byte{'v'}, valueBytes))
+			entry.Reference = fmt.Sprint("scan-", index+1)
+			d.appendEntries(entry)
+		}
+		for sequence := range uint64(3) {
+			d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: sequence + 1})
+		}
+		d.killProcess()
+		compacted := readOutboxLog(t, directory)
+		require.Less(t, len(compacted), 600<<10)
+		// requireStatus opens log as after an accepted loss, and returns the resulting file.
+		requireStatus := func(log []byte, sequence uint64) []byte {
+			startDriver(ctx, t, program, configuration).restoreOutbox(directory, log).killProcess()
+			d := startDriver(ctx, t, program, configuration)
+			status := d.openOutbox(directory)
+			d.killProcess()
+			require.Equal(t, sequence, status.Sequence)
+			require.Equal(t, fmt.Sprint("scan-", sequence), status.Reference)
+			return readOutboxLog(t, directory)
+		}
+		getHeader := func(log []byte) []byte { return log[:bytes.IndexByte(log, '\n')+1] }
+		requireStatus(compacted, 5)
+		requireStatus(getHeader(compacted), 2)
+		// A salvage writes a header too.
+		damaged := bytes.Clone(compacted)
+		damaged[bytes.LastIndex(damaged, []byte("scan-4"))] = 0
+		requireStatus(getHeader(requireStatus(damaged, 5)), 3)
 	})
 }

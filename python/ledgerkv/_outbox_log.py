@@ -49,6 +49,11 @@ def decode_record(line: bytes) -> JsonObject | None:
     return dict(json.loads(body))
 
 
+def _sets_reference(record: JsonObject) -> bool:
+    """Is false for a lost entry whose reference is unknown, and for a record that only repeats one."""
+    return bool(record["type"] == "header" or record["type"] == "entry" and ("transaction" in record or record.get("reference")))
+
+
 def _load_origin_change_time(directory: Path) -> int:
     """Creates the file if it is missing. Returns 0 on an error, such as a full disk, which must not prevent sending."""
     try:
@@ -79,6 +84,8 @@ class OutboxLog:
         self._size_bytes = self._synced_bytes = 0
         # No pending entry precedes this offset.
         self._pending_offset = 0
+        # The newest reference before _pending_offset.
+        self._acknowledged_reference = ""
         self._descriptor: int = -1
         self._marker_descriptor = -1
         self._is_consistent = True
@@ -189,7 +196,7 @@ class OutboxLog:
         entries: list[JsonObject] = []
         pending_count, content_bytes = self.last_sequence - self.acknowledged_sequence, 0
         if pending_count == 0:
-            self._pending_offset = self._size_bytes
+            self._pending_offset, self._acknowledged_reference = self._size_bytes, self.last_reference
         with open(self._descriptor, "rb", closefd=False) as file:
             file.seek(self._pending_offset)
             while len(entries) < min(pending_count, MAX_BATCH_ENTRIES) and content_bytes < MAX_BATCH_BYTES:
@@ -202,9 +209,15 @@ class OutboxLog:
                     content_bytes += len(line)
                 elif not entries:
                     self._pending_offset += len(line)
+                    if _sets_reference(record):
+                        self._acknowledged_reference = record.get("reference", "")
         # The sync marker relies on a higher sequence in each new header.
         if len(entries) == pending_count and self.acknowledged_sequence > self._header_sequence and self._pending_offset >= min_compacted_bytes:
             self._compact_file(entries)
+            # A min_compacted_bytes of 0 means that a write needs the space. Without the reserve, the entries can still be sent.
+            if pending_count > 0 and min_compacted_bytes > 0:
+                with contextlib.suppress(OSError), self._reserve.release_if_full():
+                    self._reserve.allocate_space(pending_count, self._size_bytes, 0)
         return entries
 
     def _compact_file(self, entries: Sequence[JsonObject]) -> None:
@@ -300,12 +313,13 @@ class OutboxLog:
         if not self._is_loss_accepted():
             raise OutboxFileError(f"{self._path}: the synced record at offset {self._size_bytes} is damaged; to continue with the intact records, delete {SYNC_MARKER_NAME}")
         try:
-            intact = self._replay_intact_records()
+            intact, references = self._replay_intact_records()
         except DECODING_ERRORS as error:
             raise OutboxFileError(f"{self._path}: {error!r}") from error
         if self._size_bytes == 0:
             # Without the header, an entry before the first intact one cannot be told from a compacted one.
             self.acknowledged_sequence = min((sequence for sequence, entry in intact.items() if "identity" in entry), default=self.last_sequence + 1) - 1
+        self._acknowledged_reference = references.get(max((sequence for sequence in references if sequence <= self.acknowledged_sequence), default=0), "")
         entries, identity = [], self.last_identity
         for sequence in range(self.acknowledged_sequence + 1, self.last_sequence + 1):
             entry = intact.get(sequence, {})
@@ -316,12 +330,13 @@ class OutboxLog:
             entries.append(entry)
         self._rewrite_file(entries)
 
-    def _replay_intact_records(self) -> dict[int, JsonObject]:
-        """Sets the state that the intact records imply, and returns the pending entries among them by sequence.
+    def _replay_intact_records(self) -> tuple[dict[int, JsonObject], dict[int, str]]:
+        """Sets the state that the intact records imply, and returns the pending entries among them and the known references, both by sequence.
 
         A lost entry whose reference is the newest one appears with only that field.
         """
         entries: dict[int, JsonObject] = {}
+        references: dict[int, str] = {}
         reference_sequence = self._header_sequence
         with open(self._descriptor, "rb", closefd=False) as file:
             file.seek(0)
@@ -332,6 +347,8 @@ class OutboxLog:
                 sequence = record["sequence"]
                 highest_sequence = max(sequence, record.get("last_sequence", 0))
                 self.last_sequence = max(self.last_sequence, highest_sequence)
+                if record.get("reference") or _sets_reference(record):
+                    references[highest_sequence] = record.get("reference", "")
                 if record.get("reference") and highest_sequence > reference_sequence or "transaction" in record:
                     self.last_reference, reference_sequence = record.get("reference", ""), highest_sequence
                 if record["type"] == "entry":
@@ -346,7 +363,7 @@ class OutboxLog:
                     self.acknowledged_sequence = max(self.acknowledged_sequence, sequence)
                     entries.pop(sequence, None)
         entries.setdefault(reference_sequence, {"reference": self.last_reference})
-        return {sequence: entry for sequence, entry in entries.items() if sequence > self.acknowledged_sequence}
+        return {sequence: entry for sequence, entry in entries.items() if sequence > self.acknowledged_sequence}, references
 
     def _apply_record(self, record: JsonObject) -> None:
         record_type, sequence = record["type"], record["sequence"]
@@ -357,7 +374,7 @@ class OutboxLog:
             self.last_reference, self.last_identity = record.get("reference", ""), record.get("identity", {})
         elif record_type == "entry" and sequence == self.last_sequence + 1:
             self.last_sequence, self.last_identity = sequence, record["identity"]
-            if "transaction" in record or record.get("reference"):  # The reference of a lost entry may be unknown.
+            if _sets_reference(record):
                 self.last_reference = record.get("reference", "")
         elif record_type == "batch" and sequence <= self.acknowledged_sequence + 1 and record["last_sequence"] <= self.last_sequence:
             self.batch = record
@@ -369,11 +386,14 @@ class OutboxLog:
             raise ValueError(f"type={record_type!r:.32} sequence={sequence} cannot follow entry {self.last_sequence} and acknowledgement {self.acknowledged_sequence}")
 
     def _rewrite_file(self, entries: Sequence[JsonObject]) -> None:
-        """Replaces the file with one that has the state and the pending entries."""
-        header = {"type": "header", "sequence": self.acknowledged_sequence, "format_version": FORMAT_VERSION, "reference": self.last_reference, "identity": self.last_identity}
+        """Replaces the file with one that has the state and the pending entries.
+
+        The header has no reference of a pending entry, since the status must not name one that is lost without a result.
+        """
+        header = {"type": "header", "sequence": self.acknowledged_sequence, "format_version": FORMAT_VERSION, "reference": self._acknowledged_reference, "identity": self.last_identity}
         records = [header, *entries, *([self.batch] if self.batch else [])]
         if self.abandoned_sequence > self.acknowledged_sequence:
-            records.append({"type": "abandonment", "sequence": self.abandoned_sequence})
+            records.append({"type": "abandonment", "sequence": self.abandoned_sequence, "reference": entries[0].get("reference", "")})
         replace_file(self._path, ".tmp", b"".join(encode_record(record, 0) for record in records), 0o600)
         self._recover_file()
 

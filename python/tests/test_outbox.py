@@ -52,7 +52,7 @@ class OfflineTest(unittest.TestCase):
         write_at_offset = os.pwrite
 
         def write_partially(descriptor: int, content: bytes, offset: int) -> int:
-            if b'"lost"' not in content:  # The reserve and the marker get their space.
+            if b'"type":' not in content:  # Only the reserve gets its space. The log and the marker do not.
                 return write_at_offset(descriptor, content, offset)
             write_at_offset(descriptor, content[:-1], offset)
             raise OSError(errno.ENOSPC, "disk is full")

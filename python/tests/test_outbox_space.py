@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from unittest import mock
 
-from ledgerkv import Client, Credentials, Outbox, Put, Transaction
+from ledgerkv import Client, Credentials, Outbox, OutboxEntry, Put, Transaction
 
 VOLUME_BYTES = 64 << 10
 
@@ -58,6 +58,23 @@ class OutboxSpaceTest(unittest.TestCase):
             acknowledge_entry(outbox)  # Opening writes the acknowledgement again.
         with self.limit_volume(self.measure_used_bytes()), Outbox(self.client, self.directory) as outbox:
             for _ in range(99):
+                acknowledge_entry(outbox)
+
+    def test_reserve_covers_each_pending_entry(self) -> None:
+        with Outbox(self.client, self.directory) as outbox:
+            for _ in range(50):  # With this many small entries, the reserve per entry exceeds half of the log.
+                outbox.append_entries([OutboxEntry(Transaction([Put("key", b"")]))] * 20)
+        self.assertGreaterEqual((self.directory / "outbox.reserve").stat().st_size, (16 << 10) + 1000 * 384)
+
+    def test_outbox_sends_after_a_compaction_and_a_full_disk(self) -> None:
+        with Outbox(self.client, self.directory) as outbox:
+            for value_bytes in (1 << 20, 1):
+                outbox.append_transaction(Transaction([Put("key", bytes(value_bytes))]))
+            acknowledge_entry(outbox)
+            # The call compacts the log before it checks the sequence.
+            self.assertRaisesRegex(ValueError, "oldest", outbox.abandon_entry, 3, print)
+            self.assertLess(self.measure_used_bytes(), VOLUME_BYTES)
+            with self.limit_volume(self.measure_used_bytes()):
                 acknowledge_entry(outbox)
 
     def test_failed_compaction_changes_nothing(self) -> None:

@@ -59,6 +59,12 @@ func init() {
 		"client/stream.go", "previous.hasAddition && !supportsAdditions", "false && supportsAdditions")
 	register("outbox-reserves-no-space", "./client", "TestOutboxSendsAfterAnotherProgramFillsTheDisk", "no space left on device",
 		"client/outbox_reserve.go", "err == nil && sizeBytes < neededBytes", "false && sizeBytes < neededBytes")
+	register("outbox-reserves-nothing-per-entry", "./client", "TestOutboxReserveCoversEachPendingEntry", "the size that docs/outbox.md states",
+		"client/outbox_reserve.go", "entryReserveBytes = 384", "entryReserveBytes = 0")
+	register("compaction-drops-outbox-reserve", "./client", "TestOutboxSendsAfterACompactionAndAFullDisk", "no space left on device",
+		"client/outbox_log.go", "pendingCount > 0 && thresholdBytes > 0", "false")
+	register("unfinished-batch-is-not-divided", "./client", "TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline", "results of the second process",
+		"client/outbox_send.go", "o.client.link.recordTimeout()", "")
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
 		"client/outbox_sync_marker.go", " || syncedBytes > l.sizeBytes", "")
 	register("truncated-request-is-refused", httpapi, "TestTruncatedRequestIsNotRefused", "should not contain",
