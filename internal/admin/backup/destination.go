@@ -36,7 +36,7 @@ func (l *destinationListing) getLastVersion() ledger.Version {
 
 // openDestination writes no record unless the destination holds a prefix of the cluster's history.
 func (c *copier) openDestination(ctx context.Context, isGenesisTrusted bool) error {
-	c.destination = archive.Destination{Archive: archive.New(c.options.Bucket, c.plan.Genesis.LedgerID), ReportRepair: c.reportRepair}
+	c.destination = archive.Destination{Archive: archive.New(archive.ConfirmUnreadable(c.options.Bucket), c.plan.Genesis.LedgerID), ReportRepair: c.reportRepair}
 	if isArchive, err := c.destination.IsWrittenByNodes(ctx); err != nil {
 		return err
 	} else if isArchive {

@@ -63,7 +63,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	}
 	for _, bucket := range buckets {
 		for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
-			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.NewWithAncestors(bucket, ancestor), ancestor))
+			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.NewWithAncestors(archive.ConfirmUnreadable(bucket), ancestor), ancestor))
 		}
 	}
 	if t.SkipHistory {
@@ -108,7 +108,7 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent) 
 	if isExtensible, err := c.canExtendHistory(ctx, parent); err != nil || isExtensible {
 		return 0, err
 	}
-	stored := archive.NewWithAncestors(c.archiveBucket, parent)
+	stored := archive.NewWithAncestors(archive.ConfirmUnreadable(c.archiveBucket), parent)
 	c.sharedSource = newArchivedChunkSource(ctx, stored, c.genesis)
 	verifier, err := ledger.NewVerifier(parent, link.Chain...)
 	if err != nil {

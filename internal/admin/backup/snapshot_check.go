@@ -105,7 +105,8 @@ func (c *copier) checkSnapshotFile(ctx context.Context, file archive.SnapshotFil
 	}
 	err := c.destination.VerifySnapshotFile(ctx, file, nil)
 	if isDamage(err) {
-		return cmp.Or(c.destination.QuarantineSnapshotFile(ctx, file, err), err)
+		// The file is gone for good, so the result is no read error that QuarantineSnapshot would confirm.
+		return cmp.Or(c.destination.QuarantineSnapshotFile(ctx, file, err), fmt.Errorf("%w: file %.128q: %s", archive.ErrDamaged, file.Name, err.Error()))
 	}
 	c.verifiedFiles[getFileKey(file)] = err == nil
 	c.result.VerifiedBytes += file.SizeBytes

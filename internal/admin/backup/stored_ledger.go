@@ -34,7 +34,7 @@ type storedLedger struct {
 
 // listStoredLedger lists in the reverse order of a backup's writes, so a concurrent backup never looks like a loss.
 func listStoredLedger(ctx context.Context, bucket objectstore.Bucket, genesis *ledger.Genesis) (*storedLedger, error) {
-	s := &storedLedger{ledgerCopies: ledgerCopies{genesis: genesis}, archive: archive.NewWithAncestors(bucket, genesis)}
+	s := &storedLedger{ledgerCopies: ledgerCopies{genesis: genesis}, archive: archive.NewWithAncestors(archive.ConfirmUnreadable(bucket), genesis)}
 	run, err := s.archive.ReadLastRun(ctx)
 	if s.completedVersion, s.completeFromVersion, s.fullHistoryVersion = run.LastVersion, run.FirstVersion, run.FullHistoryVersion; err != nil {
 		return nil, err

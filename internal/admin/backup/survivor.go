@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -81,7 +82,7 @@ func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {
 func checkStopped(directory string) error {
 	file, err := os.Open(filepath.Join(directory, datadir.LockFileName))
 	if err != nil {
-		return ignoreNotExist(err)
+		return ignoreLostFile(err)
 	}
 	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
 	if err = syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock); err == nil && lock.Type != syscall.F_UNLCK {
@@ -118,7 +119,15 @@ func listFileCopies(directory string) (copies []chunkCopy, _ error) {
 			copies = append(copies, newFileCopy(name, filepath.Join(directory, entry.Name())))
 		}
 	}
-	return copies, ignoreNotExist(err)
+	return copies, ignoreLostFile(err)
+}
+
+// ignoreLostFile takes a file with a corrupt inode for a missing one.
+func ignoreLostFile(err error) error {
+	if iofault.IsCorruptionError(err) {
+		return nil
+	}
+	return ignoreNotExist(err)
 }
 
 func newFileCopy(name ledger.ChunkName, path string) chunkCopy {

@@ -47,9 +47,14 @@ func FindUnreadablePath(err error) (path string) {
 	return path
 }
 
-// IsDeviceError reports EIO and EBADMSG. File systems report a wrong checksum of their own as either.
+// IsDeviceError reports EIO and the errors of IsCorruptionError. File systems report a wrong checksum of their own as either.
 func IsDeviceError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || IsCorruptionError(err)
+}
+
+// IsCorruptionError reports that a file system has read invalid metadata. Unlike EIO, no outage causes that.
+func IsCorruptionError(err error) bool {
+	return slices.ContainsFunc(corruptionErrors, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func classifyCause(cause error, operation *fs.PathError) Class {

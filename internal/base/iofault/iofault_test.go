@@ -35,10 +35,10 @@ func TestClassifyTellsReadsFromWrites(t *testing.T) {
 
 func TestReplacementKeepsTheReadableBlocksAndTheOriginal(t *testing.T) {
 	path, keptDirectory := filepath.Join(t.TempDir(), "segment"), t.TempDir()
-	content := bytes.Repeat([]byte{1}, 3*blockBytes+7)
+	content := bytes.Repeat([]byte{1}, 3*BlockBytes+7)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	failing := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt && operation.Offset == blockBytes {
+		if operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt && operation.Offset == BlockBytes {
 			return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
 		}
 		return nil
@@ -52,7 +52,7 @@ func TestReplacementKeepsTheReadableBlocksAndTheOriginal(t *testing.T) {
 	kept, err := os.ReadFile(keptPaths[0])
 	require.NoError(t, err)
 	require.Equal(t, content, kept)
-	copy(content[blockBytes:], bytes.Repeat([]byte{fillByte}, blockBytes))
+	copy(content[BlockBytes:], bytes.Repeat([]byte{fillByte}, BlockBytes))
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, content, actual)

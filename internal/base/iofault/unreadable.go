@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// blockBytes is the unit in which a disk fails.
-	blockBytes = 4 << 10
+	// BlockBytes is the unit in which a disk fails.
+	BlockBytes = 4 << 10
 	// fillByte differs from the zeros of space that was allocated and never written.
 	fillByte = 0xA5
 )
@@ -76,9 +76,9 @@ func copyReadableBlocks(fileSystem vfs.FS, path, copyPath string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	buffer := make([]byte, blockBytes)
-	for offset := int64(0); offset < info.Size(); offset += blockBytes {
-		block := buffer[:min(blockBytes, info.Size()-offset)]
+	buffer := make([]byte, BlockBytes)
+	for offset := int64(0); offset < info.Size(); offset += BlockBytes {
+		block := buffer[:min(BlockBytes, info.Size()-offset)]
 		if count, err := source.ReadAt(block, offset); Classify(err) == Unreadable {
 			block = bytes.Repeat([]byte{fillByte}, len(block))
 		} else if count < len(block) {

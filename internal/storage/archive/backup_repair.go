@@ -2,11 +2,13 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -23,13 +25,21 @@ type Destination struct {
 	ReportRepair func(string)
 }
 
-// Quarantine moves an object, if it exists, to damagedDirectory.
+// errReadableAgain ends a run whose verdict on an object was a transient read error.
+var errReadableAgain = errors.New("the read error was transient, so the object stays; repeat the command")
+
+// Quarantine moves an object, if it exists, to damagedDirectory. Its failure is never ErrDamaged.
 func (d Destination) Quarantine(ctx context.Context, name string, cause error) error {
 	var evidenceName string
 	err := retryRequest(ctx, func() error {
 		content := objectstore.NewDigestWriter()
-		if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, content); err != nil {
+		if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, content); isConfirmedUnreadable(err) {
+			evidenceName = d.getName(damagedDirectory, fmt.Sprintf("%s.unreadable-%d", strings.TrimPrefix(name, d.getName()), time.Now().UnixNano()))
+			return d.moveUnreadableObject(ctx, name, evidenceName)
+		} else if err != nil {
 			return err
+		} else if errors.Is(cause, objectstore.ErrUnreadable) {
+			return errReadableAgain
 		}
 		digest := content.GetDigest()
 		evidenceName = d.getName(damagedDirectory, fmt.Sprintf("%s.%.8x", strings.TrimPrefix(name, d.getName()), digest.SHA256[:]))
@@ -40,11 +50,26 @@ func (d Destination) Quarantine(ctx context.Context, name string, cause error) e
 	})
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil
+	} else if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("move object %q away (%s): %s", name, cause.Error(), err.Error())
 	} else if err != nil {
 		return fmt.Errorf("move object %q away (%s): %w", name, cause.Error(), err)
 	}
 	d.ReportRepair(fmt.Sprintf("moved %s to %s: %v", name, evidenceName, cause))
 	return nil
+}
+
+// moveUnreadableObject keeps the object itself, of which a copy would lack bytes. It requires
+// that the object is still unreadable after a new one was read, since every read fails in an outage.
+func (d Destination) moveUnreadableObject(ctx context.Context, name, evidenceName string) error {
+	probeName := evidenceName + ".probe"
+	if err := errors.Join(d.createVerifiedObject(ctx, probeName, []byte(name)), d.bucket.DeleteObject(ctx, probeName)); err != nil {
+		return err
+	}
+	if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, io.Discard); !isConfirmedUnreadable(err) {
+		return cmp.Or(err, errReadableAgain)
+	}
+	return d.bucket.MoveObject(ctx, name, evidenceName)
 }
 
 // replaceDamaged calls write, and again after a Quarantine if the object holds other bytes.

@@ -2,12 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -95,13 +97,12 @@ func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error)
 			return count, io.EOF
 		}
 		copiedBytes, err := c.copySegment(buffer[count:], position, lastIndex)
-		if err != nil {
+		if count += copiedBytes; err != nil {
 			if c.onError != nil {
 				c.onError(err)
 			}
 			return count, err
 		}
-		count += copiedBytes
 	}
 	return count, nil
 }
@@ -144,6 +145,9 @@ func (c *chunkObject) copySegment(buffer []byte, position int64, lastIndex int) 
 	}
 	count = min(count, readAheadSegments)
 	contents, err := c.fetchSegments(index, count)
+	if len(contents) == 0 && isConfirmedUnreadable(err) {
+		return c.copyReadableBytes(buffer[:min(int64(len(buffer)), segmentBytes-offset, c.sizeBytes-position)], position, err)
+	}
 	if len(contents) == 0 && errors.Is(err, ErrDamaged) && c.encodings != nil {
 		// A repair may have stored the same content in another encoding.
 		c.encodings.removeItems(c.isOwnEncoding)
@@ -161,11 +165,27 @@ func (c *chunkObject) copySegment(buffer []byte, position int64, lastIndex int) 
 	return copiedBytes, nil
 }
 
+// copyReadableBytes reads a part of a segment whose fetch failed with cause. Only the blocks of an uncompressed one are independent.
+func (c *chunkObject) copyReadableBytes(buffer []byte, position int64, cause error) (int, error) {
+	encoding, err := c.getEncoding()
+	if err != nil || encoding.index != nil || encoding.firstBlockErr != nil && position < iofault.BlockBytes {
+		return 0, cause
+	}
+	var received bytes.Buffer
+	err = c.archive.bucket.ReadObject(c.ctx, encoding.objectName, position, int64(len(buffer)), &received)
+	if err == nil && received.Len() < len(buffer) {
+		err = cause
+	}
+	return copy(buffer, received.Bytes()), markMissingAsDamage(err)
+}
+
 // fetchSegments returns, with an error, the segments before the damaged one.
 func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ error) {
 	encoding, err := c.getEncoding()
 	if err != nil {
 		return nil, markMissingAsDamage(err)
+	} else if first == 0 && encoding.firstBlockErr != nil {
+		return nil, encoding.firstBlockErr
 	}
 	start, end := int64(first)*segmentBytes, min(int64(first+count)*segmentBytes, c.sizeBytes)
 	storedStart, storedEnd := start, end
@@ -178,18 +198,19 @@ func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ erro
 	defer responseBuffers.Put(received)
 	received.Reset()
 	received.Grow(int(storedEnd - storedStart))
-	if err := c.archive.bucket.ReadObject(c.ctx, encoding.objectName, storedStart, storedEnd-storedStart, received); err != nil {
-		return nil, markMissingAsDamage(err)
+	readErr := c.archive.bucket.ReadObject(c.ctx, encoding.objectName, storedStart, storedEnd-storedStart, received)
+	if readErr != nil && !isConfirmedUnreadable(readErr) {
+		return nil, markMissingAsDamage(readErr)
 	}
 	for stored := received.Bytes(); start < end; start += segmentBytes {
 		content := segmentBuffers.Get().(*[segmentBytes]byte)[:min(segmentBytes, end-start)]
 		switch {
 		case encoding.index != nil:
 			if content, stored, err = encoding.index.CutSegment(content, int(start/segmentBytes), stored); err != nil {
-				return contents, markCorruptAsDamage(encoding.objectName, err)
+				return contents, cmp.Or(readErr, markCorruptAsDamage(encoding.objectName, err))
 			}
 		case len(stored) < len(content):
-			return contents, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, encoding.objectName, end, c.sizeBytes)
+			return contents, cmp.Or(readErr, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, encoding.objectName, end, c.sizeBytes))
 		default:
 			stored = stored[copy(content, stored):]
 		}

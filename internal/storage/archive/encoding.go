@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -24,6 +25,8 @@ type objectEncoding struct {
 	objectName string
 	// index is nil for an uncompressed object.
 	index *chunkzip.Index
+	// firstBlockErr is set if the first block is unreadable. The object is then read as an uncompressed one.
+	firstBlockErr error
 }
 
 // shouldCompress applies to a new object whose records start at version first. Compression is a part of layout 2.
@@ -40,10 +43,20 @@ func markCorruptAsDamage(objectName string, err error) error {
 
 func (a *Archive) readEncoding(ctx context.Context, objectName string) (objectEncoding, error) {
 	encoding, prefix := objectEncoding{objectName: objectName}, new(bytes.Buffer)
-	if err := a.bucket.ReadObject(ctx, objectName, 0, indexReadBytes, prefix); err != nil || !chunkzip.IsCompressed(prefix.Bytes()) {
-		return encoding, err
+	readErr := a.bucket.ReadObject(ctx, objectName, 0, indexReadBytes, prefix)
+	if readErr != nil && !isConfirmedUnreadable(readErr) {
+		return encoding, readErr
+	}
+	if prefix.Len() == 0 {
+		encoding.firstBlockErr = readErr
+	}
+	if !chunkzip.IsCompressed(prefix.Bytes()) {
+		return encoding, nil
 	}
 	indexBytes, err := chunkzip.ParseIndexSize(prefix.Bytes())
+	if readErr != nil && (err != nil || indexBytes > prefix.Len()) {
+		return encoding, readErr
+	}
 	if err == nil && indexBytes > indexReadBytes && prefix.Len() == indexReadBytes {
 		err = a.bucket.ReadObject(ctx, objectName, indexReadBytes, int64(indexBytes-indexReadBytes), prefix)
 	}
@@ -106,14 +119,19 @@ func compareDigests(objectName string, actual, expected objectstore.Digest) erro
 	return nil
 }
 
-// SalvageContent returns content from offset, with zeros in place of each segment that does not decompress, and the first error.
+// SalvageContent returns content from offset, with zeros in place of each unreadable block
+// and of each segment that does not decompress, and the first error.
 func SalvageContent(content *io.SectionReader, offset int64) (salvaged []byte, firstErr error) {
-	const maxDamagedSegmentCount = 1024
-	for damagedCount := 0; offset < content.Size() && damagedCount < maxDamagedSegmentCount; {
+	const maxDamagedBytes = 1024 * segmentBytes
+	for damagedBytes := 0; offset < content.Size() && damagedBytes < maxDamagedBytes; {
 		part := make([]byte, min(segmentBytes-offset%segmentBytes, content.Size()-offset))
 		count, err := content.ReadAt(part, offset)
-		if errors.Is(err, chunkzip.ErrCorrupt) {
-			firstErr, damagedCount = cmp.Or(firstErr, err), damagedCount+1
+		isUnreadable := errors.Is(err, objectstore.ErrUnreadable)
+		if isUnreadable {
+			part = part[:min(len(part), count+iofault.BlockBytes-int((offset+int64(count))%iofault.BlockBytes))]
+		}
+		if isUnreadable || errors.Is(err, chunkzip.ErrCorrupt) {
+			firstErr, damagedBytes = cmp.Or(firstErr, err), damagedBytes+len(part)-count
 		} else if count < len(part) {
 			return append(salvaged, part[:count]...), err
 		}

@@ -20,8 +20,13 @@ func retryRequest(ctx context.Context, request func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := request()
 		isFinal := err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, objectstore.ErrNotFound)
-		if isFinal || attempt == maxAttemptCount || !timing.SleepContext(ctx, firstRetryDelay<<(attempt-1)) {
+		if isFinal || attempt == maxAttemptCount || !waitForRetry(ctx, attempt) {
 			return err
 		}
 	}
+}
+
+// waitForRetry follows a failed attempt, counted from 1. It reports false if ctx has ended.
+func waitForRetry(ctx context.Context, attempt int) bool {
+	return timing.SleepContext(ctx, firstRetryDelay<<(attempt-1))
 }

@@ -58,6 +58,8 @@ type Bucket interface {
 	ListObjects(ctx context.Context, directory, startAfter string, limit int) ([]Object, error)
 	// DeleteObject succeeds also if the object does not exist.
 	DeleteObject(ctx context.Context, name string) error
+	// MoveObject gives an object the unused name newName without reading it. Only a Bucket that reports ErrUnreadable supports it.
+	MoveObject(ctx context.Context, name, newName string) error
 }
 
 // Object is an entry of a listing.

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/trash"
 )
 
@@ -57,9 +58,11 @@ func (b *directoryBucket) useRoot(use func(*os.Root) error) error {
 	return errors.Join(use(root), root.Close())
 }
 
-func translateNotExist(err error) error {
+func translateFileError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrNotFound
+	} else if iofault.IsCorruptionError(err) {
+		return MarkUnreadable(err)
 	}
 	return err
 }
@@ -144,7 +147,7 @@ func (b *directoryBucket) ReadObject(ctx context.Context, name string, offset, l
 	return b.useRoot(func(root *os.Root) error {
 		file, err := root.Open(name)
 		if err != nil {
-			return translateNotExist(err)
+			return translateFileError(err)
 		}
 		host.DisableReadahead(file.Fd())
 		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
@@ -170,7 +173,7 @@ func (b *directoryBucket) GetObjectSize(_ context.Context, name string) (sizeByt
 		if err == nil {
 			sizeBytes = info.Size()
 		}
-		return translateNotExist(err)
+		return translateFileError(err)
 	})
 	return sizeBytes, err
 }
@@ -189,6 +192,9 @@ func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter
 				err = visitDirectory(subdirectory)
 			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
 				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
+			} else if iofault.IsCorruptionError(err) {
+				// The object has no size, and each read of it fails.
+				objects, err = append(objects, Object{Name: name}), nil
 			} else if err = b.confirmRemoval(name, err); err == nil && RequiresCompleteListing(ctx) {
 				objects = append(objects, Object{Name: name, IsDeleted: true})
 			}
@@ -209,6 +215,18 @@ func (b *directoryBucket) confirmRemoval(name string, cause error) error {
 			return nil
 		}
 		return cause
+	})
+}
+
+func (b *directoryBucket) MoveObject(_ context.Context, name, newName string) error {
+	return b.useRoot(func(root *os.Root) error {
+		if err := root.MkdirAll(path.Dir(newName), directoryMode); err != nil {
+			return err
+		}
+		if err := root.Rename(name, newName); err != nil {
+			return translateFileError(err)
+		}
+		return errors.Join(syncAncestors(root, newName), syncAncestors(root, name))
 	})
 }
 

@@ -160,6 +160,13 @@ func (b *guardedBucket) ListObjects(ctx context.Context, directory, startAfter s
 	})
 }
 
+func (b *guardedBucket) MoveObject(ctx context.Context, name, newName string) error {
+	_, err := runGuarded(ctx, b, "move", name, func(ctx context.Context, _ *guardedCall) (struct{}, error) {
+		return struct{}{}, b.backend.MoveObject(ctx, name, newName)
+	})
+	return err
+}
+
 func (b *guardedBucket) DeleteObject(ctx context.Context, name string) error {
 	_, err := runGuarded(ctx, b, "delete", name, func(ctx context.Context, _ *guardedCall) (struct{}, error) {
 		return struct{}{}, b.backend.DeleteObject(ctx, name)

@@ -162,6 +162,10 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 	return objects, nil
 }
 
+func (b *s3Bucket) MoveObject(context.Context, string, string) error {
+	return errors.ErrUnsupported
+}
+
 func (b *s3Bucket) DeleteObject(ctx context.Context, name string) error {
 	err := translateS3Error(b.client.RemoveObject(ctx, b.bucket, b.getKey(name), minio.RemoveObjectOptions{}))
 	if errors.Is(err, ErrNotFound) {

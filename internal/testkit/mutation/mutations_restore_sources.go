@@ -35,6 +35,15 @@ func init() {
 		"./tests", "TestFailedLocalWriteIsNoDamageOfTheSource", "ignores the failed write")
 	register("failed-read-repeated", "admin/backup/chunk_copies.go", "if isOutage(cursor.failure) || errors", "if false && errors",
 		backupPackage, "TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies", "was repeated")
+	const archivePackage = "./internal/storage/archive"
+	register("unreadable-is-no-damage", "storage/archive/unreadable.go", "return &confirmingBucket{Bucket: bucket, unreadableBlocks: map[string][]int64{}}", "return bucket",
+		backupPackage, "TestBackupReplacesAnUnreadableObjectAndKeepsItsFile|TestUnreadableBlockOfAnIncrementCostsOnlyItsRecords", "stored bytes are unreadable")
+	register("salvage-ends-at-unreadable", "storage/archive/encoding.go", "if isUnreadable || errors", "if errors",
+		archivePackage, "TestUnreadableBlocksCostOnlyTheirOwnBytes", "readable bytes are lost")
+	register("read-outage-moves-object", "storage/archive/backup_repair.go", "d.createVerifiedObject(ctx, probeName, []byte(name)), ", "",
+		backupPackage, "TestTransientReadErrorMovesNoObject", "an object was moved")
+	register("readable-object-moved", "storage/archive/backup_repair.go", "errors.Is(cause, objectstore.ErrUnreadable)", "false",
+		backupPackage, "TestTransientReadErrorMovesNoObject", "an object was moved")
 	register("shares-unknown-attester", "storage/archive/shared_attestations.go", "case err != nil || !checksChunk:\n\t\t\t\t\treturn err", "case err != nil || !checksChunk:\n\t\t\t\t\treturn nil",
 		"./tests", "TestRestoreSharesNoChunkThatALaterMemberAttested", "Not equal")
 	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.lastVersion >= firstRead", "false",

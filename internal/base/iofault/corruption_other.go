@@ -1,0 +1,7 @@
+//go:build !linux
+
+package iofault
+
+import "syscall"
+
+var corruptionErrors = []error{syscall.EBADMSG}
