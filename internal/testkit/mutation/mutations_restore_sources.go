@@ -37,7 +37,7 @@ func init() {
 		backupPackage, "TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies", "was repeated")
 	const archivePackage = "./internal/storage/archive"
 	register("unreadable-is-no-damage", "storage/archive/unreadable.go", "return &confirmingBucket{Bucket: bucket, unreadableBlocks: map[string][]int64{}}", "return bucket",
-		backupPackage, "TestBackupReplacesAnUnreadableObjectAndKeepsItsFile|TestUnreadableBlockOfAnIncrementCostsOnlyItsRecords", "stored bytes are unreadable")
+		backupPackage, "TestBackupReplacesAnUnreadableObjectAndKeepsItsFile", "stored bytes are unreadable")
 	register("salvage-ends-at-unreadable", "storage/archive/encoding.go", "if isUnreadable || errors", "if errors",
 		archivePackage, "TestUnreadableBlocksCostOnlyTheirOwnBytes", "readable bytes are lost")
 	register("read-outage-moves-object", "storage/archive/backup_repair.go", "d.createVerifiedObject(ctx, probeName, []byte(name)), ", "",
