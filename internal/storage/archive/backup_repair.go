@@ -48,11 +48,12 @@ func (d Destination) Quarantine(ctx context.Context, name string, cause error) e
 		}
 		return d.bucket.DeleteObject(ctx, name)
 	})
-	if errors.Is(err, objectstore.ErrNotFound) {
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
 		return nil
-	} else if errors.Is(err, ErrDamaged) {
+	case errors.Is(err, ErrDamaged):
 		return fmt.Errorf("move object %q away (%s): %s", name, cause.Error(), err.Error())
-	} else if err != nil {
+	case err != nil:
 		return fmt.Errorf("move object %q away (%s): %w", name, cause.Error(), err)
 	}
 	d.ReportRepair(fmt.Sprintf("moved %s to %s: %v", name, evidenceName, cause))
