@@ -7,7 +7,8 @@
 **Cause.** Every check of a leader took any commit for progress, and its limits grew with the commit latency that the backlog caused.
 
 **Fix.** A `SaturationMonitor` times one proposal at a time, from the leader's own sync, together with the bytes ahead of it. If such backlogs drain at less than 64 KiB/s for the stall timeout,
-the leader asks for an election, with the limits of its latency without a queue. An overload of faster links exceeds that rate, and one of the disks delays the leader's sync too.
+the leader asks for an election, with the limits of its latency without a queue. An overload of faster links exceeds that rate, and one of its own disk delays its sync too.
+Slow followers needed [a further condition](bug-slow_follower_disk_counts_as_saturated_links.md).
 
 **Tests.** The case and `TestOnlyALeaderWithSaturatedLinksIsReplaced`. In three runs of the case, writes resumed 7 to 9 s after the links slowed down.
 

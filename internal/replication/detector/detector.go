@@ -60,6 +60,8 @@ const (
 	FlagUncommittedTerm
 	// FlagHoldsWrites marks a node whose clients wait for the leader's answer to a write.
 	FlagHoldsWrites
+	// FlagFastLog marks a node whose last and current log writes are within maxFastLogLatency.
+	FlagFastLog
 )
 
 // RequestsElection reports whether the sender is a leader that should be replaced.
@@ -86,6 +88,7 @@ type Detector struct {
 	resignedUntil  time.Time
 	bulkProposedAt time.Time
 	diskBackoff    stalledDiskBackoff
+	logLatency     logLatencyMeter
 
 	leader leaderMonitor
 	quorum quorumMonitor
@@ -102,7 +105,9 @@ type peer struct {
 	// link and flags are maintained while this node leads.
 	link  linkMonitor
 	flags Flags
-	probe pathProbe
+	// healthySince is the start of the time in which the peer has explained no delay of a commit, or zero.
+	healthySince time.Time
+	probe        pathProbe
 }
 
 // New returns the detector of a node that knows no leader. SetMembership must follow.
@@ -220,6 +225,9 @@ func (d *Detector) GetReport() Report {
 	if d.holdsWrites {
 		report.Flags |= FlagHoldsWrites
 	}
+	if d.logLatency.isFast(d.round.now) {
+		report.Flags |= FlagFastLog
+	}
 	if d.quorum.isHealthy {
 		report.Flags |= FlagHealthyMajority
 	}
@@ -241,6 +249,7 @@ func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report 
 		}
 	} else if member := d.findPeer(peerID); member != nil && d.isLeading() {
 		member.flags = report.Flags
+		member.updateHealth(d.round.now)
 		if report.Interval == 0 {
 			report.Interval = d.GetHeartbeatInterval()
 		}

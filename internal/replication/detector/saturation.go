@@ -12,12 +12,12 @@ const (
 	minBacklogBytes  = 16 << 10
 	minQueueDelay    = time.Second
 	queueDelayFactor = 4
-	// A successor whose links have never been fast may share the cause of its predecessor's stall, and waits this long instead.
+	// After a request for an election, all nodes may share the cause. Until its links have been fast, a leader then waits this long instead.
 	sharedSaturationTimeout = 5 * time.Minute
 )
 
 // SaturationMonitor finds that a leader commits only at the rate of links below minLinkBytesPerSecond, for one leadership.
-// An overload of anything else commits faster than that, or delays the leader's own syncs too.
+// Any other cause commits faster than that, delays the leader's own syncs too, or leaves no majority of healthy followers.
 type SaturationMonitor struct {
 	detector    *Detector
 	sample      proposalSample
@@ -79,10 +79,11 @@ func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
 	if !isQueued || now.Sub(m.saturatedSince) < timeout {
 		return NotSlow
 	}
-	m.saturatedSince = time.Time{}
+	m.saturatedSince, m.mayShareCause = time.Time{}, true
 	d.resignAfterStall()
-	// The election does not wait in this leader's queues, so its limits follow the latency without them.
-	d.commitLatency, d.latencyHistory.lastSample = m.minLatency, m.minLatency
+	// The election does not wait in this leader's queues, but it does wait for the syncs of the healthy followers.
+	latency := max(m.minLatency, maxFastLogLatency)
+	d.commitLatency, d.latencyHistory.lastSample = latency, latency
 	return SaturatedLinks
 }
 
@@ -99,7 +100,7 @@ func (m *SaturationMonitor) completeSample() {
 
 func (m *SaturationMonitor) isSampleQueued() bool {
 	sample := &m.sample
-	if sample.syncedAt.IsZero() || sample.backlogBytes < minBacklogBytes {
+	if sample.syncedAt.IsZero() || sample.backlogBytes < minBacklogBytes || !m.detector.hasHealthyFollowerMajority(sample.proposedAt) {
 		return false
 	}
 	delay, baseLatency := m.detector.round.now.Sub(sample.syncedAt), max(m.minLatency, sample.syncedAt.Sub(sample.proposedAt))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
 )
 
 func TestOnlyALeaderWithSaturatedLinksIsReplaced(t *testing.T) {
@@ -42,6 +44,45 @@ func TestOnlyALeaderWithSaturatedLinksIsReplaced(t *testing.T) {
 			c.LimitLinkRate(0)
 			c.RunFor(test.duration) // The queued messages arrive.
 			commitWrites(c.WaitUntilReady(c.Nodes...), 1)
+			c.CheckInvariants()
+		})
+	}
+}
+
+func TestSlowFollowerDisksDoNotCountAsSaturatedLinks(t *testing.T) {
+	t.Parallel()
+	// Each sync of a follower takes 1.5 s.
+	const writeInterval, writesPerSync, syncCount = 100 * time.Millisecond, 15, 20
+	for name, test := range map[string]struct{ nodeCount, stoppedCount int }{
+		"one stopped and one slow": {3, 1},
+		"two slow":                 {3, 0},
+		"four slow":                {5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startLedCluster(t, Config{NodeCount: test.nodeCount, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+			c.RunFor(time.Second)
+			leader, followers := c.Nodes[0], c.Nodes[1+test.stoppedCount:]
+			for _, node := range c.Nodes[1:][:test.stoppedCount] {
+				node.KillProcess()
+			}
+			for _, node := range followers {
+				node.HoldStage(stage.Log)
+			}
+			for index := range syncCount * writesPerSync {
+				leader.SubmitRequests(NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 2000))))
+				if index%writesPerSync == writesPerSync-1 {
+					for _, node := range followers {
+						node.RunNextTask(stage.Log)
+					}
+				}
+				c.RunFor(writeInterval)
+				require.Zero(t, c.Coverage["log: asking the followers for an election"], "the number of requests for an election")
+			}
+			for _, node := range followers {
+				node.ReleaseStage(stage.Log)
+			}
+			commitWrites(leader, 1)
 			c.CheckInvariants()
 		})
 	}
