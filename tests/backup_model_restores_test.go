@@ -47,7 +47,7 @@ func (m *backupModel) restoreDuringBackup() {
 		return
 	}
 	m.writeKeys()
-	backUpWithRestores(m.ctx, m.t, m.cluster, m.location, m.random.IntN(2) == 0, backup.RestoreOptions{Target: backup.Target{AcceptMissingHistory: m.mayLackHistory}}, m.backedUp.getLastVersion())
+	backUpWithRestores(m.ctx, m.t, m.cluster, m.location, m.random.IntN(2) == 0, backup.RestoreOptions{Target: backup.Target{AcceptMissingHistory: m.mayLackHistory()}}, m.backedUp.getLastVersion())
 	m.backedUp = slices.Clone(m.history)
 	m.requireRestorable(m.history)
 }

@@ -81,8 +81,8 @@ type backupModel struct {
 	backedUp modelHistory
 	// isArchiveDamaged is set once pruned records may be unavailable.
 	isArchiveDamaged bool
-	// mayLackHistory is set from damage to location until a backup without --skip-history has repaired it.
-	mayLackHistory bool
+	// damagedHistory is a ledger's directory in a location, from damage to its chunks until a backup without --skip-history.
+	damagedHistory string
 	// highestTerm is that of any ledger so far, also an abandoned one.
 	highestTerm ledger.Term
 	// hasExtendedSteps adds repeated restores, restores during a backup and --skip-history, which change the sequence of a seed.
@@ -175,9 +175,17 @@ func (m *backupModel) tryCommand(ctx context.Context, arguments ...string) ([]by
 	return output, nil
 }
 
+func (m *backupModel) getLedgerDirectory() string {
+	return filepath.Join(m.location, m.loadGenesis().LedgerID)
+}
+
+func (m *backupModel) mayLackHistory() bool {
+	return m.damagedHistory == m.getLedgerDirectory()
+}
+
 // addConsentFlag lets a restore give up earlier records only while the damage of the location is unrepaired.
 func (m *backupModel) addConsentFlag(arguments []string) []string {
-	if m.mayLackHistory && arguments[0] == "restore" && arguments[1] == m.location && !slices.Contains(arguments, "--skip-history") {
+	if m.mayLackHistory() && arguments[0] == "restore" && arguments[1] == m.location && !slices.Contains(arguments, "--skip-history") {
 		return append(arguments, "--accept-missing-history")
 	}
 	return arguments
@@ -228,7 +236,9 @@ func (m *backupModel) backUp() {
 		m.location, m.backedUp = m.t.TempDir(), nil
 		return
 	}
-	m.backedUp, m.mayLackHistory = slices.Clone(m.history), m.mayLackHistory && slices.Contains(arguments, "--skip-history")
+	if m.backedUp = slices.Clone(m.history); !slices.Contains(arguments, "--skip-history") {
+		m.damagedHistory = ""
+	}
 	m.requireRestorable(m.history)
 	if !slices.Contains(arguments, "--skip-history") {
 		runCommand(m.ctx, m.t, "audit", "verify", "--archive", m.location, "--trust", m.cluster.TrustPath)
@@ -252,12 +262,14 @@ func (m *backupModel) damageBackup() {
 		return
 	}
 	// Once the record of the last run is lost too, nothing shows that the newest records are missing.
-	paths := slices.DeleteFunc(listFiles(m.t, filepath.Join(m.location, m.loadGenesis().LedgerID)), func(path string) bool {
+	paths := slices.DeleteFunc(listFiles(m.t, m.getLedgerDirectory()), func(path string) bool {
 		return strings.Contains(path, "/runs/") || strings.Contains(path, "/damaged/")
 	})
-	m.damageFiles(paths, 1+m.random.IntN(4))
+	damagedPaths := m.damageFiles(paths, 1+m.random.IntN(4))
 	_ = m.tryLastBackup()
-	m.mayLackHistory = true
+	if slices.ContainsFunc(damagedPaths, func(path string) bool { return strings.HasSuffix(path, ".chunk") }) {
+		m.damagedHistory = m.getLedgerDirectory()
+	}
 	if m.random.IntN(2) == 0 {
 		m.writeKeys()
 	}
@@ -271,7 +283,7 @@ func (m *backupModel) loadGenesis() *ledger.Genesis {
 }
 
 // damageFiles selects a directory first, so that the rare kinds of files are damaged too.
-func (m *backupModel) damageFiles(paths []string, count int) {
+func (m *backupModel) damageFiles(paths []string, count int) (damagedPaths []string) {
 	var directories []string
 	for _, path := range paths {
 		directories = append(directories, filepath.Dir(path))
@@ -283,7 +295,9 @@ func (m *backupModel) damageFiles(paths []string, count int) {
 		path, kind := siblings[m.random.IntN(len(siblings))], damageKinds[m.random.IntN(len(damageKinds))]
 		m.t.Logf("%s %s", kind, path)
 		damageFile(m.t, kind, path, siblings[m.random.IntN(len(siblings))], m.random.Float64())
+		damagedPaths = append(damagedPaths, path)
 	}
+	return damagedPaths
 }
 
 func (m *backupModel) interruptBackup() {
@@ -450,7 +464,8 @@ func (m *backupModel) recoverCluster() {
 		// Without the first records, only a store is sure to have the state.
 		command = append(command, "--accept-unsigned-state")
 	}
-	if m.archiveLocation != "" {
+	// recover refuses a location without any object, which a new cluster's archive may still be.
+	if m.archiveLocation != "" && len(listFiles(m.t, m.archiveLocation)) > 0 {
 		command = append(command, "--history", m.archiveLocation)
 	}
 	m.replaceCluster(command)
