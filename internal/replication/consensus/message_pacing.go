@@ -3,7 +3,9 @@ package consensus
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/detector"
@@ -25,6 +27,8 @@ type pacedFollower struct {
 	noticeDueAt time.Time
 	// The follower was sent notifiedIndex as the commit index, and its clients know of answeredIndex.
 	notifiedIndex, answeredIndex uint64
+	// firstSentIndex is that of the first entry in the last append with entries.
+	firstSentIndex uint64
 }
 
 func (l *leadership) getPacedFollower(id ledger.NodeID) *pacedFollower {
@@ -53,6 +57,7 @@ func (n *Node) withholdMessage(message *raftpb.Message) bool {
 			follower.notice = message
 			return true
 		}
+		n.omitRepeatedEntries(follower, message)
 		follower.notice, follower.notifiedIndex, follower.appendSentAt = nil, message.GetCommit(), n.now
 	case raftpb.MsgHeartbeat:
 		recentAt := n.now.Add(-n.detector.GetHeartbeatInterval())
@@ -67,6 +72,23 @@ func (n *Node) withholdMessage(message *raftpb.Message) bool {
 		n.sendDeferredNotice(follower)
 	}
 	return false
+}
+
+// omitRepeatedEntries empties a repeated probe. Raft repeats one with the whole backlog after each response to a heartbeat, and
+// the copies would fill a slow link. If the first copy is lost, the response to an empty one ends the probing, and Raft sends the entries.
+func (n *Node) omitRepeatedEntries(follower *pacedFollower, message *raftpb.Message) {
+	if len(message.Entries) == 0 {
+		return
+	}
+	if firstIndex := message.Entries[0].GetIndex(); firstIndex != follower.firstSentIndex {
+		follower.firstSentIndex = firstIndex
+		return
+	}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == message.GetTo() && progress.State == tracker.StateProbe {
+			message.Entries = nil
+		}
+	})
 }
 
 func (n *Node) sendDeferredNotice(follower *pacedFollower) {

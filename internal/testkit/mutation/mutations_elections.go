@@ -59,6 +59,8 @@ func init() {
 			replaceText("replication/detector/saturation.go", "m.mayShareCause = time.Time{}, true", "m.mayShareCause = time.Time{}, false")),
 		newElectionUnitMutation("elections/saturation-shortens-election-limits", "./internal/replication/detector", "TestSaturatedLeaderLeavesTimeForSyncsAndDelaysItsSecondRequest", "the commit latency for the election",
 			replaceText("replication/detector/saturation.go", "max(m.minLatency, maxFastLogLatency)", "m.minLatency")),
+		newSimulationMutation("elections/probes-repeat-the-backlog", "TestProbesDoNotRepeatTheBacklogOnASlowLink", "the most copies of an entry",
+			replaceText("replication/consensus/message_pacing.go", "n.omitRepeatedEntries(follower, message)", "")),
 		newSimulationMutation("elections/uncertain-refusal-is-final", "TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown", "should not be in err chain",
 			replaceText("replication/replica/upgrade.go", "r.consensus.HasUnheardVoter()", "false")),
 		newElectionUnitMutation("elections/handshake-is-not-measured", "./internal/network/transport", "TestPeersConnectIfTheHandshakeExceedsItsTimeout", "both nodes are connected",

@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 )
@@ -86,4 +89,32 @@ func TestSlowFollowerDisksDoNotCountAsSaturatedLinks(t *testing.T) {
 			c.CheckInvariants()
 		})
 	}
+}
+
+func TestProbesDoNotRepeatTheBacklogOnASlowLink(t *testing.T) {
+	t.Parallel()
+	const writeCount = 30
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20, MaxContactInterval: 50 * time.Millisecond})
+	leader, follower := c.Nodes[0], c.Nodes[1]
+	c.Nodes[2].KillProcess()
+	c.LimitLinkRate(50_000, follower)
+	// The follower rejects the append after the lost ones, so the leader probes it.
+	loss := c.DropMessages(To(follower), OfType(raftpb.MsgApp))
+	for index := range writeCount {
+		leader.SubmitRequests(NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 4000))))
+		c.RunFor(10 * time.Millisecond)
+	}
+	loss.Remove()
+	appends := c.WatchMessages(To(follower), WithEntries())
+	c.RunFor(5 * time.Second)
+	copyCounts := map[uint64]int{}
+	for _, message := range appends.Matched {
+		for _, entry := range message.Raft.Entries {
+			copyCounts[entry.GetIndex()]++
+		}
+	}
+	require.GreaterOrEqual(t, len(copyCounts), writeCount)
+	require.Equal(t, 1, slices.Max(slices.Collect(maps.Values(copyCounts))), "the most copies of an entry")
+	commitWrites(leader, 1)
+	c.CheckInvariants()
 }
