@@ -39,8 +39,7 @@ type ledgerCopies struct {
 	genesis *ledger.Genesis
 	// copies is in order of first version, and then of preference.
 	copies []chunkCopy
-	// logs each return the frame of a version from a write-ahead log, or nil.
-	logs []func(ledger.Version) []byte
+	logs   []frameFinder
 	// prefersLogs takes a record from a log that has the same ID, even if a chunk has a valid frame.
 	prefersLogs bool
 }
@@ -178,13 +177,16 @@ func (l *ledgerCopies) readChunk(ctx context.Context, header *ledger.ChunkHeader
 		}
 	}()
 	for !merger.isSealed && merger.builder.GetLastID().Version < last && merger.addNextFrame() {
-		err := ctx.Err()
+		err := cmp.Or(ctx.Err(), merger.logFailure)
 		if err == nil && visit != nil {
 			err = visit(merger.frame, merger.builder.GetNextHeader())
 		}
 		if err != nil {
 			return chunkEnd{}, err
 		}
+	}
+	if merger.logFailure != nil {
+		return chunkEnd{}, merger.logFailure
 	}
 	version := merger.builder.GetLastID().Version
 	end := chunkEnd{builder: merger.builder, isSealed: merger.isSealed || !merger.builder.IsEmpty() && len(l.listCopies(version+1)) > 0}
@@ -202,17 +204,25 @@ func (l *ledgerCopies) readChunk(ctx context.Context, header *ledger.ChunkHeader
 // chunkMerger takes each frame of one chunk from the first copy that has it.
 type chunkMerger struct {
 	cursors []*copyCursor
-	logs    []func(ledger.Version) []byte
+	logs    []frameFinder
 	builder *ledger.ChunkBuilder
 	// frame is the last one that builder has added, or empty.
 	frame                 []byte
 	isSealed, prefersLogs bool
+	// logFailure is the first failed read of a log. It ends the merge.
+	logFailure error
+}
+
+func (m *chunkMerger) readLoggedFrame(findFrame frameFinder, version ledger.Version) []byte {
+	frame, err := findFrame(version)
+	m.logFailure = cmp.Or(m.logFailure, err)
+	return frame
 }
 
 // selectFrame returns stored, or a log's version of that record.
 func (m *chunkMerger) selectFrame(stored []byte) []byte {
 	for index := 0; m.prefersLogs && index < len(m.logs); index++ {
-		if logged := m.logs[index](getFrameID(stored).Version); logged != nil && getFrameID(logged) == getFrameID(stored) {
+		if logged := m.readLoggedFrame(m.logs[index], getFrameID(stored).Version); logged != nil && getFrameID(logged) == getFrameID(stored) {
 			return logged
 		}
 	}
@@ -250,10 +260,10 @@ func (m *chunkMerger) addCopiedFrame(cursor *copyCursor) bool {
 func (m *chunkMerger) addLoggedFrame() bool {
 	previousID := m.builder.GetLastID()
 	for _, findFrame := range m.logs {
-		if logged := findFrame(previousID.Version); logged != nil && getFrameID(logged) != previousID {
+		if logged := m.readLoggedFrame(findFrame, previousID.Version); logged != nil && getFrameID(logged) != previousID {
 			continue
 		}
-		if frame := findFrame(previousID.Version + 1); frame != nil && getFrameID(frame).Term >= previousID.Term {
+		if frame := m.readLoggedFrame(findFrame, previousID.Version+1); frame != nil && getFrameID(frame).Term >= previousID.Term {
 			if m.isSealed = !m.builder.HasCapacity(len(frame)); m.isSealed || m.builder.AddFrame(frame) != nil {
 				return false
 			}

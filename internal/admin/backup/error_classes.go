@@ -14,7 +14,7 @@ import (
 // partial state may then replace what the source holds. A device error is this host's, unless the
 // reader of the source has passed it through objectstore.MarkUnreadable.
 func isOutage(err error) bool {
-	return objectstore.IsRequestFailure(err) || iofault.IsEnvironmentError(err)
+	return objectstore.IsRequestFailure(err) || iofault.IsEnvironmentError(err) || errors.Is(err, errLogReadFailed)
 }
 
 // isDamage reports whether err is a verdict on bytes that were read, or on a missing object.

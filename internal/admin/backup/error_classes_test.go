@@ -126,11 +126,11 @@ func TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies(t *testing.T) 
 			copies := &ledgerCopies{genesis: source.genesis, copies: []chunkCopy{newCopy(chunk.name, content, len(chunk.content))}}
 			// Only the failing copy has the last frames.
 			if usesLog {
-				copies.logs = append(copies.logs, func(version ledger.Version) []byte {
+				copies.logs = append(copies.logs, func(version ledger.Version) ([]byte, error) {
 					if version == 0 || version > chunk.name.LastVersion-2 {
-						return nil
+						return nil, nil
 					}
-					return source.frames[version-1]
+					return source.frames[version-1], nil
 				})
 			} else {
 				copies.addCopies(newCopy(ledger.ChunkName{FirstVersion: 1}, strings.NewReader(string(chunk.content)), len(chunk.content)*3/4))
@@ -141,4 +141,24 @@ func TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies(t *testing.T) 
 			require.Equal(t, 1, content.failureCount, "the failed read was repeated")
 		}
 	}
+}
+
+func TestFailedReadOfAnIntactLogIsNoMissingRecord(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	survivor, err := openSurvivor(t.Context(), source.writeLoggingSurvivor(1, loggedWrite{2, "only in the log"}), source.genesis)
+	require.NoError(t, err)
+	require.NoError(t, survivor.log.Close()) // Each further read fails.
+	copies := &ledgerCopies{genesis: source.genesis, copies: survivor.chunks, logs: []frameFinder{survivor.newFrameFinder(survivor.LastID.Version)}}
+	_, err = mergeLedger(t.Context(), copies, t.TempDir(), 1, survivor.LastID.Version)
+	require.ErrorIs(t, err, os.ErrClosed, "the failed read ends the ledger")
+	require.True(t, isOutage(err))
+}
+
+func TestFailedReadOfAnIdentityIsNoDamage(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	directory := source.writeLoggingSurvivor(0)
+	path := filepath.Join(directory, "identity.json")
+	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(path, path)))
+	_, err := source.recoverDirectories(RecoverOptions{AcceptLoss: true}, directory)
+	require.ErrorIs(t, err, syscall.ELOOP)
 }

@@ -151,7 +151,7 @@ func (r *recovery) checkEmptyHistory(ctx context.Context, index int) error {
 
 // preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.
 func (r *recovery) preferCopiesOf(preferredIndex int) {
-	r.copies = &ledgerCopies{genesis: r.Genesis, logs: []func(ledger.Version) []byte{r.findGenesisFrame}}
+	r.copies = &ledgerCopies{genesis: r.Genesis, logs: []frameFinder{r.findGenesisFrame}}
 	for index, survivor := range r.candidates {
 		r.copies.addCopies(r.candidates[(preferredIndex+index)%len(r.candidates)].chunks...)
 		// A later leader may have replaced the uncommitted entries of any log but the first.
@@ -163,12 +163,12 @@ func (r *recovery) preferCopiesOf(preferredIndex int) {
 }
 
 // findGenesisFrame supplies the one record that is in no log.
-func (r *recovery) findGenesisFrame(version ledger.Version) []byte {
+func (r *recovery) findGenesisFrame(version ledger.Version) ([]byte, error) {
 	if version != r.Genesis.GetID().Version {
-		return nil
+		return nil, nil
 	}
 	record := r.Genesis.GetRecord()
-	return record.AppendFrame(nil)
+	return record.AppendFrame(nil), nil
 }
 
 // loadNewestState keeps fewer records than the survivors show only with AcceptLoss.

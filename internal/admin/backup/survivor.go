@@ -49,6 +49,9 @@ type Survivor struct {
 func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis) (*Survivor, error) {
 	s := &Survivor{Directory: directory}
 	identityErr := s.readIdentity(genesis)
+	if isOutage(objectstore.MarkUnreadable(identityErr)) {
+		return s, identityErr
+	}
 	if err := cmp.Or(checkStopped(directory), s.readLedger(ctx, genesis)); err != nil {
 		return s, err
 	}

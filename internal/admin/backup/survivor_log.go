@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -124,27 +125,34 @@ func splitFrames(batch *transaction.Batch) (frames [][]byte) {
 	return frames
 }
 
-// newFrameFinder returns a function that reads a frame, through version last, from the log. It returns nil if the log lacks it.
-func (s *Survivor) newFrameFinder(last ledger.Version) func(ledger.Version) []byte {
+// frameFinder returns the frame of a version from a write-ahead log, or nil if the log lacks it.
+type frameFinder func(ledger.Version) ([]byte, error)
+
+// errLogReadFailed is no damage, because readLog has read and verified each entry.
+var errLogReadFailed = errors.New("an intact log entry could not be read again")
+
+// newFrameFinder reads the frames through version last.
+func (s *Survivor) newFrameFinder(last ledger.Version) frameFinder {
 	var first ledger.Version
 	var page [][]byte
-	return func(version ledger.Version) []byte {
+	return func(version ledger.Version) ([]byte, error) {
 		index := sort.Search(len(s.batches), func(index int) bool { return s.batches[index].lastID.Version >= version })
 		if version > last || index == len(s.batches) || version < s.batches[index].firstVersion {
-			return nil
+			return nil, nil
 		}
 		if version < first || version-first >= ledger.Version(len(page)) {
 			first, page = s.batches[index].firstVersion, nil
-			// After a failure the page is empty, and the caller reports the missing record.
-			_ = visitEntries(s.selectEntries(s.batches[index].position.Index)[:1], func(_ cluster.LogPosition, batch *transaction.Batch) error {
+			if err := visitEntries(s.selectEntries(s.batches[index].position.Index)[:1], func(_ cluster.LogPosition, batch *transaction.Batch) error {
 				page = splitFrames(batch)
 				return nil
-			})
+			}); err != nil {
+				return nil, fmt.Errorf("survivor %s: %w: %w", s.Directory, errLogReadFailed, err)
+			}
 		}
 		if version-first >= ledger.Version(len(page)) {
-			return nil
+			return nil, nil
 		}
-		return page[version-first]
+		return page[version-first], nil
 	}
 }
 

@@ -35,6 +35,8 @@ func init() {
 		"./tests", "TestFailedLocalWriteIsNoDamageOfTheSource", "ignores the failed write")
 	register("failed-read-repeated", "admin/backup/chunk_copies.go", "if isOutage(cursor.failure) || errors", "if false && errors",
 		backupPackage, "TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies", "was repeated")
+	register("failed-log-read-ignored", "admin/backup/chunk_copies.go", "m.logFailure = cmp.Or(m.logFailure, err)", "_ = err",
+		backupPackage, "TestFailedReadOfAnIntactLogIsNoMissingRecord", "the failed read ends the ledger")
 	const archivePackage = "./internal/storage/archive"
 	register("unreadable-is-no-damage", "storage/archive/unreadable.go", "return &confirmingBucket{Bucket: bucket, unreadableBlocks: map[string][]int64{}}", "return bucket",
 		backupPackage, "TestBackupReplacesAnUnreadableObjectAndKeepsItsFile", "stored bytes are unreadable")
