@@ -178,7 +178,8 @@ func NewArchiver(options Options) *Archiver {
 	if options.PollInterval == 0 {
 		options.PollInterval = defaultPollInterval
 	}
-	a := &Archiver{options: options, archive: NewWithAncestors(options.Bucket, options.Genesis), alarms: map[alarmKey]string{}, failures: map[string]error{}}
+	bucket := newProbingBucket(options.Bucket, options.Genesis.LedgerID)
+	a := &Archiver{options: options, archive: NewWithAncestors(bucket, options.Genesis), alarms: map[alarmKey]string{}, failures: map[string]error{}}
 	a.damagedFiles = map[ledger.Version]SnapshotFile{}
 	a.uploadedChunks.maxCount, a.lag.maxLag = maxUnattestedUploadCount, options.MaxLag
 	a.archive.isOwn = true

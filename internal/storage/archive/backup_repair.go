@@ -63,8 +63,7 @@ func (d Destination) Quarantine(ctx context.Context, name string, cause error) e
 // moveUnreadableObject keeps the object itself, of which a copy would lack bytes. It requires
 // that the object is still unreadable after a new one was read, since every read fails in an outage.
 func (d Destination) moveUnreadableObject(ctx context.Context, name, evidenceName string) error {
-	probeName := evidenceName + ".probe"
-	if err := errors.Join(d.createVerifiedObject(ctx, probeName, []byte(name)), d.bucket.DeleteObject(ctx, probeName)); err != nil {
+	if err := probeReads(ctx, d.bucket, d.ledgerID); err != nil {
 		return err
 	}
 	if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, io.Discard); !isConfirmedUnreadable(err) {

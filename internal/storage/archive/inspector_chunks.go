@@ -42,10 +42,14 @@ func (i *inspector) inspectChunks(ctx context.Context, sealedVersion ledger.Vers
 		})
 		i.hasInspected.Store(true)
 		name, isLocal := i.Chunks.FindSealedChunk(next)
-		if defect == nil || !isLocal || next == repaired || name.LastVersion > i.GetCheckpointVersion() {
+		if defect == nil || next == repaired || name.LastVersion > i.GetCheckpointVersion() {
 			return nil
 		}
-		if err := i.chunks.archiveChunk(ctx, name); err != nil {
+		if !isLocal {
+			if hasStored, err := i.chunks.archiveDetachedChunks(ctx, next); !hasStored || err != nil {
+				return err
+			}
+		} else if err := i.chunks.archiveChunk(ctx, name); err != nil {
 			return ignoreDamage(err)
 		}
 	}

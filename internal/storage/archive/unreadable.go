@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"sync"
 
@@ -19,7 +21,9 @@ const maxRetriedBlockCount = 4
 // confirmingBucket repeats a read that fails with objectstore.ErrUnreadable, and adds ErrDamaged if every attempt fails.
 type confirmingBucket struct {
 	objectstore.Bucket
-	mutex sync.Mutex
+	// probeDirectory, unless empty, makes each verdict wait for probeReads there.
+	probeDirectory string
+	mutex          sync.Mutex
 	// unreadableBlocks holds, by object name, the indexes of the blocks at which every attempt failed.
 	unreadableBlocks map[string][]int64
 }
@@ -27,6 +31,20 @@ type confirmingBucket struct {
 // ConfirmUnreadable returns a view of bucket in which a block that stays unreadable is ErrDamaged, like one with other bytes.
 func ConfirmUnreadable(bucket objectstore.Bucket) objectstore.Bucket {
 	return &confirmingBucket{Bucket: bucket, unreadableBlocks: map[string][]int64{}}
+}
+
+// newProbingBucket is ConfirmUnreadable for a node, which acts on a verdict at once, and so must rule out an outage.
+func newProbingBucket(bucket objectstore.Bucket, ledgerID string) objectstore.Bucket {
+	return &confirmingBucket{Bucket: bucket, probeDirectory: ledgerID, unreadableBlocks: map[string][]int64{}}
+}
+
+// probeReads writes, reads and deletes a new object in directory. It fails in an outage, in which every read does.
+func probeReads(ctx context.Context, bucket objectstore.Bucket, directory string) error {
+	name := path.Join(directory, "read-probe-"+rand.Text())
+	if err := objectstore.CreateSmallObject(ctx, bucket, name, []byte(name)); err != nil {
+		return err
+	}
+	return errors.Join(bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, io.Discard), bucket.DeleteObject(ctx, name))
 }
 
 // isConfirmedUnreadable reports whether err is the verdict of a confirmingBucket.
@@ -73,11 +91,21 @@ func (b *confirmingBucket) confirmFailure(ctx context.Context, name string, offs
 		if blockIndex != previousBlockIndex {
 			attempt, previousBlockIndex = 1, blockIndex
 		}
-		if b.recordFailure(name, blockIndex, attempt) {
-			return fmt.Errorf("%w: offset %d: %w", ErrDamaged, *offset, err)
-		} else if !waitForRetry(ctx, attempt) {
-			return ctx.Err()
+		if !b.recordFailure(name, blockIndex, attempt) {
+			if !waitForRetry(ctx, attempt) {
+				return ctx.Err()
+			}
+			continue
 		}
+		if b.probeDirectory != "" {
+			if probeErr := probeReads(ctx, b.Bucket, b.probeDirectory); probeErr != nil {
+				return fmt.Errorf("%w; a new object failed too: %s", err, probeErr.Error())
+			}
+			if err = request(); !errors.Is(err, objectstore.ErrUnreadable) {
+				return err
+			}
+		}
+		return fmt.Errorf("%w: offset %d: %w", ErrDamaged, *offset, err)
 	}
 }
 

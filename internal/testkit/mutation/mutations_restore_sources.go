@@ -42,10 +42,14 @@ func init() {
 		backupPackage, "TestBackupReplacesAnUnreadableObjectAndKeepsItsFile", "stored bytes are unreadable")
 	register("salvage-ends-at-unreadable", "storage/archive/encoding.go", "if isUnreadable || errors", "if errors",
 		archivePackage, "TestUnreadableBlocksCostOnlyTheirOwnBytes", "readable bytes are lost")
-	register("read-outage-moves-object", "storage/archive/backup_repair.go", "d.createVerifiedObject(ctx, probeName, []byte(name)), ", "",
+	register("read-outage-moves-object", "storage/archive/backup_repair.go", "probeReads(ctx, d.bucket, d.ledgerID)", "ctx.Err()",
 		backupPackage, "TestTransientReadErrorMovesNoObject", "an object was moved")
 	register("readable-object-moved", "storage/archive/backup_repair.go", "errors.Is(cause, objectstore.ErrUnreadable)", "false",
 		backupPackage, "TestTransientReadErrorMovesNoObject", "an object was moved")
+	register("node-takes-outage-for-damage", "storage/archive/unreadable.go", `b.probeDirectory != ""`, "false",
+		archivePackage, "TestNodeTakesOnlyASingleUnreadableObjectForDamage", "an outage is damage")
+	register("detached-copy-unused", "storage/archive/inspector_detached.go", "!name.IsSealed() ||", "true ||",
+		archivePackage, "TestDetachedLastCopyIsArchivedOnlyIfAuthentic", "the last copy is not archived")
 	register("shares-unknown-attester", "storage/archive/shared_attestations.go", "case err != nil || !checksChunk:\n\t\t\t\t\treturn err", "case err != nil || !checksChunk:\n\t\t\t\t\treturn nil",
 		"./tests", "TestRestoreSharesNoChunkThatALaterMemberAttested", "Not equal")
 	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.lastVersion >= firstRead", "false",
