@@ -87,3 +87,29 @@ func TestPeerArchivesTheChunkThatTheUploaderSkipped(t *testing.T) {
 	}
 	c.requireAllFrames(c.nodes[0])
 }
+
+func TestRunningArchiveResumesAfterAnAcceptedLossAndKeepsItsIncrements(t *testing.T) {
+	c := newTestCluster(t, 4096, 100)
+	node := c.nodes[0]
+	for node.Chunks.CountSealedChunks() == 0 {
+		c.commitSigned(3)
+		require.NoError(t, node.Chunks.Sync())
+	}
+	c.commitSigned(1)
+	require.NoError(t, errors.Join(node.runUntilIdle(node.archiveChunks), node.archiveRecordsAtLag(testMaxLag)))
+	expected := c.listIncrements()
+	require.NotEmpty(t, expected)
+	for range 40 {
+		c.commitSigned(5)
+	}
+	require.NoError(t, node.Chunks.Sync())
+	lost, _ := node.Chunks.FindSealedChunk(expected[0].firstVersion)
+	node.destroyLocalChunk(lost, false)
+	node.options.AcceptedLossVersion = lost.LastVersion
+	node.restartArchiver()
+	require.NoError(t, node.runUntilIdle(node.archiveChunks), "the check of the location needs the lost chunk")
+	node.inspectArchive()
+	require.Greater(t, node.getPrunableArchivedVersion(), lost.LastVersion)
+	require.NoError(t, node.runUntilIdle(newIncrementWriter(t.Context(), node.session).deleteSupersededIncrements))
+	require.Equal(t, expected, c.listIncrements(), "the last copy is deleted")
+}

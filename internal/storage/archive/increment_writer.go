@@ -188,7 +188,7 @@ func (w *incrementWriter) deleteSupersededIncrements(ctx context.Context) (hasMo
 	}
 	for _, stored := range increments {
 		if err == nil && stored.lastVersion <= archived {
-			err = w.archive.bucket.DeleteObject(ctx, w.archive.getIncrementName(stored))
+			err = w.deleteUnlessLastCopy(ctx, stored)
 		}
 	}
 	if err == nil {

@@ -45,7 +45,8 @@ func TestDetachedLastCopyIsArchivedOnlyIfAuthentic(t *testing.T) {
 				stale.requireAlarm("no chunk holds")
 			} else {
 				require.Equal(t, expected[lost[0]], c.readFile(c.getChunkPath(lost[0])))
-				require.Empty(t, scrubAll(stale))
+				require.NoError(t, stale.runUntilIdle(newScrubber(t.Context(), stale.session).scrubNextObject))
+				require.Empty(t, stale.GetStatus().Alarms)
 			}
 		}
 	}

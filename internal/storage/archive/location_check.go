@@ -206,6 +206,9 @@ func (s *session) compareRoot(ctx context.Context, stored ledger.Checkpoint) err
 		return err
 	}
 	root, err := s.Chunks.GetRootHash(stored.Version)
+	if s.isAcceptedLoss(stored.Version, err) {
+		return nil
+	}
 	if err == nil && root != stored.Root {
 		err = fmt.Errorf("%w: the archive has root %s at version %d, and this node has %s", ErrOtherHistory, stored.Root, stored.Version, root)
 	}
@@ -221,7 +224,9 @@ func (s *session) compareIncrementEnd(ctx context.Context, stored increment) err
 		return nil
 	}
 	expected, err := s.Chunks.ReadFrames(stored.lastVersion, 1)
-	if err != nil {
+	if s.isAcceptedLoss(stored.lastVersion, err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if actual, err := s.archive.readContentEnd(ctx, name, stored.sizeBytes, len(expected)); err != nil || bytes.Equal(actual, expected) {

@@ -50,6 +50,13 @@ func init() {
 		archivePackage, "TestNodeTakesOnlyASingleUnreadableObjectForDamage", "an outage is damage")
 	register("detached-copy-unused", "storage/archive/inspector_detached.go", "!name.IsSealed() ||", "true ||",
 		archivePackage, "TestDetachedLastCopyIsArchivedOnlyIfAuthentic", "the last copy is not archived")
+	const resumeTest = "TestRunningArchiveResumesAfterAnAcceptedLossAndKeepsItsIncrements"
+	register("skipped-increments-deleted", "storage/archive/accepted_loss.go", "stored.firstVersion <= w.options.AcceptedLossVersion", "false",
+		archivePackage, resumeTest, "the last copy is deleted")
+	register("root-needs-lost-chunk", "storage/archive/location_check.go", "s.isAcceptedLoss(stored.Version, err)", "false",
+		archivePackage, resumeTest, "needs the lost chunk")
+	register("increment-needs-lost-chunk", "storage/archive/location_check.go", "s.isAcceptedLoss(stored.lastVersion, err)", "false",
+		archivePackage, resumeTest, "needs the lost chunk")
 	register("shares-unknown-attester", "storage/archive/shared_attestations.go", "case err != nil || !checksChunk:\n\t\t\t\t\treturn err", "case err != nil || !checksChunk:\n\t\t\t\t\treturn nil",
 		"./tests", "TestRestoreSharesNoChunkThatALaterMemberAttested", "Not equal")
 	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.lastVersion >= firstRead", "false",
