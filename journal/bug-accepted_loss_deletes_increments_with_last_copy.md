@@ -6,8 +6,8 @@ Case: `accepted_loss_deletes_increments_with_last_copy`. Found by a model tester
 
 **Cause.** A skipped chunk advances the archived version, which alone decided the deletion.
 
-**Fix.** Within the setting, an increment is deleted only if a listed chunk holds its versions.
+**Fix.** Within the setting, an increment is deleted only if an [intact, attested chunk](bug-damaged_object_of_skipped_chunk_supersedes_increments.md) holds its versions.
 
 **Test.** `archive/TestRunningArchiveResumesAfterAnAcceptedLossAndKeepsItsIncrements`, and the mutation `restore-source/skipped-increments-deleted`.
 
-**Cost.** A listing for each kept increment whenever a chunk is archived, until an operator moves them away.
+**Cost.** A lookup of an attestation for each skipped chunk with increments whenever a chunk is archived, until an operator moves them away.

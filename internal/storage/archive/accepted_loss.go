@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"context"
 	"errors"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -11,6 +10,9 @@ import (
 // Within accept_loss_through, a node still archives every chunk that it can authenticate, and skips the others.
 // It attests no skipped chunk, and the pruner detaches such a file instead of deleting it. The chunk's increments stay,
 // and the check of the location passes over what it cannot compare without that chunk.
+
+// errAcceptedLoss ends a comparison with the archive that needs a lost chunk. An earlier object is compared instead.
+var errAcceptedLoss = errors.New("the local records are lost within accept_loss_through")
 
 // isAcceptedLoss reports whether err shows local damage that makes the versions through last unreadable, and AcceptedLossVersion covers both.
 // The damaged chunk may be a later one, which is needed for the authentication.
@@ -33,12 +35,9 @@ func (s *session) skipLostChunk(name ledger.ChunkName, err error) error {
 	return nil
 }
 
-// deleteUnlessLastCopy keeps an increment whose chunk the nodes have skipped.
-func (w *incrementWriter) deleteUnlessLastCopy(ctx context.Context, stored increment) error {
-	if stored.firstVersion <= w.options.AcceptedLossVersion {
-		if chunk, err := w.archive.findLastChunk(ctx, stored.firstVersion, stored.firstVersion+1); err != nil || chunk.Name.LastVersion < stored.lastVersion {
-			return err
-		}
+func ignoreAcceptedLoss(err error) error {
+	if errors.Is(err, errAcceptedLoss) {
+		return nil
 	}
-	return w.archive.bucket.DeleteObject(ctx, w.archive.getIncrementName(stored))
+	return err
 }

@@ -113,3 +113,72 @@ func TestRunningArchiveResumesAfterAnAcceptedLossAndKeepsItsIncrements(t *testin
 	require.NoError(t, node.runUntilIdle(newIncrementWriter(t.Context(), node.session).deleteSupersededIncrements))
 	require.Equal(t, expected, c.listIncrements(), "the last copy is deleted")
 }
+
+// newClusterWithIncrements returns a cluster whose archive ends with the increments of chunk next, which is sealed and has successors.
+func newClusterWithIncrements(t *testing.T, archivedCount int) (c *testCluster, next ledger.ChunkName, increments []increment) {
+	c = newTestCluster(t, 4096, 100)
+	node := c.nodes[0]
+	sealChunks := func(chunkCount int) {
+		for node.Chunks.CountSealedChunks() < chunkCount {
+			c.commitSigned(1)
+			require.NoError(t, node.Chunks.Sync())
+		}
+		c.commitSigned(1)
+	}
+	sealChunks(archivedCount)
+	require.NoError(t, errors.Join(node.runUntilIdle(node.archiveChunks), node.archiveRecordsAtLag(testMaxLag)))
+	increments = c.listIncrements()
+	require.NotEmpty(t, increments)
+	sealChunks(archivedCount + 3)
+	return c, node.Chunks.ListSealedChunks()[archivedCount], increments
+}
+
+func TestIncrementsOfASkippedChunkStayUntilAnIntactObjectHoldsThem(t *testing.T) {
+	for archivedCount := range 6 {
+		t.Run(fmt.Sprintf("archived_count=%d", archivedCount), func(t *testing.T) {
+			c, lost, increments := newClusterWithIncrements(t, archivedCount)
+			node, peer := c.nodes[0], c.nodes[1]
+			node.destroyLocalChunk(lost, false)
+			_, err := node.checkLocation(t.Context())
+			require.ErrorIs(t, err, ledger.ErrCorrupt, "a comparison with a required chunk is skipped")
+
+			node.options.AcceptedLossVersion = lost.LastVersion
+			node.restartArchiver()
+			require.NoError(t, node.runUntilIdle(node.archiveChunks), "the accepted loss fails the location check")
+			require.Equal(t, node.Chunks.GetLastSealedVersion(), node.GetStatus().ArchivedVersion)
+			deleteIncrements := func() {
+				node.inspectArchive()
+				require.NoError(t, node.runUntilIdle(newIncrementWriter(t.Context(), node.session).deleteSupersededIncrements))
+			}
+			deleteIncrements()
+			require.Equal(t, increments, c.listIncrements(), "the last copy is deleted")
+
+			require.NoError(t, peer.Chunks.Sync())
+			require.NoError(t, peer.attester.archiveChunk(t.Context(), lost))
+			c.flipByte(c.getChunkPath(lost), 1000)
+			deleteIncrements()
+			require.Equal(t, increments, c.listIncrements(), "a damaged chunk supersedes the increments")
+			c.flipByte(c.getChunkPath(lost), 1000)
+			deleteIncrements()
+			require.Empty(t, c.listIncrements())
+		})
+	}
+}
+
+func TestAcceptedLossAddsNothingToAnotherHistory(t *testing.T) {
+	first, second := newTestCluster(t, 4096, 600), newTestCluster(t, 4096, 600)
+	first.commitSnapshots(2)
+	second.commitSnapshots(2)
+	_ = second.random.Uint64() // The histories differ from here on.
+	first.commitSnapshots(6)
+	second.commitSnapshots(12)
+	archiving, node := first.nodes[0], second.nodes[0]
+	require.NoError(t, archiving.runUntilIdle(archiving.archiveChunks))
+	lost, _ := node.Chunks.FindSealedChunk(archiving.Chunks.GetLastSealedVersion())
+	require.NotEqual(t, archiving.Chunks.GetLastSealedVersion(), lost.LastVersion, "the root at a chunk's end does not need that chunk")
+	node.destroyLocalChunk(lost, false)
+	node.options.Bucket, node.options.AcceptedLossVersion = first.bucket, lost.LastVersion
+	node.restartArchiver()
+	_, err := node.checkLocation(t.Context())
+	require.ErrorIs(t, err, ErrOtherHistory, "another history is extended")
+}

@@ -79,15 +79,19 @@ func (c *historyCheck) compareRoot(objectName string, stored ledger.Checkpoint) 
 func (c *historyCheck) compareLastChunk(ctx context.Context, last StoredChunk) error {
 	for skippedCount := 0; last.Name.IsSealed(); skippedCount++ {
 		end, err := c.readChunkTrailer(ctx, last)
-		if err == nil {
-			return c.compareRoot(last.ObjectName, end)
-		} else if !errors.Is(err, ErrDamaged) || skippedCount == maxSkippedChunkCount {
+		switch {
+		case err == nil:
+			if err := c.compareRoot(last.ObjectName, end); !errors.Is(err, errAcceptedLoss) || skippedCount == maxSkippedChunkCount {
+				return ignoreAcceptedLoss(err)
+			}
+		case !errors.Is(err, ErrDamaged) || skippedCount == maxSkippedChunkCount:
 			return err
+		default:
+			if c.damagedChunks == nil {
+				c.damagedChunks = map[ledger.ChunkName]error{}
+			}
+			c.damagedChunks[last.Name] = err
 		}
-		if c.damagedChunks == nil {
-			c.damagedChunks = map[ledger.ChunkName]error{}
-		}
-		c.damagedChunks[last.Name] = err
 		first := last.Name.FirstVersion
 		if last, err = c.findLastChunk(ctx, first-min(first, 2*(last.Name.LastVersion-first+1)), first); err != nil {
 			return err
@@ -148,7 +152,7 @@ func (c *historyCheck) compareLastSnapshot(ctx context.Context) error {
 // JSON objects have no checksum, so their damage would otherwise pass for another history.
 func (c *historyCheck) confirmConflict(ctx context.Context, conflict error, stored Snapshot) error {
 	if !errors.Is(conflict, ErrOtherHistory) {
-		return conflict
+		return ignoreAcceptedLoss(conflict)
 	}
 	verifier, err := c.LoadVerifier(ctx, c.genesis)
 	if err == nil && stored.Statement != "" {

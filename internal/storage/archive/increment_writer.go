@@ -186,15 +186,42 @@ func (w *incrementWriter) deleteSupersededIncrements(ctx context.Context) (hasMo
 		end, err = w.checkLocation(ctx)
 		archived = min(archived, end.sealedVersion)
 	}
+	var verified ledger.ChunkName
+	var isIntact bool
 	for _, stored := range increments {
-		if err == nil && stored.lastVersion <= archived {
-			err = w.deleteUnlessLastCopy(ctx, stored)
+		if err != nil || stored.lastVersion > archived {
+			break
+		}
+		// The archived version also passes skipped chunks, whose increments may be the last copy.
+		mayBeSkipped := stored.firstVersion <= w.options.AcceptedLossVersion
+		if mayBeSkipped && stored.lastVersion > verified.LastVersion {
+			verified, isIntact, err = w.verifyChunkAt(ctx, stored.lastVersion)
+		}
+		if err == nil && (!mayBeSkipped || isIntact && verified.FirstVersion <= stored.firstVersion) {
+			err = w.archive.bucket.DeleteObject(ctx, w.archive.getIncrementName(stored))
 		}
 	}
 	if err == nil {
 		w.cleanedVersion = archived
 	}
 	return false, err
+}
+
+// verifyChunkAt returns the attested chunk or the gap that holds version, and whether an intact object holds those versions.
+func (w *incrementWriter) verifyChunkAt(ctx context.Context, version ledger.Version) (_ ledger.ChunkName, isIntact bool, _ error) {
+	verifier, err := w.getVerifier()
+	if err != nil {
+		return ledger.ChunkName{}, false, err
+	}
+	attestation, err := w.archive.findAttestation(ctx, verifier, version)
+	if err != nil || attestation == nil {
+		return ledger.ChunkName{}, false, err
+	}
+	if attestation.Name.FirstVersion > version {
+		return ledger.ChunkName{FirstVersion: version, LastVersion: attestation.Name.FirstVersion - 1}, false, nil
+	}
+	err = w.archive.verifyChunk(objectstore.WithDurableReads(ctx), attestation, w.options.NewThrottle(ctx, TransferPrune))
+	return attestation.Name, err == nil, ignoreDamage(err)
 }
 
 // incrementReader produces an increment from the local ledger.

@@ -169,7 +169,8 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 	}
 	end.increments = slices.DeleteFunc(end.increments, func(stored increment) bool { return stored.lastVersion <= end.sealedVersion })
 	for ; len(end.increments) > 0; end.increments = end.increments[:len(end.increments)-1] {
-		if err := markMissingAsDamage(s.compareIncrementEnd(ctx, end.increments[len(end.increments)-1])); !errors.Is(err, ErrDamaged) {
+		err := markMissingAsDamage(s.compareIncrementEnd(ctx, end.increments[len(end.increments)-1]))
+		if !errors.Is(err, ErrDamaged) && !errors.Is(err, errAcceptedLoss) {
 			end.chain = selectChain(end.increments, end.sealedVersion+1)
 			return end, err
 		}
@@ -207,7 +208,7 @@ func (s *session) compareRoot(ctx context.Context, stored ledger.Checkpoint) err
 	}
 	root, err := s.Chunks.GetRootHash(stored.Version)
 	if s.isAcceptedLoss(stored.Version, err) {
-		return nil
+		return errAcceptedLoss
 	}
 	if err == nil && root != stored.Root {
 		err = fmt.Errorf("%w: the archive has root %s at version %d, and this node has %s", ErrOtherHistory, stored.Root, stored.Version, root)
@@ -225,7 +226,7 @@ func (s *session) compareIncrementEnd(ctx context.Context, stored increment) err
 	}
 	expected, err := s.Chunks.ReadFrames(stored.lastVersion, 1)
 	if s.isAcceptedLoss(stored.lastVersion, err) {
-		return nil
+		return errAcceptedLoss
 	} else if err != nil {
 		return err
 	}

@@ -20,6 +20,10 @@ func init() {
 		replaceText("storage/archive/accepted_loss.go", "return isSealed &&", "return false && isSealed &&"))
 	register("required-chunk-is-skipped", "storage/archive", lossTest, "a required chunk is skipped",
 		replaceText("storage/archive/accepted_loss.go", "max(last, damaged.LastVersion)", "min(last, damaged.FirstVersion)"))
+	register("damaged-chunk-supersedes-increments", "storage/archive", "TestIncrementsOfASkippedChunkStayUntilAnIntactObjectHoldsThem", "a damaged chunk supersedes the increments",
+		replaceText("storage/archive/increment_writer.go", "attestation.Name, err == nil,", "attestation.Name, true,"))
+	register("lost-root-counts-as-equal", "storage/archive", "TestAcceptedLossAddsNothingToAnotherHistory", "another history is extended",
+		replaceText("storage/archive/location_check.go", "stored.Version, err) {\n\t\treturn errAcceptedLoss", "stored.Version, err) {\n\t\treturn nil"))
 	register("unarchived-chunk-is-deleted", "storage/archive", lossTest, "an unarchived file is deleted",
 		replaceText("storage/chunkstore/prune.go", "slices.Contains(detachedNames, name)", "false"))
 	register("detached-chunk-is-unused", "replication/catchup", "TestDeferredCopyUsesTheDetachedChunkThatNoPeerHas", "the last copy is not used",

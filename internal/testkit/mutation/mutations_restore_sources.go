@@ -51,7 +51,7 @@ func init() {
 	register("detached-copy-unused", "storage/archive/inspector_detached.go", "!name.IsSealed() ||", "true ||",
 		archivePackage, "TestDetachedLastCopyIsArchivedOnlyIfAuthentic", "the last copy is not archived")
 	const resumeTest = "TestRunningArchiveResumesAfterAnAcceptedLossAndKeepsItsIncrements"
-	register("skipped-increments-deleted", "storage/archive/accepted_loss.go", "stored.firstVersion <= w.options.AcceptedLossVersion", "false",
+	register("skipped-increments-deleted", "storage/archive/increment_writer.go", "stored.firstVersion <= w.options.AcceptedLossVersion", "false",
 		archivePackage, resumeTest, "the last copy is deleted")
 	register("root-needs-lost-chunk", "storage/archive/location_check.go", "s.isAcceptedLoss(stored.Version, err)", "false",
 		archivePackage, resumeTest, "needs the lost chunk")
