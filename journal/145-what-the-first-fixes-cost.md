@@ -16,4 +16,14 @@ Each cell has the p50 and the p99 in ms, and the nodes' CPU time per handoff in 
 
 No cost shows in CPU time or in the calm runs. Under leader kills the p99 was higher in every pair, but its median lies within the old build's range.
 
+Commit 1b15435f adds the end marker of the WAL and the hash tree of each table. The same comparison with it had twelve valid runs too:
+
+| Round | 1ef112a, calm | 1b15435f, calm | 1ef112a, kills | 1b15435f, kills |
+|---|---|---|---|---|
+| 1 | 2.69, 6.50, 300 | 2.46, 4.96, 279 | 2.64, 7.17, 286 | 2.78, 9.92, 296 |
+| 2 | 2.38, 4.74, 270 | 2.30, 4.42, 274 | 2.51, 6.30, 279 | 2.64, 6.78, 292 |
+| 3 | 2.33, 4.48, 266 | 2.35, 4.51, 275 | 2.67, 7.36, 286 | 2.46, 7.04, 281 |
+
+The median CPU time is 2% higher in both loads. The median p99 lies within the old build's range in both.
+
 This load has a small state, no reads and no archive. So it does not measure the reads' deadlines, each node's read of a chunk before pruning, or the outbox's two further syncs.
