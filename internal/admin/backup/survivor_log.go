@@ -31,6 +31,9 @@ func (s *Survivor) readLog() (err error) {
 	if s.log, err = wal.OpenSalvage(vfs.Default, filepath.Join(s.Directory, datadir.WALDirectoryName)); err != nil {
 		return err
 	}
+	if s.log.AccessError != nil {
+		return fmt.Errorf("read the write-ahead log: %w", s.log.AccessError)
+	}
 	metadata, err := rejoin.DecodeMetadata(s.log.Metadata)
 	if err != nil {
 		return err

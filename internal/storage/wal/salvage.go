@@ -37,6 +37,8 @@ type Salvage struct {
 	Metadata    []byte
 	// Damage is the first damage, or nil.
 	Damage error
+	// AccessError is the first EIO of a listing, an open or a stat, or nil. The salvage skipped that file, which may be intact.
+	AccessError error
 	// MinLastIndex is 0 unless damage may hide entries after End. The log then reached at least this index.
 	MinLastIndex cluster.LogIndex
 
@@ -116,8 +118,18 @@ func (s *salvager) reportHiddenGroups(format string, arguments ...any) {
 	s.reportDamage(format, arguments...)
 }
 
+// recordAccessError ignores a failed block read and corrupt metadata, which are damage.
+func (s *salvager) recordAccessError(err error) {
+	operation, hasOperation := errors.AsType[*os.PathError](err)
+	isBlockRead := hasOperation && operation.Op == "read"
+	if s.AccessError == nil && iofault.IsDeviceError(err) && !iofault.IsCorruptionError(err) && !isBlockRead {
+		s.AccessError = err
+	}
+}
+
 func (s *salvager) scanDirectory(log *Log) error {
 	names, err := log.options.FS.List(log.options.Directory)
+	s.recordAccessError(err)
 	isUnlisted := iofault.IsDeviceError(err)
 	if err != nil && !isUnlisted && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -128,6 +140,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 		s.hasManifest = true
 	case errors.Is(err, os.ErrNotExist) && len(names) == 0 && !isUnlisted:
 	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || iofault.IsDeviceError(err):
+		s.recordAccessError(err)
 		s.reportDamage("read %s: %v", manifestName, err)
 		s.mayHideGroups = len(numbers) == 0 || isUnlisted
 		for _, number := range numbers {
@@ -146,6 +159,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 			s.reportHiddenGroups("%s is missing", formatSegmentName(descriptor.number))
 			continue
 		case iofault.IsDeviceError(err):
+			s.recordAccessError(err)
 			s.reportHiddenGroups("%v", err)
 			continue
 		case err != nil:
@@ -154,6 +168,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 		opened := &segment{segmentDescriptor: descriptor, file: file}
 		s.segments = append(s.segments, opened)
 		if err := s.scanSegment(opened); iofault.IsDeviceError(err) {
+			s.recordAccessError(err)
 			s.reportHiddenGroups("read %s: %v", formatSegmentName(descriptor.number), err)
 		} else if err != nil {
 			return fmt.Errorf("read %s: %w", formatSegmentName(descriptor.number), err)

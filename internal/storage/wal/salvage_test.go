@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -133,6 +134,35 @@ func TestSalvageTreatsAnUnopenableSegmentAsMissing(t *testing.T) {
 				require.Equal(t, expectedEntries, actualEntries)
 				require.Equal(t, expected.MinLastIndex, actual.MinLastIndex)
 			}
+		}
+	}
+}
+
+func TestSalvageReportsAccessErrorsSeparatelyFromDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	log, _ := openLog(t, newTestOptions(fs))
+	appendUpdate(t, log, Update{HardState: newHardState(2, 1, 1), Entries: []*raftpb.Entry{newEntry(2, 2, 10)}})
+	require.NoError(t, log.Close())
+	manifestPath, segmentPath := log.getPath(manifestName), log.getSegmentPath(1)
+	for _, fault := range []struct {
+		kind            errorfs.OpKind
+		operation, path string
+	}{
+		{errorfs.OpList, "readdirent", testDirectory},
+		{errorfs.OpOpen, "open", manifestPath},
+		{errorfs.OpOpen, "open", segmentPath},
+		{errorfs.OpFileStat, "stat", segmentPath},
+		{errorfs.OpFileReadAt, "read", segmentPath},
+	} {
+		for _, errno := range []error{syscall.EIO, syscall.EBADMSG} {
+			salvage, _ := salvageLog(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == fault.kind && operation.Path == fault.path {
+					return &os.PathError{Op: fault.operation, Path: fault.path, Err: errno}
+				}
+				return nil
+			})))
+			isExpected := errors.Is(errno, syscall.EIO) && fault.operation != "read"
+			require.Equal(t, isExpected, salvage.AccessError != nil, "AccessError after %v: %v", fault, errno)
 		}
 	}
 }

@@ -21,6 +21,8 @@ func init() {
 		backupPackage, "TestRecoverReadsALogBeyondItsDamage", "An error is expected")
 	register("overwritten-entry-kept", "storage/wal/salvage.go", "for ; followsGap && count > 0;", "for ; false && count > 0;",
 		"./internal/storage/wal", "TestSalvageKeepsTheEntriesAfterDamage", "does not contain")
+	register("log-access-error-ignored", "storage/wal/salvage.go", "s.AccessError = err", "_ = err",
+		"./internal/storage/wal", "TestSalvageReportsAccessErrorsSeparatelyFromDamage", "AccessError after")
 	register("higher-term-wins", "admin/backup/recover_conflicts.go", "return r.checkConflictsDecided()", "return nil",
 		backupPackage, "TestRecoverNeverChoosesBetweenConflictingLogs", "logs conflict")
 	register("history-dropped", "admin/backup/target.go", "isLost && !t.AcceptMissingHistory", "isLost && false",
