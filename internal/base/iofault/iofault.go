@@ -29,7 +29,7 @@ const (
 )
 
 // readOperations are the values of fs.PathError.Op that write no data.
-var readOperations = []string{"read", "open", "stat"}
+var readOperations = []string{"read", "readdirent", "open", "stat"}
 
 // Classify returns the highest class among the errors that err wraps.
 func Classify(err error) (class Class) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,12 +20,15 @@ const (
 	fillByte = 0xA5
 )
 
-// IsUnreadable reads the whole file at path, and reports whether that fails with class Unreadable.
+// IsUnreadable reads the whole file or lists the directory at path, and reports whether that fails with class Unreadable.
 func IsUnreadable(fileSystem vfs.FS, path string) bool {
 	file, err := fileSystem.Open(path)
 	if err == nil {
 		_, err = io.Copy(io.Discard, struct{ io.Reader }{file})
 		_ = file.Close() // The file was only read.
+	}
+	if errors.Is(err, syscall.EISDIR) {
+		_, err = fileSystem.List(path)
 	}
 	return Classify(err) == Unreadable
 }

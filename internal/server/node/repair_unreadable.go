@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
@@ -55,8 +56,9 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 func (s *supervisor) replaceUnreadableFile(ctx context.Context, cause error, path, kind, keptDirectory string) error {
 	s.logger.Error("replacing the unreadable blocks of a file", "path", path, "original_directory", keptDirectory)
 	err := iofault.ReplaceUnreadableBlocks(s.fileSystem, path, keptDirectory)
-	if kind == kindWAL && iofault.Classify(err) == iofault.Unreadable {
-		// A file with a damaged inode can be neither opened nor renamed, unlike its directory. The node rejoins as a lost disk.
+	if kind == kindWAL && (iofault.Classify(err) == iofault.Unreadable || errors.Is(err, syscall.EISDIR)) {
+		// A file with a damaged inode can be neither opened nor renamed, unlike its directory. A directory
+		// that cannot be listed has no blocks to copy. The node rejoins as a lost disk.
 		s.logger.Error("moving the write-ahead log aside", "error", err)
 		err = iofault.MoveUnreadableDirectory(s.fileSystem, s.getDataPath(datadir.WALDirectoryName), keptDirectory)
 	}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
@@ -55,6 +56,10 @@ func (l *Log) readDirectory() error {
 
 // recoverDirectory runs before the log is shared, so it needs no lock.
 func (l *Log) recoverDirectory() error {
+	// A directory with a corrupt inode fails mkdir too, which would count as a failed write.
+	if _, err := l.options.FS.Stat(l.options.Directory); iofault.IsDeviceError(err) {
+		return err
+	}
 	if err := durable.CreateDirectory(l.options.FS, l.options.Directory, 0o700); err != nil {
 		return err
 	}
