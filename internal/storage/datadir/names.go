@@ -13,7 +13,7 @@ const (
 	SnapshotsDirectoryName = "snapshots"
 )
 
-// DamagedSuffix follows the name of the ledger's or the WAL's directory in that of the directory for its damaged originals.
+// DamagedSuffix follows the name of a subdirectory of the data directory in that of the directory for its damaged originals.
 const DamagedSuffix = ".damaged"
 
 // The directories of work in progress.

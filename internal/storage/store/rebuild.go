@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -129,8 +130,20 @@ func replaceDirectory(options Options, name string) error {
 	if exists, err := checkExists(options.FS, source); !exists {
 		return err
 	}
-	if err := options.FS.RemoveAll(options.getPath(name)); err != nil {
+	if err := discardDirectory(options, options.getPath(name)); err != nil {
 		return err
 	}
 	return options.FS.Rename(source, options.getPath(name))
+}
+
+// discardDirectory deletes the directory at path. A file with a corrupt inode cannot be unlinked, so its directory is moved aside.
+func discardDirectory(options Options, path string) error {
+	if err := options.FS.RemoveAll(path); !iofault.IsCorruptionError(err) {
+		return err
+	}
+	keptDirectory := path + datadir.DamagedSuffix
+	if err := durable.CreateDirectory(options.FS, keptDirectory, 0o750); err != nil {
+		return err
+	}
+	return iofault.MoveUnreadableDirectory(options.FS, path, keptDirectory)
 }

@@ -17,6 +17,8 @@ func init() {
 			replaceText("base/iofault/iofault.go", `"readdirent", `, "")),
 		newMutation("corrupt-log-directory-is-a-failed-write", node, "TestCorruptLogDirectoryInodeIsUnreadable", "Not equal",
 			replaceText("storage/wal/open.go", "iofault.IsDeviceError(err) {", "false && iofault.IsDeviceError(err) {")),
+		newMutation("corrupt-inode-ends-rebuild", "./internal/storage/store", "TestRebuildMovesADirectoryWithACorruptInodeAside", "structure needs cleaning",
+			replaceText("storage/store/rebuild.go", "!iofault.IsCorruptionError(err)", "true")),
 		newMutation("torn-record-needs-space", chunks, "TestOpenCutsATornRecordOnAFullDisk", "no space left",
 			replaceText("storage/chunkstore/recovery.go", "sizeBytes, isTorn)", "sizeBytes, false)")),
 		newMutation("unreadable-table-is-no-damage", "./internal/storage/engine", "TestOnlyAFailedReadIsDamage", "store is damaged",
