@@ -456,7 +456,7 @@ func (m *backupModel) recoverCluster() {
 	forEachNode(m.t, m.cluster.Nodes, (*localcluster.Node).Kill)
 	order := m.random.Perm(len(m.cluster.Nodes))
 	first, second := m.cluster.Nodes[order[0]], m.cluster.Nodes[order[1]]
-	m.damageFiles(listFiles(m.t, first.DataDirectory), m.random.IntN(6))
+	damagedPaths := m.damageFiles(listFiles(m.t, first.DataDirectory), m.random.IntN(6))
 	command := append([]string{"recover"}, slices.Sorted(slices.Values([]string{first.DataDirectory, second.DataDirectory}))...)
 	if m.loadGenesis().GetFirstAvailableVersion() == 1 {
 		m.damageFiles(listFiles(m.t, second.GetSnapshotDirectory()), m.random.IntN(3))
@@ -467,6 +467,13 @@ func (m *backupModel) recoverCluster() {
 	// recover refuses a location without any object, which a new cluster's archive may still be.
 	if m.archiveLocation != "" && len(listFiles(m.t, m.archiveLocation)) > 0 {
 		command = append(command, "--history", m.archiveLocation)
+	}
+	// One intact log of three cannot show that it has the lost end of another. replaceCluster still requires every write.
+	if slices.ContainsFunc(damagedPaths, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "wal" }) {
+		if _, err := m.tryDryRun(slices.Clone(command)...); err != nil {
+			require.ErrorContains(m.t, err, "survivor "+first.DataDirectory+" may have had later entries")
+			command = append(command, "--accept-loss")
+		}
 	}
 	m.replaceCluster(command)
 }

@@ -73,7 +73,8 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 
 	// Without its log, a survivor still supplies its ledger.
 	require.NoError(t, os.RemoveAll(filepath.Join(outdated.DataDirectory, "wal")))
-	withoutLog := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory)...)
+	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory)...), "--accept-loss")
+	withoutLog := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory, "--accept-loss")...)
 	verified := runJSONCommand[audit.VerifyResult](ctx, t, "audit", "verify", outdated.GetLedgerDirectory(), "--trust", cluster.TrustPath)
 	require.Equal(t, verified.LastID, withoutLog.Parent.TransactionID)
 	require.NotEmpty(t, withoutLog.Survivors[0].Damage)

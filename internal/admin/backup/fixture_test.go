@@ -13,12 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -106,7 +108,7 @@ func damageVersions(versions ...ledger.Version) func(ledger.Version, []byte) []b
 	}
 }
 
-// writeSurvivor returns a data directory with the chunks, and without a store or a log.
+// writeSurvivor returns a data directory with the chunks and an empty log, and without a store.
 func (l *testLedger) writeSurvivor(chunks []testChunk) string {
 	directory := l.t.TempDir()
 	require.NoError(l.t, os.WriteFile(filepath.Join(directory, "identity.json"), fmt.Appendf(nil, `{"ledger_id":%q,"node_id":1}`, l.genesis.LedgerID), 0o600))
@@ -114,6 +116,9 @@ func (l *testLedger) writeSurvivor(chunks []testChunk) string {
 	for _, chunk := range chunks {
 		require.NoError(l.t, os.WriteFile(filepath.Join(directory, "ledger", chunk.name.String()), chunk.content, 0o600))
 	}
+	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(directory, "wal"), MaxSegmentBytes: 64 << 10})
+	require.NoError(l.t, err)
+	require.NoError(l.t, log.Close())
 	return directory
 }
 

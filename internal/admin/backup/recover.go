@@ -206,9 +206,13 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	if err := kept.checkRecords(ctx, r.copies, merged.getEnd()); err != nil {
 		return err
 	}
+	voterIDs, err := r.getVoterIDs()
+	if err != nil {
+		return err
+	}
 	// A state without a checkpoint has signed version 0.
 	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
-	loss = cmp.Or(loss, checkFirstTermSigned(r.Genesis, signed.Version), r.findLogLoss())
+	loss = cmp.Or(loss, checkFirstTermSigned(r.Genesis, signed.Version), r.findLogLoss(voterIDs))
 	for _, stored := range r.stored {
 		tailLoss := findTailLoss(ctx, stored, merged.lastID.Version)
 		if isOutage(tailLoss) {

@@ -43,27 +43,44 @@ func (r *recovery) contradictsPreferredLog(s *Survivor) bool {
 	return r.preferred != nil && s != r.preferred && !s.hasEntry(r.preferred.log.End) && s.log.CommitIndex < r.preferred.log.End.Index
 }
 
-// findLogLoss returns nil unless damage may hide the end of a log, and no log with a known end reaches as far.
-func (r *recovery) findLogLoss() error {
-	for _, damaged := range r.candidates {
-		log := damaged.log
-		replacesLog := func(other *Survivor) bool {
-			return other.log.MinLastIndex == 0 && other.log.End.Compare(cluster.LogPosition{Term: log.End.Term, Index: log.MinLastIndex}) >= 0
-		}
-		if log.MinLastIndex != 0 && !slices.ContainsFunc(r.candidates, replacesLog) {
-			return fmt.Errorf("%w: survivor %s may have had later entries than log index %d: %w", errRecordsUnreadable, damaged.Directory, log.End.Index, log.Damage)
+// findLogLoss returns nil unless a survivor may have lost the end of its log, and with it the last copy of an acknowledged write.
+// Nothing in such a log bounds the lost entries, so no length of another log proves that it has them.
+func (r *recovery) findLogLoss(voterIDs []ledger.NodeID) (loss error) {
+	var shortIDs []ledger.NodeID
+	for _, survivor := range r.candidates {
+		// A completed recovery query does bound the entries that the node had acknowledged.
+		reachesBound := func(other *Survivor) bool { return other.log.End.Compare(survivor.minVotePosition) >= 0 }
+		if survivor.hasUnknownLogEnd || !slices.ContainsFunc(r.candidates, reachesBound) {
+			shortIDs = append(shortIDs, survivor.NodeID)
+			loss = cmp.Or(loss, fmt.Errorf("%w: survivor %s may have had later entries than log index %d: %s",
+				errRecordsUnreadable, survivor.Directory, survivor.log.End.Index, survivor.Damage))
 		}
 	}
-	return nil
+	missingIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool {
+		// A second directory of a node with a short log may be an older copy.
+		return !slices.Contains(shortIDs, id) && slices.ContainsFunc(r.candidates, func(s *Survivor) bool { return s.NodeID == id && s.Damage == "" })
+	})
+	if len(missingIDs) < cluster.GetMajority(len(voterIDs)) {
+		return nil // Every majority includes an intact log.
+	}
+	return loss
+}
+
+// getVoterIDs returns the voters of the recovered state.
+func (r *recovery) getVoterIDs() ([]ledger.NodeID, error) {
+	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
+	if err != nil {
+		return nil, err
+	}
+	return verifier.GetMembership().GetVoterIDs(), nil
 }
 
 // assessLoss compares every survivor with the recovered state.
 func (r *recovery) assessLoss() error {
-	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
+	voterIDs, err := r.getVoterIDs()
 	if err != nil {
 		return err
 	}
-	voterIDs := verifier.GetMembership().GetVoterIDs()
 	r.result.MissingIDs = slices.Clone(voterIDs)
 	for _, survivor := range r.result.Survivors {
 		if survivor.Damage == "" {

@@ -79,7 +79,16 @@ func TestRecoverReadsALogBeyondItsDamage(t *testing.T) {
 		result, err := source.recoverDirectories(RecoverOptions{AcceptLoss: true}, damaged)
 		require.NoError(t, err)
 		require.EqualValues(t, 21+index, result.Parent.TransactionID.Version)
-		requireWhole(damaged, source.writeLoggingSurvivor(0, writes[:min(index+2, len(writes))]...))
+		other := source.writeLoggingSurvivor(0, writes[:min(index+2, len(writes))]...)
+		if index < len(writes)-1 {
+			requireWhole(damaged, other)
+			continue
+		}
+		_, err = source.recoverDirectories(RecoverOptions{}, damaged, other)
+		require.ErrorContains(t, err, "--accept-loss", "the last group may have had several entries")
+		result, err = source.recoverDirectories(RecoverOptions{AcceptLoss: true}, damaged, other)
+		require.NoError(t, err)
+		require.Equal(t, ledger.TransactionID{Term: 2, Version: 24}, result.Parent.TransactionID)
 	}
 }
 

@@ -39,6 +39,10 @@ type Survivor struct {
 	// committedTerm is that of the last entry or record that the node knew to be committed.
 	committedTerm ledger.Term
 	log           *wal.Salvage
+	// hasUnknownLogEnd is set if any number of synced entries may have followed those of log.
+	hasUnknownLogEnd bool
+	// minVotePosition is at least every entry that the node had acknowledged before its last completed recovery query.
+	minVotePosition cluster.LogPosition
 	// unbrokenIndex follows the last gap in the log.
 	unbrokenIndex cluster.LogIndex
 	// ledgerID and logID are the last records of the two; logID may be zero.
@@ -67,7 +71,7 @@ func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis
 	if identityErr != nil {
 		s.Damage = "its " + datadir.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
-	return s, s.readLog()
+	return s, s.readLog(genesis)
 }
 
 func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {

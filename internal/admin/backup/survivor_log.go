@@ -26,7 +26,7 @@ type loggedBatch struct {
 	lastID       ledger.TransactionID
 }
 
-func (s *Survivor) readLog() (err error) {
+func (s *Survivor) readLog(genesis *ledger.Genesis) (err error) {
 	// A missing log is an empty one, which counts as a lost disk.
 	if s.log, err = wal.OpenSalvage(vfs.Default, filepath.Join(s.Directory, datadir.WALDirectoryName)); err != nil {
 		return err
@@ -55,9 +55,14 @@ func (s *Survivor) readLog() (err error) {
 		return nil
 	})
 	s.LastID, s.committedTerm = selectLaterID(s.ledgerID, s.logID), max(s.committedTerm, s.CommittedID.Term)
-	if s.log.Damage != nil {
+	// A start of the node erases a damaged end, and records that in the manifest and then in the metadata.
+	s.hasUnknownLogEnd = s.log.MinLastIndex != 0 || s.log.HasErasedEnd || metadata.WriterID == rejoin.DroppedTailWriterID ||
+		metadata.Disk == rejoin.DiskLost || s.log.IsMissing && s.CommittedID.IsAfter(genesis.GetID())
+	s.minVotePosition = metadata.MinVoteLogPosition
+	switch {
+	case s.log.Damage != nil:
 		s.Damage = fmt.Sprintf("only the intact entries of its log were read (%v)", s.log.Damage)
-	} else if metadata.Disk != rejoin.DiskIntact || s.log.End.Compare(metadata.MinVoteLogPosition) < 0 {
+	case s.hasUnknownLogEnd || metadata.Disk != rejoin.DiskIntact || s.log.End.Compare(s.minVotePosition) < 0:
 		s.Damage = "its write-ahead log is empty, or had not yet caught up after a loss"
 	}
 	return err

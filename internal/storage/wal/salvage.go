@@ -41,6 +41,10 @@ type Salvage struct {
 	AccessError error
 	// MinLastIndex is 0 unless damage may hide entries after End. The log then reached at least this index.
 	MinLastIndex cluster.LogIndex
+	// HasErasedEnd is set if the manifest records that Open dropped the groups after damage, and Metadata predates that.
+	HasErasedEnd bool
+	// IsMissing is set if the directory is empty or does not exist.
+	IsMissing bool
 
 	// start is the position before the log, or that of the genesis record if the manifest is lost.
 	start    cluster.LogPosition
@@ -139,6 +143,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 	case err == nil:
 		s.hasManifest = true
 	case errors.Is(err, os.ErrNotExist) && len(names) == 0 && !isUnlisted:
+		s.IsMissing = true
 	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || iofault.IsDeviceError(err):
 		s.recordAccessError(err)
 		s.reportDamage("read %s: %v", manifestName, err)
@@ -149,7 +154,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 	default:
 		return fmt.Errorf("read %s: %w", manifestName, err)
 	}
-	if s.stored.state.damage != "" {
+	if s.HasErasedEnd = s.stored.state.damage != ""; s.HasErasedEnd {
 		s.reportDamage("%s", s.stored.state.damage)
 	}
 	for _, descriptor := range s.stored.segments {
@@ -285,7 +290,7 @@ func (s *salvager) replayGroups() {
 				hasGap, hasLostEntry = false, false
 			}
 			if group.metadata != nil && group.sequence > s.stored.state.sequence {
-				s.Metadata = group.metadata
+				s.Metadata, s.HasErasedEnd = group.metadata, false
 			}
 		}
 		// After a gap, a commit index may refer to the lost entries that overwrote the earlier ones.

@@ -17,8 +17,13 @@ func init() {
 		backupPackage, "TestFirstTermExceedsEveryTermDespiteTheClock", "share terms")
 	register("head-not-confirmed", "storage/objectstore/s3.go", "if !errors.Is(err, ErrNotFound) {\n\t\treturn sizeBytes, err", "if true {\n\t\treturn sizeBytes, err",
 		"./internal/storage/objectstore", "TestS3MissingBucketIsNoMissingObject", "Not equal")
-	register("log-end-not-checked", "admin/backup/recover_conflicts.go", "log.MinLastIndex != 0 &&", "false &&",
+	register("log-end-not-checked", "admin/backup/recover_conflicts.go", "survivor.hasUnknownLogEnd ||", "false ||",
 		backupPackage, "TestRecoverReadsALogBeyondItsDamage", "An error is expected")
+	const lostEndTest = "TestLaggingLogDoesNotReplaceALostLogEnd"
+	register("lagging-log-replaces-lost-end", "admin/backup/recover_conflicts.go", "len(missingIDs) < cluster", "len(r.candidates) > 1 || len(missingIDs) < cluster",
+		backupPackage, lostEndTest, "An error is expected")
+	register("dropped-tail-ignored", "admin/backup/survivor_log.go", "metadata.WriterID == rejoin.DroppedTailWriterID", "false",
+		backupPackage, lostEndTest, "An error is expected")
 	register("overwritten-entry-kept", "storage/wal/salvage.go", "for ; followsGap && count > 0;", "for ; false && count > 0;",
 		"./internal/storage/wal", "TestSalvageKeepsTheEntriesAfterDamage", "does not contain")
 	register("log-access-error-ignored", "storage/wal/salvage.go", "s.AccessError = err", "_ = err",
