@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -71,11 +73,11 @@ func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis
 	if identityErr != nil {
 		s.Damage = "its " + datadir.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
-	return s, s.readLog(genesis)
+	return s, s.readLog(vfs.Default, genesis)
 }
 
 func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {
-	identity, err := datadir.ReadIdentity(s.Directory)
+	identity, err := retryRead(&readRetrier{}, func() (datadir.Identity, error) { return datadir.ReadIdentity(s.Directory) })
 	if err != nil {
 		return fmt.Errorf("expected a node's data directory: %w", err)
 	}
@@ -138,25 +140,27 @@ func ignoreLostFile(err error) error {
 }
 
 func newFileCopy(name ledger.ChunkName, path string) chunkCopy {
+	retrier := &readRetrier{}
 	return chunkCopy{name: name, lastVersion: name.LastVersion, location: path, isFile: true, open: func() (*io.SectionReader, func(), error) {
 		// The type is checked first because opening a named pipe blocks.
-		info, err := os.Stat(path)
+		info, err := retryRead(retrier, func() (os.FileInfo, error) { return os.Stat(path) })
 		if err != nil {
 			return nil, nil, objectstore.MarkUnreadable(err)
 		} else if !info.Mode().IsRegular() {
 			return nil, nil, fmt.Errorf("file mode is %s, expected a regular file", info.Mode())
 		}
-		file, err := os.Open(path)
-		return io.NewSectionReader(sourceFile{file}, 0, info.Size()), func() { _ = file.Close() }, objectstore.MarkUnreadable(err)
+		file, err := retryRead(retrier, func() (*os.File, error) { return os.Open(path) })
+		return io.NewSectionReader(sourceFile{file, retrier}, 0, info.Size()), func() { _ = file.Close() }, objectstore.MarkUnreadable(err)
 	}}
 }
 
-// sourceFile reports a device error as damage of the source.
+// sourceFile reports a persistent device error as damage of the source.
 type sourceFile struct {
-	file *os.File
+	file    *os.File
+	retrier *readRetrier
 }
 
 func (f sourceFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := f.file.ReadAt(buffer, offset)
+	count, err := retryRead(f.retrier, func() (int, error) { return f.file.ReadAt(buffer, offset) })
 	return count, objectstore.MarkUnreadable(err)
 }

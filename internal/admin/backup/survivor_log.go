@@ -26,9 +26,9 @@ type loggedBatch struct {
 	lastID       ledger.TransactionID
 }
 
-func (s *Survivor) readLog(genesis *ledger.Genesis) (err error) {
+func (s *Survivor) readLog(fileSystem vfs.FS, genesis *ledger.Genesis) (err error) {
 	// A missing log is an empty one, which counts as a lost disk.
-	if s.log, err = wal.OpenSalvage(vfs.Default, filepath.Join(s.Directory, datadir.WALDirectoryName)); err != nil {
+	if s.log, err = wal.OpenSalvage(retryingFileSystem{fileSystem}, filepath.Join(s.Directory, datadir.WALDirectoryName)); err != nil {
 		return err
 	}
 	if s.log.AccessError != nil {

@@ -28,6 +28,8 @@ func init() {
 		"./internal/storage/wal", "TestSalvageKeepsTheEntriesAfterDamage", "does not contain")
 	register("log-access-error-ignored", "storage/wal/salvage.go", "s.AccessError = err", "_ = err",
 		"./internal/storage/wal", "TestSalvageReportsAccessErrorsSeparatelyFromDamage", "AccessError after")
+	register("survivor-read-not-repeated", "admin/backup/survivor_log.go", "retryingFileSystem{fileSystem}", "fileSystem",
+		backupPackage, "TestOnlyAPersistentReadErrorIsDamageOfALog", "damage after EIO")
 	register("higher-term-wins", "admin/backup/recover_conflicts.go", "return r.checkConflictsDecided()", "return nil",
 		backupPackage, "TestRecoverNeverChoosesBetweenConflictingLogs", "logs conflict")
 	register("history-dropped", "admin/backup/target.go", "isLost && !t.AcceptMissingHistory", "isLost && false",
