@@ -90,7 +90,7 @@ func Recover(ctx context.Context, options RecoverOptions) (_ *RecoverResult, err
 		parent.locations = r.stored
 		parent.ledgerDirectories = []string{filepath.Join(directory, ParentDirectoryName, datadir.LedgerDirectoryName)}
 		for _, survivor := range r.Directories {
-			parent.ledgerDirectories = append(parent.ledgerDirectories, filepath.Join(survivor, datadir.LedgerDirectoryName))
+			parent.ledgerDirectories = append(parent.ledgerDirectories, filepath.Join(survivor, datadir.LedgerDirectoryName), getDetachedDirectory(survivor))
 		}
 		return r.assessLoss()
 	})
@@ -159,6 +159,10 @@ func (r *recovery) preferCopiesOf(preferredIndex int) {
 	}
 	for _, stored := range r.stored {
 		r.copies.addCopies(stored.copies...)
+	}
+	// A chunk may have stayed detached because it differs from the archived one, so it is the last choice.
+	for _, survivor := range r.candidates {
+		r.copies.addCopies(survivor.detachedChunks...)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -81,6 +83,17 @@ func TestRecoverJoinsAPrunedSurvivorWithABackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, source.computeRoot(201).String(), result.Parent.TreeRoot)
 	require.EqualValues(t, 20*9, result.Parent.KeyCount)
+}
+
+func TestRecoverReadsDetachedChunks(t *testing.T) {
+	source := newTestLedger(t).extendLedger(20, 'a')
+	chunks := source.buildChunks(damageVersions())
+	directory := source.writeSurvivor(chunks[3:])
+	require.NoError(t, os.Rename(filepath.Join(source.writeSurvivor(chunks[:3]), "ledger"), filepath.Join(directory, "ledger.detached")))
+	result, err := source.recoverDirectories(RecoverOptions{}, directory)
+	require.NoError(t, err, "the replay lacks the detached records")
+	require.Equal(t, source.computeRoot(201).String(), result.Parent.TreeRoot)
+	require.Zero(t, result.Parent.FirstVersion, "the new ledger lacks the detached records")
 }
 
 // Without a forged checksum, no content of the preferred copy changes what is read.

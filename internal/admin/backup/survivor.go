@@ -36,6 +36,8 @@ type Survivor struct {
 
 	chunks  []chunkCopy
 	batches []loggedBatch
+	// detachedChunks precede chunks, possibly with a gap. They may be the last copies.
+	detachedChunks []chunkCopy
 	// logCommittedVersion is the last version that the log marks as committed.
 	logCommittedVersion ledger.Version
 	// committedTerm is that of the last entry or record that the node knew to be committed.
@@ -105,6 +107,13 @@ func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err
 	if s.chunks, err = listFileCopies(filepath.Join(s.Directory, datadir.LedgerDirectoryName)); err != nil {
 		return err
 	}
+	if s.detachedChunks, err = listFileCopies(getDetachedDirectory(s.Directory)); err != nil {
+		return err
+	}
+	for index := range s.detachedChunks {
+		// Like the objects of a location, they do not move the start of the merged ledger.
+		s.detachedChunks[index].isFile = false
+	}
 	own := ledgerCopies{genesis: genesis, copies: s.chunks}
 	for first := own.findStart(math.MaxUint64); first != 0 && s.ledgerID.IsZero(); first = own.findStart(first - 1) {
 		if header, err := own.findHeader(ctx, first); err == nil {
@@ -119,6 +128,10 @@ func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err
 	}
 	s.CommittedID, s.LastID = s.ledgerID, s.ledgerID
 	return ctx.Err()
+}
+
+func getDetachedDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, datadir.LedgerDirectoryName+datadir.DetachedSuffix)
 }
 
 func listFileCopies(directory string) (copies []chunkCopy, _ error) {

@@ -8,12 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // detachedSuffix names the sibling directory of chunks that precede the local
 // ledger and wait for a comparison with the archive.
-const detachedSuffix = ".detached"
+const detachedSuffix = datadir.DetachedSuffix
 
 // detachChunks moves the chunks before the start out of the ledger directory, and returns the others.
 func (s *Store) detachChunks(names []ledger.ChunkName) ([]ledger.ChunkName, error) {

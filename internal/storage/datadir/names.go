@@ -16,6 +16,9 @@ const (
 // DamagedSuffix follows the name of a subdirectory of the data directory in that of the directory for its damaged originals.
 const DamagedSuffix = ".damaged"
 
+// DetachedSuffix follows LedgerDirectoryName in the name of the directory for chunks that precede the local ledger.
+const DetachedSuffix = ".detached"
+
 // The directories of work in progress.
 const (
 	// CatchUpDirectoryName exists while a catch-up is incomplete.

@@ -30,6 +30,10 @@ func init() {
 		"./internal/storage/wal", "TestSalvageReportsAccessErrorsSeparatelyFromDamage", "AccessError after")
 	register("survivor-read-not-repeated", "admin/backup/survivor_log.go", "retryingFileSystem{fileSystem}", "fileSystem",
 		backupPackage, "TestOnlyAPersistentReadErrorIsDamageOfALog", "damage after EIO")
+	register("detached-chunks-not-replayed", "admin/backup/recover.go", "survivor.detachedChunks...", "survivor.detachedChunks[:0]...",
+		backupPackage, "TestRecoverReadsDetachedChunks", "the replay lacks")
+	register("detached-chunks-not-copied", "admin/backup/recover.go", ", getDetachedDirectory(survivor))", ")",
+		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
 	register("higher-term-wins", "admin/backup/recover_conflicts.go", "return r.checkConflictsDecided()", "return nil",
 		backupPackage, "TestRecoverNeverChoosesBetweenConflictingLogs", "logs conflict")
 	register("history-dropped", "admin/backup/target.go", "isLost && !t.AcceptMissingHistory", "isLost && false",
