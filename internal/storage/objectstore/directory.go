@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -58,6 +59,21 @@ func (b *directoryBucket) useRoot(use func(*os.Root) error) error {
 	return errors.Join(use(root), root.Close())
 }
 
+// explainCorruption adds the remedy to the error of a change that corrupt metadata prevents. A name whose
+// inode is corrupt fails at its lookup, so no system call can remove, rename or replace it.
+func explainCorruption(err error) error {
+	if !iofault.IsCorruptionError(err) {
+		return err
+	}
+	return fmt.Errorf("%w; the file system has corrupt metadata, such as this file's inode: "+
+		"unmount it and repair it with fsck or xfs_repair, or use a new location", err)
+}
+
+// modifyRoot is useRoot for a call that creates or removes a name.
+func (b *directoryBucket) modifyRoot(modify func(*os.Root) error) error {
+	return explainCorruption(b.useRoot(modify))
+}
+
 func translateFileError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrNotFound
@@ -68,7 +84,7 @@ func translateFileError(err error) error {
 }
 
 func (b *directoryBucket) CreateObject(_ context.Context, name string, content io.Reader, _ Digest) error {
-	return b.useRoot(func(root *os.Root) error {
+	return b.modifyRoot(func(root *os.Root) error {
 		if err := errors.Join(root.MkdirAll(temporaryDirectory, directoryMode), root.MkdirAll(path.Dir(name), directoryMode)); err != nil {
 			return err
 		}
@@ -224,14 +240,14 @@ func (b *directoryBucket) MoveObject(_ context.Context, name, newName string) er
 			return err
 		}
 		if err := root.Rename(name, newName); err != nil {
-			return translateFileError(err)
+			return translateFileError(explainCorruption(err))
 		}
 		return errors.Join(syncAncestors(root, newName), syncAncestors(root, name))
 	})
 }
 
 func (b *directoryBucket) DeleteObject(_ context.Context, name string) error {
-	return b.useRoot(func(root *os.Root) error {
+	return b.modifyRoot(func(root *os.Root) error {
 		removeName, syncRemoval := func() error { return root.Remove(name) }, func() error { return syncAncestors(root, name) }
 		if err := trash.RemoveGradually(filepath.Join(b.path, name), removeName, syncRemoval); !errors.Is(err, fs.ErrNotExist) {
 			return err
