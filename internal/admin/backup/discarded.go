@@ -114,9 +114,6 @@ func (p *parentState) examineDamagedChunks(ctx context.Context, copies *ledgerCo
 
 // examineDamagedIncrements keeps the revocations in the increments that damage has excluded from the chunks.
 func (p *parentState) examineDamagedIncrements(ctx context.Context, stored *storedLedger, kept ledger.Version) error {
-	if stored.tailDamage == nil {
-		return nil
-	}
 	tails, err := stored.archive.ListIncrementsAsTails(ctx, kept)
 	if err != nil {
 		return err

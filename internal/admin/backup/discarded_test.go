@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -138,4 +139,38 @@ func TestRevocationAfterADamagedIncrementStaysInForce(t *testing.T) {
 		_, err = source.runRecover(options, source.buildChunks(damageVersions()))
 		require.NoError(t, err, "a survivor has every record of the damaged increment")
 	}
+}
+
+func TestRevocationInAnIncrementOfASkippedChunkStaysInForce(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	source.appendRevocation()
+	source = source.extendLedger(4, 'a')
+	chunks := source.buildChunks(damageVersions())
+	open := chunks[len(chunks)-1]
+	require.Greater(t, open.name.FirstVersion, ledger.Version(23))
+	location := t.TempDir()
+	directory := filepath.Join(location, source.genesis.LedgerID, "increments")
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	writeIncrement := func(first, last ledger.Version, content []byte) {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d.increment", last, first)), content, 0o600))
+	}
+	for first, last := range map[ledger.Version]ledger.Version{1: 11, 18: 22} {
+		writeIncrement(first, last, append(new(ledger.ChunkHeader).AppendEncoding(nil, source.genesis), slices.Concat(source.frames[first-1:last]...)...))
+	}
+	writeIncrement(open.name.FirstVersion, source.getLastVersion(), open.content)
+
+	_, err := source.runRestore(location, 0)
+	require.ErrorIs(t, err, errRecordsUnreadable, "no snapshot follows the gap")
+	restored, err := source.runRestore(location, 10)
+	require.NoError(t, err)
+	requireOneRevocation(t, restored.NewLedger)
+
+	survivor := newTestLedger(t).extendLedger(1, 'a').buildChunks(damageVersions())
+	options := RecoverOptions{Target: Target{HistoryBuckets: []objectstore.Bucket{openTestBucket(t, location)}}}
+	_, err = source.runRecover(options, survivor)
+	require.ErrorContains(t, err, "--accept-loss")
+	options.AcceptLoss = true
+	recovered, err := source.runRecover(options, survivor)
+	require.NoError(t, err)
+	requireOneRevocation(t, recovered.NewLedger)
 }

@@ -17,8 +17,11 @@ func (r *replay) readChunks(ctx context.Context) error {
 	if start == 0 {
 		return fmt.Errorf("the source has no chunk with version %d, and no usable snapshot between that and the version to restore", first)
 	}
-	for start != 0 {
+	for hasGap := false; start != 0; hasGap = true {
 		damage := r.readConsecutiveChunks(ctx, start)
+		if damage == nil && hasGap {
+			break
+		}
 		if !errors.Is(damage, errRecordsUnreadable) && !errors.Is(damage, errNotAuthentic) || errors.Is(damage, errUnusableSnapshot) {
 			return damage
 		}

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -181,4 +183,59 @@ func TestAcceptedLossAddsNothingToAnotherHistory(t *testing.T) {
 	node.restartArchiver()
 	_, err := node.checkLocation(t.Context())
 	require.ErrorIs(t, err, ErrOtherHistory, "another history is extended")
+}
+
+func TestReaderResumesAtTheIncrementsAfterASkippedChunk(t *testing.T) {
+	for _, archivedCount := range []int{0, 2} {
+		for _, hasIncrements := range []bool{false, true} {
+			t.Run(fmt.Sprintf("archived_count=%d/has_increments=%t", archivedCount, hasIncrements), func(t *testing.T) {
+				c := newTestCluster(t, 4096, 100)
+				node := c.nodes[0]
+				sealChunks := func(chunkCount int) {
+					for node.Chunks.CountSealedChunks() < chunkCount {
+						c.commitSigned(1)
+						require.NoError(t, node.Chunks.Sync())
+					}
+					c.commitSigned(1)
+				}
+				sealChunks(archivedCount)
+				require.NoError(t, node.runUntilIdle(node.archiveChunks))
+				expected := node.Chunks.ListSealedChunks()
+				if hasIncrements {
+					require.NoError(t, node.archiveRecordsAtLag(testMaxLag))
+					expected = append(expected, ledger.ChunkName{FirstVersion: node.Chunks.GetLastSealedVersion() + 1})
+				}
+				sealChunks(archivedCount + 1)
+				lost := node.Chunks.ListSealedChunks()[archivedCount]
+				node.destroyLocalChunk(lost, false)
+				node.options.AcceptedLossVersion = lost.LastVersion
+				require.NoError(t, errors.Join(node.runUntilIdle(node.archiveChunks), node.archiveRecordsAtLag(testMaxLag)))
+				c.commitSigned(1)
+				require.NoError(t, node.archiveRecordsAtLag(testMaxLag))
+
+				open, chunks := ledger.ChunkName{FirstVersion: lost.LastVersion + 1}, node.archive.NewAuditSource(t.Context(), c.directory)
+				for range 2 {
+					names, err := chunks.ListChunks(0)
+					require.NoError(t, errors.Join(err, chunks.GetTailDamage()), "the restorable records are unreadable")
+					require.Equal(t, append(expected, open), names)
+					require.True(t, bytes.HasSuffix(chunks.findAssembledChunk(open), bytes.Join(c.frames[lost.LastVersion:], nil)))
+				}
+
+				chunks.RejectsForeignFiles = true
+				_, err := chunks.ListChunks(lost.LastVersion)
+				require.ErrorIs(t, err, ErrDamaged, "an audit ignores the gap")
+				names, err := chunks.ListChunks(open.FirstVersion)
+				require.NoError(t, err)
+				require.Equal(t, []ledger.ChunkName{open}, names[archivedCount:])
+
+				for _, stored := range slices.Backward(c.listIncrements()) {
+					c.flipByte(c.getObjectPath(node.archive.getIncrementName(stored)), 90)
+					chunks = node.archive.NewAuditSource(t.Context(), c.directory)
+					_, err = chunks.ListChunks(0)
+					require.NoError(t, err)
+					require.ErrorIs(t, chunks.GetTailDamage(), ErrDamaged, "damage after the gap is ignored")
+				}
+			})
+		}
+	}
 }

@@ -48,8 +48,9 @@ func (s *AuditSource) GetLocation() string {
 	return s.location + "/" + s.archive.getName(chunkDirectory)
 }
 
-// ListChunks implements audit.Archive. The last chunk may be open.
+// ListChunks implements audit.Archive. The last chunk may be open. Without RejectsForeignFiles, so may one before a gap.
 func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
+	requestedVersion := from
 	from = max(from, maxChunkVersions) - maxChunkVersions
 	// Listed first, a tail never follows a chunk that the second listing lacks.
 	run, err := s.archive.ReadLastRun(s.ctx)
@@ -82,7 +83,7 @@ func (s *AuditSource) ListChunks(from ledger.Version) (names []ledger.ChunkName,
 		}
 	}
 	if err == nil {
-		names, err = s.appendAssembledChunks(names)
+		names, err = s.appendAssembledChunks(names, requestedVersion)
 	}
 	if damage := s.GetTailDamage(); damage != nil && s.RejectsForeignFiles {
 		return nil, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.getName(incrementDirectory)}, Err: damage}

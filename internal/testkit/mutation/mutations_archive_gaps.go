@@ -22,6 +22,11 @@ func init() {
 		replaceText("storage/archive/accepted_loss.go", "max(last, damaged.LastVersion)", "min(last, damaged.FirstVersion)"))
 	register("damaged-chunk-supersedes-increments", "storage/archive", "TestIncrementsOfASkippedChunkStayUntilAnIntactObjectHoldsThem", "a damaged chunk supersedes the increments",
 		replaceText("storage/archive/increment_writer.go", "attestation.Name, err == nil,", "attestation.Name, true,"))
+	const resumeTest = "TestReaderResumesAtTheIncrementsAfterASkippedChunk"
+	register("assembly-ends-at-skipped-chunk", "storage/archive", resumeTest, "the restorable records are unreadable",
+		replaceText("storage/archive/audit_increments.go", "} else if next == 0 {", "} else if true {"))
+	register("audit-passes-gap-in-increments", "storage/archive", resumeTest, "an audit ignores the gap",
+		replaceText("storage/archive/audit_increments.go", " && from < tail.resumeVersion", " && false"))
 	register("lost-root-counts-as-equal", "storage/archive", "TestAcceptedLossAddsNothingToAnotherHistory", "another history is extended",
 		replaceText("storage/archive/location_check.go", "stored.Version, err) {\n\t\treturn errAcceptedLoss", "stored.Version, err) {\n\t\treturn nil"))
 	register("unarchived-chunk-is-deleted", "storage/archive", lossTest, "an unarchived file is deleted",
