@@ -111,7 +111,10 @@ func (a *Archive) ReadGenesis(ctx context.Context) (*ledger.Genesis, error) {
 	if stored.Genesis == nil || stored.Genesis.LedgerID != a.ledgerID {
 		return nil, fmt.Errorf("%w: %s does not describe that ledger", ErrDamaged, a.getName(descriptionName))
 	}
-	return stored.Genesis, stored.Genesis.Validate()
+	if err := stored.Genesis.Validate(); err != nil {
+		return stored.Genesis, fmt.Errorf("%w: object %q: %w", ErrDamaged, a.getName(descriptionName), err)
+	}
+	return stored.Genesis, nil
 }
 
 // Initialize creates the description of a cluster's own archive, unless a description exists.

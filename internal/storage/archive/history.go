@@ -28,7 +28,7 @@ const maxSkippedChunkCount = 16
 func (a *Archive) CheckHistory(ctx context.Context, genesis *ledger.Genesis, compare func(ledger.Checkpoint) error) error {
 	check := historyCheck{Archive: a, genesis: genesis, compare: compare}
 	_, err := check.compareEnd(ctx, 0, math.MaxUint64)
-	return err
+	return cmp.Or(check.descriptionFailure, err)
 }
 
 // historyCheck passes over a damaged object, which says nothing about the history.
@@ -39,6 +39,8 @@ type historyCheck struct {
 	// matchedVersion is the highest version whose root was equal.
 	matchedVersion ledger.Version
 	hasDescription bool
+	// descriptionFailure is ErrDamaged for a malformed description, and ErrOtherHistory for one with another trust.json.
+	descriptionFailure error
 	// damagedChunks holds the last chunks that were passed over.
 	damagedChunks map[ledger.ChunkName]error
 }
@@ -49,7 +51,9 @@ func (c *historyCheck) compareEnd(ctx context.Context, hint, limit ledger.Versio
 	if c.hasDescription = err == nil; err == nil && !bytes.Equal(stored.GetRecord().Payload, c.genesis.GetRecord().Payload) {
 		err = fmt.Errorf("%w: object %q has another trust.json", ErrOtherHistory, c.getName(descriptionName))
 	}
-	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+	if isAlarmCause(err) && !errors.Is(err, errUnsupportedFormat) {
+		c.hasDescription, c.descriptionFailure = true, err
+	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return ledger.ChunkName{}, err
 	}
 	last, err := c.findLastChunk(ctx, hint, limit)

@@ -73,6 +73,17 @@ func (i *inspector) inspectIfDue(ctx context.Context) (hasMore bool, err error) 
 }
 
 func (i *inspector) inspectObjects(ctx context.Context, end *archiveEnd) error {
+	if end.descriptionFailure != nil {
+		destination := Destination{Archive: i.archive, ReportRepair: func(repair string) {
+			i.options.Logger.Warn("replacing the damaged description of the archive", "repair", repair)
+		}}
+		// No record depends on the description, so a location that refuses deletions is still inspected.
+		if err := destination.Quarantine(ctx, i.archive.getName(descriptionName), end.descriptionFailure); err != nil {
+			i.options.Logger.Warn("cannot replace the damaged description of the archive", "error", err)
+		} else if err := i.archive.Initialize(ctx, i.options.Genesis); err != nil {
+			return err
+		}
+	}
 	if end.hasDescription || end.getLastVersion() >= i.getFirstRequiredVersion() {
 		if err := i.writeTrust(ctx, end); err != nil {
 			return err

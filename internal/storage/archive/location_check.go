@@ -18,6 +18,10 @@ var errNotCurrent = errors.New("the ledger or the archive has advanced")
 // archiveEnd is the end of the archived records, as checkLocation found it.
 type archiveEnd struct {
 	hasDescription bool
+	// descriptionFailure is why the next inspection replaces the description, or nil.
+	descriptionFailure error
+	// matchedVersion is the highest version at which the archive had this node's root or record.
+	matchedVersion ledger.Version
 	// sealedVersion precedes the first record that the increments must supply.
 	sealedVersion ledger.Version
 	// increments are those after sealedVersion, and chain those of them that follow it without a gap.
@@ -41,6 +45,10 @@ func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error)
 		if end, err = s.findEnd(ctx); err != nil || end.getLastVersion() >= s.lag.getArchivedVersion() {
 			break
 		}
+	}
+	// The description has no checksum, so only records of this ledger show that another trust.json is damage.
+	if err == nil && errors.Is(end.descriptionFailure, ErrOtherHistory) && end.matchedVersion < s.options.Genesis.GetID().Version {
+		err = end.descriptionFailure
 	}
 	_ = s.updateAlarm(alarmKey{kind: alarmLocation}, err)
 	if err == nil || isAlarmCause(err) {
@@ -119,6 +127,7 @@ func (s *session) writeTrust(ctx context.Context, end *archiveEnd) error {
 
 func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 	lastPruned, known := s.Chunks.GetFirstLocalVersion()-1, s.getProgress()
+	lastLocal := s.Chunks.GetLastID().Version
 	// An increment is deleted after its chunk appears, so the increments are listed first.
 	if end.increments, err = s.archive.listIncrements(ctx, s.lastChunk.LastVersion); err != nil {
 		return end, err
@@ -137,6 +146,10 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 		return end, err
 	}
 	end.hasDescription, end.sealedVersion = check.hasDescription, max(last.LastVersion, lastPruned, ledger.Version(s.skippedVersion.Load()))
+	end.descriptionFailure = check.descriptionFailure
+	if check.matchedVersion <= lastLocal && !s.Chunks.IsRootPruned(check.matchedVersion) {
+		end.matchedVersion = check.matchedVersion
+	}
 	hasLostEnd, err := s.hasLostEnd(ctx, s.lastChunk, last)
 	if err != nil {
 		return end, err
@@ -172,6 +185,9 @@ func (s *session) findEnd(ctx context.Context) (end archiveEnd, err error) {
 		err := markMissingAsDamage(s.compareIncrementEnd(ctx, end.increments[len(end.increments)-1]))
 		if !errors.Is(err, ErrDamaged) && !errors.Is(err, errAcceptedLoss) {
 			end.chain = selectChain(end.increments, end.sealedVersion+1)
+			if compared := end.increments[len(end.increments)-1].lastVersion; err == nil && compared <= lastLocal {
+				end.matchedVersion = max(end.matchedVersion, compared)
+			}
 			return end, err
 		}
 	}

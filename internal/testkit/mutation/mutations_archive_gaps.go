@@ -27,6 +27,8 @@ func init() {
 		replaceText("storage/archive/audit_increments.go", "} else if next == 0 {", "} else if true {"))
 	register("audit-passes-gap-in-increments", "storage/archive", resumeTest, "an audit ignores the gap",
 		replaceText("storage/archive/audit_increments.go", " && from < tail.resumeVersion", " && false"))
+	register("other-description-is-replaced", "storage/archive", "TestDescriptionOfAnotherLedgerOrFormatIsKept", "the location is used",
+		replaceText("storage/archive/location_check.go", "end.matchedVersion < s.options.Genesis.GetID().Version", "false"))
 	register("lost-root-counts-as-equal", "storage/archive", "TestAcceptedLossAddsNothingToAnotherHistory", "another history is extended",
 		replaceText("storage/archive/location_check.go", "stored.Version, err) {\n\t\treturn errAcceptedLoss", "stored.Version, err) {\n\t\treturn nil"))
 	register("unarchived-chunk-is-deleted", "storage/archive", lossTest, "an unarchived file is deleted",
