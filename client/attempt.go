@@ -65,12 +65,12 @@ func (c *Client) runInline(ctx context.Context, a *attempt, r *request, timeout 
 	}
 	a.sent = true
 	if err := a.connection.writeRequest(r); err != nil {
-		c.completeAttempt(a, response{}, err)
+		c.completeAttempt(a, r, response{}, err)
 		return true
 	}
 	result, complete := a.connection.pollResponse(ctx, a.startTime.Add(timeout))
 	if complete {
-		c.completeAttempt(a, result, nil)
+		c.completeAttempt(a, r, result, nil)
 	}
 	return complete
 }
@@ -97,7 +97,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
 		a.endpoint.dialer.rotateAddresses(rotationCount)
 		err = fmt.Errorf("%w after %v", errNoResponse, time.Since(a.startTime).Round(time.Millisecond))
 	}
-	c.completeAttempt(a, result, err)
+	c.completeAttempt(a, r, result, err)
 }
 
 func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, dialDeadline time.Time) (result response, err error) {
@@ -123,16 +123,26 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, d
 }
 
 // completeAttempt stores the result and disposes of the connection.
-func (c *Client) completeAttempt(a *attempt, result response, err error) {
+func (c *Client) completeAttempt(a *attempt, r *request, result response, err error) {
 	now, link := time.Now(), a.connection
 	if link != nil && link.probeTarget != "" && result.statusCode >= http.StatusInternalServerError {
 		a.endpoint.avoidsProbePath.Store(link.probeTarget == probePath)
 	}
-	if result.statusCode == http.StatusMisdirectedRequest {
+	var failure *Error
+	switch {
+	case err != nil:
+	case result.statusCode != http.StatusOK && result.statusCode != http.StatusAccepted:
+		failure = decodeFailure(a.endpoint, result)
+	case r.target == streamPath:
+		failure = decodeStreamFailure(result.body)
+	}
+	needsOtherNode := result.statusCode == http.StatusMisdirectedRequest ||
+		failure != nil && failure.Code.isRetryable() && failure.Code != ErrOverloaded && !a.endpoint.isSingleNode()
+	if needsOtherNode {
 		a.endpoint.dialer.rotateAddresses(link.rotationCount)
 	}
 	// A new connection can present another certificate, or reach another node.
-	if result.keepAlive && result.statusCode != http.StatusUnauthorized && result.statusCode != http.StatusMisdirectedRequest {
+	if result.keepAlive && result.statusCode != http.StatusUnauthorized && !needsOtherNode {
 		c.pool.putConnection(a.connection, now)
 	} else if a.connection != nil {
 		a.connection.close()
@@ -156,10 +166,10 @@ func (c *Client) completeAttempt(a *attempt, result response, err error) {
 		if !errors.Is(err, errNoResponse) && !errors.Is(err, errRedundantResponse) {
 			c.pool.closeConnections(a.endpoint) // A restart of the node has broken them too.
 		}
-	case result.statusCode == http.StatusOK || result.statusCode == http.StatusAccepted:
+	case failure == nil:
 		a.latency, a.body = now.Sub(a.startTime), result.body
 	default:
-		a.latency, a.failure = now.Sub(a.startTime), c.retryWithCurrentCertificate(link, decodeFailure(a.endpoint, result))
+		a.latency, a.failure = now.Sub(a.startTime), c.retryWithCurrentCertificate(link, failure)
 	}
 }
 

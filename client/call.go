@@ -31,6 +31,8 @@ type callResult struct {
 	// maybeSubmitted is set if any attempt can have entered a log.
 	maybeSubmitted bool
 	attemptCount   int
+	// isLinkSufficient is set if a batch timed out although a node answered it, and no attempt was pending for half of the call.
+	isLinkSufficient bool
 	// The endpoint and the latency of the final attempt.
 	endpoint *endpoint
 	latency  time.Duration
@@ -62,8 +64,10 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		r.principalName = *name
 	}
 	hedgeDelay := c.hedging.beginCall(r.class)
-	if r.isUnrepeatable || c.link.isExceeded(len(r.body)) {
+	if r.isUnrepeatable {
 		hedgeDelay = hedgingDisabled
+	} else if c.link.isExceeded(len(r.body)) {
+		hedgeDelay = max(hedgeDelay, selectSlowLinkHedgeDelay(r.deadline.Sub(now), c.options.AttemptTimeout))
 	}
 	defer func() {
 		if c.hedging.endCall(r.class, result.latency); result.failure == nil {
@@ -111,6 +115,8 @@ type hedgedCall struct {
 	unsuitable     unsuitableEndpoints
 	isSerial       bool
 	maybeSubmitted bool
+	// hasStreamResponse is set once an attempt has failed with errNoStreamResult.
+	hasStreamResponse bool
 }
 
 func (h *hedgedCall) runAttempts(ctx context.Context, first attempt, firstComplete bool) callResult {
@@ -130,7 +136,11 @@ func (h *hedgedCall) runAttempts(ctx context.Context, first attempt, firstComple
 		h.detachAttempts()
 		return newCallResult(winner, h.attemptCount, h.maybeSubmitted)
 	}
-	return h.interruptAttempts(ctx.Err())
+	midpoint := first.startTime.Add(time.Since(first.startTime) / 2)
+	hasSlowAttempt := slices.ContainsFunc(h.inFlight, func(a *attempt) bool { return a.startTime.Before(midpoint) })
+	result := h.interruptAttempts(ctx.Err())
+	result.isLinkSufficient = h.hasStreamResponse && !hasSlowAttempt
+	return result
 }
 
 // detachAttempts lets the attempts that lost complete in the background.
@@ -290,6 +300,7 @@ func (c *Client) recordFailure(source *endpoint, failure *Error) {
 // untried, and after a backoff if all have failed or the cluster is overloaded.
 func (h *hedgedCall) scheduleRetry(failed *attempt) {
 	h.lastFailure = failed.failure
+	h.hasStreamResponse = h.hasStreamResponse || errors.Is(failed.failure, errNoStreamResult)
 	h.failureCount++
 	h.client.recordFailure(failed.endpoint, failed.failure)
 	overloaded := failed.failure.Code == ErrOverloaded

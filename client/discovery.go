@@ -171,6 +171,17 @@ func (d *memberDiscovery) isUnanimousLocked(advertisement cluster.Advertisement)
 	return true
 }
 
+// isSingleNode reports whether e is one of several discovered members. Any other address may be that of a load balancer.
+func (e *endpoint) isSingleNode() bool {
+	if e.discovery == nil {
+		return false
+	}
+	d := e.discovery.owner
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.members) > 1 && slices.Contains(d.members, e)
+}
+
 func containsAll(superset, subset []*endpoint) bool {
 	return !slices.ContainsFunc(subset, func(target *endpoint) bool { return !slices.Contains(superset, target) })
 }

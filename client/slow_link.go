@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
@@ -12,7 +13,7 @@ const (
 	linkMarginDivisor = 8
 )
 
-// linkLimit is the size above which a request is not hedged and a batch is divided, or 0 for none.
+// linkLimit is the size above which a request is hedged late or never and a batch is divided, or 0 for none.
 //
 // A client cannot see how much of a request has arrived, and copies share its link. So the limit
 // falls to the minimum when a larger request times out, and doubles with each fast response.
@@ -23,6 +24,16 @@ type linkLimit struct {
 func (l *linkLimit) isExceeded(requestBytes int) bool {
 	limit := int(l.sizeBytes.Load())
 	return limit != 0 && requestBytes > limit
+}
+
+// selectSlowLinkHedgeDelay returns the hedge delay of a request above the limit. It fails over after attemptTimeout, unless callTimeout
+// leaves no time for that. An early hedge then starves a shared link, and a late one cannot replace a slow node. The client cannot
+// distinguish the two, and its process may end with the call, so the delay is random: repeated calls succeed in either case.
+func selectSlowLinkHedgeDelay(callTimeout, attemptTimeout time.Duration) time.Duration {
+	if callTimeout/2 >= attemptTimeout {
+		return hedgingDisabled
+	}
+	return rand.N(callTimeout)
 }
 
 func (l *linkLimit) recordTimeout() {

@@ -17,7 +17,12 @@ const (
 	maxBatchTransactions = 1000
 	// maxBatchBytes bounds a batch of more than one transaction.
 	maxBatchBytes = 1 << 20
+
+	streamPath = "/v1/transactions/stream"
 )
+
+// errNoStreamResult is the cause of each failure from decodeStreamFailure.
+var errNoStreamResult = errors.New("the response has no final result for the first transaction")
 
 // Stream executes transactions in order, without waiting for each one.
 //
@@ -191,12 +196,12 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	maybeSubmitted, hasRenewedDeadline := false, false
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
-		r := request{target: "/v1/transactions/stream", contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
+		r := request{target: streamPath, contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
 		r.isDivisible = len(sent) > 1
 		result := s.client.executeTransactions(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
-			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted)
+			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted && !result.isLinkSufficient)
 			isUnanswered := result.failure.Code == ErrUnavailable && errors.Is(result.failure, errNoResponse)
 			// The first part of a batch that the link cannot carry may need a whole timeout itself.
 			if (isUnanswered || result.failure.Code == ErrTimeout) && !hasRenewedDeadline && ctx.Err() == nil && len(s.selectFittingPrefix(sent)) < len(sent) {
@@ -280,6 +285,24 @@ func joinLines(batch []streamEntry) []byte {
 		lines[index] = batch[index].line
 	}
 	return bytes.Join(lines, nil)
+}
+
+// decodeStreamFailure returns a retryable failure if body, a response with status 200, lets a batch make no progress.
+// A node without a majority gives such a response. The failure has no Outcome, since later lines may have been submitted.
+func decodeStreamFailure(body []byte) *Error {
+	line, _, isComplete := bytes.Cut(body, []byte{'\n'})
+	var decoded failureBody
+	var failure *Error
+	if decodeBody(line, &decoded) == nil {
+		failure = decoded.convertToError()
+	} else if !isComplete {
+		failure = newError(ErrUnavailable, "response has 0 result lines")
+	}
+	if failure == nil || !failure.Code.isRetryable() {
+		return nil
+	}
+	failure.Outcome, failure.causes = "", []error{errNoStreamResult}
+	return failure
 }
 
 // reportResults reports the leading final results in body. Unless they cover

@@ -12,5 +12,5 @@ Case `context_deadline_never_divides_batch`. Found by a model tester. It was a r
 
 **Test.** `client/TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline`. Python has no such deadline.
 
-**Cost.** The first run has no result. After a crash during a large batch, such a client divides batches and does not hedge large requests until fast responses raise the limit.
+**Cost.** The first run has no result. After a crash during a large batch, such a client divides batches and hedges large requests [late or never](bug-inherited_batch_is_never_hedged.md) until fast responses raise the limit.
 A stream and an import have no file, so under such a deadline only the same client's next call is divided.

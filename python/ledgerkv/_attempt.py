@@ -11,7 +11,7 @@ from ._dial import dial_endpoint
 from ._errors import LedgerError, is_retryable
 from ._http import Connection
 from ._steps import Steps, Wait, wait_for_sockets
-from ._transport import FALLBACK_PROBE_REQUEST, PROBE_REQUEST, Request, Transport, describe_io_error, describe_response
+from ._transport import FALLBACK_PROBE_REQUEST, PROBE_REQUEST, STREAM_PATH, Request, Transport, decode_stream_failure, describe_io_error, describe_response
 
 
 class Attempt:
@@ -26,6 +26,7 @@ class Attempt:
         # It is set once any byte of the request may have left this process.
         self._connection: Connection | None = None
         self.has_timed_out = False
+        self.has_stream_response = False
         self._steps = self._exchange_messages(transport, request)
         # None once the attempt is complete.
         self.wait: Wait | None = None
@@ -77,6 +78,10 @@ class Attempt:
             is_reusable = connection.is_reusable() and head.status not in (401, 421)
             if head.status != 200:
                 self.failure = describe_response(endpoint, head.status, self.body)
+            elif request.target == STREAM_PATH:
+                self.failure, self.has_stream_response = decode_stream_failure(self.body), True
+            if self.failure and is_retryable(self.failure) and self.failure.code != "overloaded" and not transport.is_single_node(endpoint):
+                endpoint.address_index, is_reusable = connection.address_index + 1, False
         except LedgerError as failure:
             self.failure = failure
         except OSError as error:

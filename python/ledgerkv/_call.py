@@ -11,7 +11,7 @@ from ._attempt import Attempt, advance_attempts
 from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
 from ._balancer import Endpoint, compute_backoff
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_unsuitable
-from ._hedging import MIN_LINK_LIMIT_BYTES
+from ._hedging import MIN_LINK_LIMIT_BYTES, select_slow_link_hedge_delay
 from ._transport import Request, Transport
 
 # Reaches a live node while two of five are paused.
@@ -81,14 +81,19 @@ class Call:
         self._last_failure: LedgerError | None = None
         self._may_be_submitted = False
         self._size_bytes = len(request.body or b"")
-        self._is_serial = self._size_bytes > transport.hedging.link.size_bytes
+        exceeds_link = self._size_bytes > transport.hedging.link.size_bytes
+        self._min_hedge_delay = select_slow_link_hedge_delay(deadline - time.monotonic(), transport.attempt_timeout) if exceeds_link else 0.0
+        self._is_serial = self._min_hedge_delay == math.inf
+        self._has_stream_response = False
+        # Set if a batch timed out although a node answered it, and no attempt was pending for half of the call.
+        self.is_link_sufficient = False
 
     def execute_request(self) -> Attempt:
         """Returns the attempt that got status 200. The LedgerError of a write has an outcome that covers every attempt."""
         transport, latency = self._transport, None
         transport.check_usable()
         transport.last_call_time = time.monotonic()
-        self._hedge_delay = transport.hedging.begin_call(self._request.latency_class)
+        self._hedge_delay = max(transport.hedging.begin_call(self._request.latency_class), self._min_hedge_delay)
         try:
             winner = self._wait_for_final_attempt()
             latency = time.monotonic() - winner.start_time
@@ -110,11 +115,13 @@ class Call:
     def _wait_for_final_attempt(self) -> Attempt:
         comparison_interval = min(self._transport.attempt_timeout, self._deadline - time.monotonic()) / COMPARISON_INTERVAL_DIVISOR
         comparison_time = time.monotonic() + comparison_interval
+        midpoint = (time.monotonic() + self._deadline) / 2
         while True:
             for attempt in [attempt for attempt in self._in_flight if attempt.wait is None]:
                 self._release_attempt(attempt)
                 if attempt.failure is None or attempt.is_final():
                     return attempt
+                self._has_stream_response |= attempt.has_stream_response
                 self._schedule_retry(attempt.endpoint, attempt.failure)
                 if attempt.has_timed_out and attempt.may_be_submitted() and self._size_bytes > MIN_LINK_LIMIT_BYTES:
                     self._record_link_timeout(attempt.failure)
@@ -122,6 +129,7 @@ class Call:
             if self._canceled.is_set() or self._transport.closed.is_set():
                 raise LedgerError("closed", "the client or the outbox was closed during the call")
             if now >= self._deadline:
+                self.is_link_sufficient = self._has_stream_response and all(attempt.start_time >= midpoint for attempt in self._in_flight)
                 failure = create_timeout_error(self._last_failure)
                 for attempt in self._in_flight:
                     self._transport.record_failure(attempt.endpoint, failure)

@@ -99,6 +99,11 @@ class MemberDiscovery:
                 self._fallback_count += 1
             self._set_members(self._revision, self._members, shuffles_added=False)
 
+    def is_single_node(self, endpoint: Endpoint) -> bool:
+        """Reports whether endpoint is one of several members. Any other address may be that of a load balancer."""
+        with self._lock:
+            return len(self._members) > 1 and endpoint in self._members
+
     def wait_for_save(self) -> None:
         if last_save := self._last_save:
             last_save.join()

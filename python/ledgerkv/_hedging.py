@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import enum
 import math
+import random
 import threading
 import time
 from collections import deque
@@ -82,8 +83,17 @@ class HedgePolicy:
             return True
 
 
+def select_slow_link_hedge_delay(call_timeout: float, attempt_timeout: float) -> float:
+    """Returns the hedge delay of a request above the link limit. It fails over after attempt_timeout, unless call_timeout leaves no time for that.
+
+    An early hedge then starves a shared link, and a late one cannot replace a slow node. The client
+    cannot distinguish the two, so the delay is random: repeated calls succeed in either case.
+    """
+    return math.inf if call_timeout / 2 >= attempt_timeout else random.uniform(0, call_timeout)
+
+
 class LinkLimit:
-    """The size above which a request is not hedged and a batch is divided.
+    """The size above which a request is hedged late or never and a batch is divided.
 
     A client cannot see how much of a request has arrived, and copies share its link. So the limit
     falls to the minimum when a larger request times out, and doubles with each fast response.

@@ -14,7 +14,7 @@ from ._cluster_clock import ClusterClock
 from ._codec import decode_failure, decode_json
 from ._credentials import Credentials
 from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
-from ._errors import LedgerError
+from ._errors import LedgerError, is_retryable
 from ._hedging import HedgePolicy, LatencyClass
 from ._http import Connection, ResponseHead
 from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
@@ -35,6 +35,7 @@ class Request:
     """Ends the call with the first attempt that the link may have failed to carry."""
 
 
+STREAM_PATH = "/v1/transactions/stream"
 PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
 # Its path is routed wherever writes are. A node answers it with 405, its ledger and its time.
 FALLBACK_PROBE_REQUEST = Request("/v1/transactions", LatencyClass.LOCAL_READ)
@@ -53,6 +54,21 @@ def describe_response(endpoint: Endpoint, status: int, body: bytes) -> LedgerErr
             return LedgerError("too_large", f"{endpoint.url}: the request exceeds the body size limit of a proxy", "not_submitted")
         code = "overloaded" if status == 429 else "unavailable" if status == 408 or status >= 500 else "invalid_response"
         return LedgerError(code, f"{endpoint.url}: HTTP status {status} with body {body[:128]!r}")
+
+
+def decode_stream_failure(body: bytes) -> LedgerError | None:
+    """Returns a retryable failure if body, a response with status 200, lets a batch make no progress.
+
+    A node without a majority gives such a response. The failure has no outcome, since later lines may have been submitted.
+    """
+    line, separator, _ = body.partition(b"\n")
+    if not separator:
+        return LedgerError("unavailable", "response has 0 result lines")
+    try:
+        failure = decode_json(line, decode_failure)
+    except LedgerError:
+        return None
+    return LedgerError(failure.code, failure.message) if is_retryable(failure) else None
 
 
 class Transport:
@@ -96,6 +112,9 @@ class Transport:
         """Reports False once the CAs have changed since the handshake, or the server's certificate has expired."""
         link = connection.socket
         return not isinstance(link, ssl.SSLSocket) or link.context is self.get_tls_context(CHECK_INTERVAL_SECONDS) and time.time() <= connection.certificate_expiry_time
+
+    def is_single_node(self, endpoint: Endpoint) -> bool:
+        return self.discovery is not None and self.discovery.is_single_node(endpoint)
 
     def check_usable(self) -> None:
         if os.getpid() != self._process_id:

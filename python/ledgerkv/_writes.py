@@ -15,7 +15,7 @@ from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable
 from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
-from ._transport import PROBE_REQUEST, Request, Transport
+from ._transport import PROBE_REQUEST, STREAM_PATH, Request, Transport
 
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
@@ -98,11 +98,14 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
             writes, deadline, has_renewed_deadline = writes[1:], time.monotonic() + timeout, False
             continue
         body = b"".join(write.body + b"\n" for write in sent)
+        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", header_lines), is_divisible=True)
+        call = Call(transport, request, deadline, canceled)
         try:
-            request = dataclasses.replace(_create_request("/v1/transactions/stream", body, "application/x-ndjson", header_lines), is_divisible=True)
-            winner = _execute_write(transport, request, deadline, canceled)
+            probe_cluster(transport, deadline, canceled)
+            winner = call.execute_request()
         except LedgerError as failure:
-            _record_call_failure(transport, len(body), failure)
+            if not call.is_link_sufficient:
+                _record_call_failure(transport, len(body), failure)
             exceeds_link = len(body) > transport.hedging.link.size_bytes
             # The first part of a batch that the link cannot carry may need a whole timeout itself.
             if failure.code in ("timeout", "unavailable") and exceeds_link and not has_renewed_deadline:
