@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -56,7 +53,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
 		// The new nodes create the directory of a new archive.
-		if _, err := os.Stat(archiveConfig.Location.Directory); archiveConfig.Location.Directory == "" || !errors.Is(err, fs.ErrNotExist) {
+		if !parent.isArchiveAbsent {
 			buckets = append(buckets, c.archiveBucket)
 		}
 		c.localBytes = archiveConfig.LocalRetentionBytes

@@ -128,7 +128,7 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 	}
 	if err == nil && r.parent.archiveBucket != nil {
 		// The new nodes create the directory of a new archive. Any other may hold records that the survivors lack.
-		if stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis); err != nil && !errors.Is(err, os.ErrNotExist) && !r.AcceptLoss {
+		if stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis); err != nil && !r.parent.isArchiveAbsent && !r.AcceptLoss {
 			return fmt.Errorf("search the new cluster's archive for records of the old one, which --accept-loss omits: %w", err)
 		} else if err != nil {
 			r.parent.addWarning("the new cluster's archive was not searched for records of the old one: %v", err)

@@ -77,6 +77,8 @@ type parentState struct {
 	principals  discardedPrincipals
 	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	archiveBucket objectstore.Bucket
+	// isArchiveAbsent is set if archiveBucket is a directory that the new nodes will create.
+	isArchiveAbsent bool
 	// ledgerDirectories, buckets and then archiveBucket are searched for the ledger's chunks.
 	ledgerDirectories []string
 	buckets           []objectstore.Bucket
@@ -117,6 +119,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 		return nil, err
 	}
 	if archiveConfig != nil {
+		parent.isArchiveAbsent = archiveConfig.Location.Directory != "" && objectstore.IsPathAbsent(archiveConfig.Location.Directory)
 		if parent.archiveBucket, err = objectstore.Open(archiveConfig.Location, objectstore.Options{CredentialsFile: t.CredentialsFile}); err != nil {
 			return nil, err
 		}

@@ -227,7 +227,7 @@ func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter
 // confirmRemoval returns cause, unless it only means that name does not exist in a reachable bucket.
 func (b *directoryBucket) confirmRemoval(name string, cause error) error {
 	return b.useRoot(func(root *os.Root) error {
-		if _, err := root.Lstat(cmp.Or(name, ".")); errors.Is(err, fs.ErrNotExist) {
+		if _, err := root.Lstat(cmp.Or(name, ".")); errors.Is(err, fs.ErrNotExist) && hasReachableAncestor(filepath.Join(b.path, name)) {
 			return nil
 		}
 		return cause

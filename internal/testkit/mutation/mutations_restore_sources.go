@@ -34,6 +34,10 @@ func init() {
 		backupPackage, "TestRecoverReadsDetachedChunks", "the replay lacks")
 	register("detached-chunks-not-copied", "admin/backup/recover.go", ", getDetachedDirectory(survivor))", ")",
 		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
+	register("archive-outage-is-absence", "admin/backup/recover.go", "!r.parent.isArchiveAbsent", "!errors.Is(err, os.ErrNotExist)",
+		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
+	register("dangling-link-lists-nothing", "storage/objectstore/directory.go", " && hasReachableAncestor(filepath.Join(b.path, name))", "",
+		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
 	register("higher-term-wins", "admin/backup/recover_conflicts.go", "return r.checkConflictsDecided()", "return nil",
 		backupPackage, "TestRecoverNeverChoosesBetweenConflictingLogs", "logs conflict")
 	register("history-dropped", "admin/backup/target.go", "isLost && !t.AcceptMissingHistory", "isLost && false",
