@@ -16,3 +16,8 @@ A lower tier that is behind delays flushes as the first does, by at most 1.6 s. 
 `node/TestLowDiskCancelsTheScrubWhichFreesItsFilesAndStartsAgain` and `TestLowDiskDeletesDamagedOriginalsOnlyAfterTheRepair` run on a real node, and have three more mutations.
 
 **Cost.** Near a full disk a backup fails, and the other work starts again. Bulk writes are slower while a lower tier is behind; that was not measured.
+
+**The first fix was incomplete.** The case later failed in 5 of 30 runs, each time on a machine that let it write quickly. After a release, the node made no check for 3 to 4 s, so that the files could close.
+The logs of three failures showed a release, and a full disk 3.4 to 3.6 s later, while backups still retained 240 MiB or more. That delay now ends as soon as a quarter of the free space is used.
+The case then passed in 18 of 18 runs, beside 11 of 12 for the earlier build, so the firmer evidence is `node/TestRetentionChecksFollowTheWriteRate` and its mutation.
+While its disk is low, a node reads the free space ten times a second, and under fast writes it can end one retainer more than it had to.

@@ -19,7 +19,8 @@ import (
 const (
 	retentionCheckInterval = time.Second
 	// releaseDelay lets the released files close, so that the next check sees their space.
-	releaseDelay = 3 * time.Second
+	releaseDelay        = 3 * time.Second
+	lowDiskPollInterval = 100 * time.Millisecond
 )
 
 // retainer keeps files that the node does not need in order to serve.
@@ -32,10 +33,29 @@ type retainer struct {
 }
 
 func (m *maintainer) limitRetainedFiles(ctx context.Context) {
-	for timing.SleepUntilTick(ctx, retentionCheckInterval) {
-		if m.releaseExcessRetainers() {
-			timing.SleepContext(ctx, releaseDelay)
+	scheduleRetentionChecks(ctx, m.getDiskSpace, m.releaseExcessRetainers)
+}
+
+// scheduleRetentionChecks calls releaseExcess while the disk is low. The delay between two calls
+// ends early if a quarter of the free space is used, because writes can fill the disk within it.
+func scheduleRetentionChecks(ctx context.Context, getDiskSpace func() (freeBytes, resumeBytes uint64, err error), releaseExcess func() bool) {
+	var nextCheckTime time.Time
+	var minFreeBytes uint64
+	for interval := retentionCheckInterval; timing.SleepUntilTick(ctx, interval); {
+		freeBytes, resumeBytes, err := getDiskSpace()
+		if err != nil || freeBytes >= lowDiskFactor*resumeBytes {
+			interval = retentionCheckInterval
+			continue
 		}
+		interval = lowDiskPollInterval
+		if time.Now().Before(nextCheckTime) && freeBytes >= minFreeBytes {
+			continue
+		}
+		delay := retentionCheckInterval
+		if releaseExcess() {
+			delay = releaseDelay
+		}
+		nextCheckTime, minFreeBytes = time.Now().Add(delay), freeBytes-freeBytes/4
 	}
 }
 

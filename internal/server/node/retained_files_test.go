@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -44,4 +47,28 @@ func TestFewestRetainersEndBeforeTheDiskIsFull(t *testing.T) {
 	require.Equal(t, 3, countExcessRetainers(sizes, 0, 100))
 	require.Zero(t, countExcessRetainers(sizes[:2], 60, 100), "something else has filled the disk")
 	require.Zero(t, countExcessRetainers(nil, 0, 100))
+}
+
+func TestRetentionChecksFollowTheWriteRate(t *testing.T) {
+	const resumeBytes, initialFreeBytes = 100 << 20, 190 << 20
+	// countChecks counts the checks of 3.5 s that precede a full disk. No release frees any space.
+	countChecks := func(bytesPerSecond float64) (count int) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 3500*time.Millisecond)
+			defer cancel()
+			startTime := time.Now()
+			getFreeBytes := func() uint64 {
+				return uint64(max(0, initialFreeBytes-time.Since(startTime).Seconds()*bytesPerSecond))
+			}
+			scheduleRetentionChecks(ctx, func() (uint64, uint64, error) { return getFreeBytes(), resumeBytes, nil }, func() bool {
+				if getFreeBytes() > 0 {
+					count++
+				}
+				return true
+			})
+		})
+		return count
+	}
+	require.GreaterOrEqual(t, countChecks(70<<20), 5, "the disk fills during releaseDelay")
+	require.Contains(t, []int{1, 2}, countChecks(1<<20), "slow writes leave releaseDelay between two releases")
 }

@@ -20,6 +20,8 @@ func init() {
 			replaceText("server/node/retained_files.go", " && m.isRepaired()", "")),
 		newMutation("original-is-never-deleted", "server/node", "TestLowDiskDeletesDamagedOriginalsOnlyAfterTheRepair/repaired", "the originals stay",
 			replaceText("server/node/retained_files.go", "m.fileSystem.RemoveAll(path)", "path")),
+		newMutation("release-delay-ignores-free-space", "server/node", "TestRetentionChecksFollowTheWriteRate", "the disk fills during releaseDelay",
+			replaceText("server/node/retained_files.go", "freeBytes-freeBytes/4", "0")),
 		newMutation("scrub-is-not-canceled", "server/node", "TestLowDiskCancelsTheScrubWhichFreesItsFilesAndStartsAgain", "is not canceled and repeated",
 			replaceText("server/node/retained_files.go", "release: cancelDigestPass}", "release: func() {}}")),
 	)
