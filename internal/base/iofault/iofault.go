@@ -4,6 +4,7 @@ package iofault
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"syscall"
 
@@ -75,11 +76,20 @@ func classifyCause(cause error, operation *fs.PathError) Class {
 }
 
 // visitCauses passes each innermost error of err to visit, with the nearest *fs.PathError around it.
+// It visits the cause of an *os.LinkError once for each path.
 func visitCauses(err error, operation *fs.PathError, visit func(cause error, operation *fs.PathError)) {
 	switch wrapper := err.(type) { //nolint:errorlint // This function does the unwrapping.
 	case nil:
 	case *fs.PathError:
+		if operation != nil && operation.Op == "readdirnames" {
+			// Only the outer error of os.RemoveAll has the whole path.
+			wrapper = &fs.PathError{Op: wrapper.Op, Path: operation.Path, Err: wrapper.Err}
+		}
 		visitCauses(wrapper.Err, wrapper, visit)
+	case *os.LinkError:
+		for _, path := range []string{wrapper.Old, wrapper.New} {
+			visitCauses(&fs.PathError{Op: wrapper.Op, Path: path, Err: wrapper.Err}, nil, visit)
+		}
 	case interface{ Unwrap() error }:
 		visitCauses(wrapper.Unwrap(), operation, visit)
 	case interface{ Unwrap() []error }:

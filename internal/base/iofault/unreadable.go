@@ -53,9 +53,14 @@ func ReplaceUnreadableBlocks(fileSystem vfs.FS, path, keptDirectory string) erro
 	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
-// MoveUnreadableDirectory moves the directory at path into keptDirectory, which exists.
+// MoveUnreadableDirectory moves the directory at path into keptDirectory, which exists, or else renames it within its parent.
 func MoveUnreadableDirectory(fileSystem vfs.FS, path, keptDirectory string) error {
-	if err := fileSystem.Rename(path, formatKeptPath(fileSystem, path, keptDirectory)); err != nil {
+	err := fileSystem.Rename(path, formatKeptPath(fileSystem, path, keptDirectory))
+	if IsDeviceError(err) {
+		// Another parent needs an update of "..", which may be in the damaged block.
+		err = fileSystem.Rename(path, formatKeptPath(fileSystem, path, fileSystem.PathDir(path)))
+	}
+	if err != nil {
 		return err
 	}
 	return errors.Join(durable.SyncDirectory(fileSystem, keptDirectory), durable.SyncDirectory(fileSystem, fileSystem.PathDir(path)))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -30,13 +29,18 @@ const unreadableTimeout = 4 * time.Second
 func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) error {
 	path := iofault.FindUnreadablePath(cause)
 	kind, keptDirectory := s.classifyUnreadableFile(path, cause)
-	if kind == "" {
+	directoryKind := classifyDamagedDirectory(s.getTopLevelName(path))
+	hasDamagedMetadata := directoryKind != "" && iofault.HasDamagedMetadata(s.fileSystem, path)
+	if kind == "" && !hasDamagedMetadata {
 		return s.newIOError(cause)
 	}
 	s.logger.Error("a file is unreadable", "path", path, "cause", cause)
 	s.setUnavailableReason("waiting until a file is readable, or a peer can replace it: %v", cause)
+	if hasDamagedMetadata {
+		return s.handleDamagedMetadata(ctx, cause, path, directoryKind)
+	}
 	var mustReplace bool
-	wait := func(ctx context.Context) { mustReplace = s.waitForReplacementSource(ctx, path, kind) }
+	wait := func(ctx context.Context) { mustReplace = s.waitForReplacementSource(ctx, path, kind, true) }
 	if err := s.runWithResponder(ctx, wait); err != nil {
 		return err
 	}
@@ -73,21 +77,25 @@ func (s *supervisor) replaceUnreadableFile(ctx context.Context, cause error, pat
 // classifyUnreadableFile returns no kind for a file that no peer can replace.
 func (s *supervisor) classifyUnreadableFile(path string, cause error) (kind, keptDirectory string) {
 	ledgerPath, logPath := s.getDataPath(datadir.LedgerDirectoryName), s.getDataPath(datadir.WALDirectoryName)
-	switch directory := filepath.Dir(path); {
-	case directory == logPath, path == logPath:
+	switch name := s.getTopLevelName(path); {
+	case name == datadir.WALDirectoryName:
 		return kindWAL, logPath + datadir.DamagedSuffix
-	case directory == ledgerPath, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix:
+	case name == datadir.LedgerDirectoryName, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix:
 		return kindChunk, ledgerPath + datadir.DamagedSuffix
-	case errors.Is(cause, store.ErrDamaged), directory == s.getDataPath(datadir.StoreDirectoryName), directory == s.getDataPath(datadir.SnapshotsDirectoryName):
+	case errors.Is(cause, store.ErrDamaged), name == datadir.StoreDirectoryName, name == datadir.SnapshotsDirectoryName:
 		return kindStore, ""
 	}
 	return "", ""
 }
 
 // waitForReplacementSource reports false if the file becomes readable first, or ctx ends.
-func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind string) bool {
+func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind string, needsSource bool) bool {
 	for startedAt := time.Now(); timing.SleepContext(ctx, max(s.reopenBackoff.getNextDelay(maxRepairDelay), pollInterval)); {
-		hasSource := time.Since(startedAt) >= unreadableTimeout && s.hasReplacementSource(ctx, kind)
+		if name := s.getTopLevelName(path); s.hasDamagedInode(name) {
+			s.setUnavailableReason("waiting until a file is readable: the inode of %s is unreadable; repair the file system or replace the disk", s.getDataPath(name))
+			continue
+		}
+		hasSource := time.Since(startedAt) >= unreadableTimeout && (!needsSource || s.hasReplacementSource(ctx, kind))
 		if isUnreadable := iofault.IsUnreadable(s.fileSystem, path); !isUnreadable || hasSource {
 			return isUnreadable
 		}
@@ -98,8 +106,8 @@ func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind st
 // hasReplacementSource accepts a ready peer, whose leader has every committed entry. For a file
 // outside the WAL, a peer's store at readRequiredIndex suffices, because the WAL holds the rest.
 func (s *supervisor) hasReplacementSource(ctx context.Context, kind string) bool {
-	if kind == kindStore && s.prefersLocalRebuild() {
-		return true // The rebuild verifies its source before it changes a file.
+	if (kind == kindStore || kind == kindSnapshot) && s.prefersLocalRebuild() {
+		return true // The rebuild verifies its source before it changes a file, and the store has all that the snapshot files hold.
 	}
 	if slices.ContainsFunc(s.listMemberStatuses(), func(member cluster.MemberStatus) bool {
 		return member.ID != s.config.NodeID && member.Connected && s.fetchMemberReadiness(ctx, member.ID, peerStallTimeout)

@@ -112,7 +112,7 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 	case class == iofault.Full:
 		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
 	case class == iofault.WriteFailed:
-		return s.newIOError(cause)
+		return s.handleFailedWrite(ctx, cause)
 	case class == iofault.Unreadable && !isSealedChunkDamage(cause):
 		return s.handleUnreadableFile(ctx, cause)
 	case errors.Is(cause, errStoreConfirmed) && !errors.Is(cause, store.ErrDamaged):
@@ -160,6 +160,8 @@ func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 		return nil
 	case class == iofault.Unreadable && !errors.Is(err, store.ErrDamaged):
 		return s.handleUnreadableFile(ctx, err)
+	case class == iofault.WriteFailed && iofault.IsCorruptionError(err):
+		return s.handleFailedWrite(ctx, err)
 	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
 		s.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
 		s.setUnavailableReason("waiting for a peer to repair from: %v; %v", cause, err)

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestOpenChangesNothingBecauseOfAFailedRead(t *testing.T) {
@@ -36,6 +38,12 @@ func TestOpenChangesNothingBecauseOfAFailedRead(t *testing.T) {
 			require.Subset(t, readFiles(t, fs, testDirectory), expected, "reads fail from number %d", firstFailure)
 		}
 	}
+}
+
+func TestCorruptInodeIsDamageThatOpenDoesNotCorrect(t *testing.T) {
+	err := wrapChunkError(ledger.ChunkName{FirstVersion: 1, LastVersion: 2}, 0, syscall.EBADMSG)
+	require.True(t, isDamage(err))
+	require.False(t, isInvalid(err))
 }
 
 func TestOpenCutsATornRecordOnAFullDisk(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -45,9 +45,9 @@ func (e *DamageError) Unwrap() []error {
 // err. Other errors, such as exhausted file descriptors, must not start a repair.
 func wrapChunkError(name ledger.ChunkName, offset int64, err error) error {
 	for _, cause := range []error{
-		ledger.ErrCorrupt, ledger.ErrTruncated, ledger.ErrForeignLedger, fs.ErrNotExist, syscall.EIO,
+		ledger.ErrCorrupt, ledger.ErrTruncated, ledger.ErrForeignLedger, fs.ErrNotExist,
 	} {
-		if errors.Is(err, cause) {
+		if errors.Is(err, cause) || iofault.IsDeviceError(err) {
 			return &DamageError{FileName: name.String(), FirstVersion: name.FirstVersion, Offset: offset, Err: err}
 		}
 	}
@@ -61,7 +61,7 @@ func isDamage(err error) bool {
 
 // isInvalid is isDamage, except for a failed read. That file may be intact, so Open changes nothing because of it.
 func isInvalid(err error) bool {
-	return isDamage(err) && !errors.Is(err, syscall.EIO)
+	return isDamage(err) && !iofault.IsDeviceError(err)
 }
 
 // ignoreInvalid returns err unless isInvalid holds.

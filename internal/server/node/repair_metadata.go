@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"hubbard.example/ledgerkv/internal/base/iofault"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+)
+
+// handleFailedWrite ends the process, unless the operation failed on corrupt metadata before it wrote anything.
+func (s *supervisor) handleFailedWrite(ctx context.Context, cause error) error {
+	if failedLookup := iofault.FindFailedLookup(s.fileSystem, cause); failedLookup != nil {
+		return s.handleUnreadableFile(ctx, fmt.Errorf("%s: %w", cause.Error(), failedLookup))
+	}
+	return s.newIOError(cause)
+}
+
+// getTopLevelName returns the name of the entry of the data directory that is or contains path.
+func (s *supervisor) getTopLevelName(path string) string {
+	relativePath, _ := filepath.Rel(s.options.DataDirectory, path) // After an error, the name is empty.
+	name, _, _ := strings.Cut(relativePath, string(filepath.Separator))
+	return name
+}
+
+// classifyDamagedDirectory returns no kind unless the owner of the top-level directory repairs single missing files.
+func classifyDamagedDirectory(name string) (kind string) {
+	switch {
+	case name == datadir.LedgerDirectoryName:
+		return kindChunk
+	case name == datadir.SnapshotsDirectoryName, name == datadir.CatchUpDirectoryName, strings.HasSuffix(name, snapshot.TemporarySuffix):
+		return kindSnapshot
+	}
+	return ""
+}
+
+// hasDamagedInode reports an entry that cannot be renamed, and thus not be replaced within the data directory.
+func (s *supervisor) hasDamagedInode(topLevelName string) bool {
+	_, err := s.fileSystem.Stat(s.getDataPath(topLevelName))
+	return iofault.Classify(err) == iofault.Unreadable
+}
+
+// handleDamagedMetadata turns the entries that stay inaccessible in the top-level directory of path into missing files.
+func (s *supervisor) handleDamagedMetadata(ctx context.Context, cause error, path, kind string) error {
+	directory := s.getDataPath(s.getTopLevelName(path))
+	var mustReplace bool
+	var err error
+	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
+		damaged := iofault.FindDamagedEntries(s.fileSystem, directory)
+		// Only the ledger holds data that the store and the WAL lack. EIO may be an outage of every node.
+		needsSource := kind == kindChunk
+		for _, damage := range damaged {
+			needsSource = needsSource || !iofault.IsCorruptionError(damage)
+		}
+		if mustReplace = s.waitForReplacementSource(ctx, path, kind, needsSource); mustReplace {
+			s.logger.Error("replacing a directory with damaged metadata", "directory", directory, "damaged_entry_count", len(damaged))
+			err = iofault.ReplaceDamagedDirectory(s.fileSystem, directory, damaged)
+		}
+	}); responderErr != nil || !mustReplace {
+		return responderErr
+	}
+	if err == nil && strings.HasSuffix(directory, snapshot.TemporarySuffix) {
+		err = s.fileSystem.RemoveAll(directory) // The work must not resume with a part of its files.
+	}
+	switch class := iofault.Classify(err); {
+	case err == nil:
+		s.repairs.metrics.damageFound.WithLabelValues(kind).Inc()
+	case class == iofault.Full:
+		return s.handleFailure(ctx, err)
+	case class == iofault.WriteFailed, class == iofault.Other:
+		return s.newIOError(errors.Join(cause, err))
+	}
+	s.delayReopening(ctx, errors.Join(cause, err))
+	return nil
+}

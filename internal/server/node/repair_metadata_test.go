@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// newSupervisorWithCorruptInode has no peer. The fault follows the file at name when its directory is renamed.
+func newSupervisorWithCorruptInode(t *testing.T, name string) (s *supervisor, corruptPath, intactPath string) {
+	s = newSupervisorWithLog(t)
+	corruptPath, intactPath = s.getDataPath(name), s.getDataPath(name+".intact")
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(corruptPath), 0o700), os.WriteFile(corruptPath, nil, 0o600), os.WriteFile(intactPath, nil, 0o600)))
+	corruptInfo, err := os.Stat(corruptPath)
+	require.NoError(t, err)
+	s.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if info, err := os.Stat(operation.Path); err == nil && os.SameFile(info, corruptInfo) {
+			return &fs.PathError{Op: "stat", Path: operation.Path, Err: syscall.EBADMSG}
+		}
+		return nil
+	}))
+	return s, corruptPath, intactPath
+}
+
+func handleFailureWithTimeout(t *testing.T, s *supervisor, cause error) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*unreadableTimeout)
+		defer cancel()
+		err = s.handleFailure(ctx, cause)
+	})
+	return err
+}
+
+func TestCorruptSnapshotInodeBecomesAMissingFile(t *testing.T) {
+	for _, name := range []string{"snapshots/1.manifest", "snapshots/base-1/MANIFEST", "catchup/downloads/1.delta"} {
+		s, corruptPath, intactPath := newSupervisorWithCorruptInode(t, name)
+		cause := &fs.PathError{Op: "unlinkat", Path: corruptPath, Err: syscall.EBADMSG}
+		failedSync := &fs.PathError{Op: "sync", Path: intactPath, Err: syscall.EBADMSG}
+		require.Error(t, handleFailureWithTimeout(t, s, errors.Join(cause, failedSync)), "a failed sync is ignored")
+		require.NoError(t, handleFailureWithTimeout(t, s, cause))
+		require.NoFileExists(t, corruptPath)
+		require.FileExists(t, intactPath)
+	}
+}
+
+func TestCorruptInodeDiscardsItsTemporaryDirectory(t *testing.T) {
+	s, corruptPath, _ := newSupervisorWithCorruptInode(t, "scrub.tmp/1.sst")
+	require.NoError(t, handleFailureWithTimeout(t, s, &fs.PathError{Op: "unlinkat", Path: corruptPath, Err: syscall.EBADMSG}))
+	require.NoDirExists(t, filepath.Dir(corruptPath))
+}
+
+func TestCorruptChunkInodeWaitsForAPeer(t *testing.T) {
+	s, corruptPath, intactPath := newSupervisorWithCorruptInode(t, "ledger/1-2.chunk")
+	require.NoError(t, handleFailureWithTimeout(t, s, &os.LinkError{Op: "rename", Old: intactPath, New: corruptPath, Err: syscall.EBADMSG}))
+	require.FileExists(t, corruptPath, "the ledger changed without a peer")
+}
+
+func TestUnlistableDirectoryDoesNotEndTheProcess(t *testing.T) {
+	for _, name := range []string{"ledger", "snapshots"} {
+		s := newSupervisorWithLog(t)
+		cause := &fs.PathError{Op: "readdirent", Path: s.getDataPath(name), Err: syscall.EBADMSG}
+		require.NoError(t, os.Mkdir(cause.Path, 0o700))
+		s.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpList && operation.Path == cause.Path {
+				return cause
+			}
+			return nil
+		}))
+		require.NoError(t, handleFailureWithTimeout(t, s, cause))
+	}
+}
