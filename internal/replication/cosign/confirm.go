@@ -37,6 +37,7 @@ type Confirmer struct {
 
 	// absenceDeadline is nil until a file lacks a majority.
 	absenceDeadline atomic.Pointer[time.Time]
+	silentVoters    silentVoters
 }
 
 // PrepareBase keeps the voters reading their state at index until ctx ends.
@@ -149,6 +150,7 @@ func (p *confirmationPoller) listPreferredVoters(voterIDs []ledger.NodeID) (pref
 func (p *confirmationPoller) pollPeers(ctx context.Context) tally {
 	voterIDs := p.GetVoterIDs()
 	preferredIDs := p.listPreferredVoters(voterIDs)
+	askPeer := p.silentVoters.wrapAskFunc(ctx, p.AskPeer)
 	counted := pollVoters(ctx, voterIDs, func(ctx context.Context, id ledger.NodeID, request Request) (Answer, error) {
 		switch {
 		case id == p.NodeID:
@@ -162,7 +164,7 @@ func (p *confirmationPoller) pollPeers(ctx context.Context) tally {
 			// The job retains the base in case it is needed, and shares the rate of the node's scrub.
 			request.Priority = PriorityScrub
 		}
-		return p.AskPeer(ctx, id, request)
+		return askPeer(ctx, id, request)
 	}, p.request, 0)
 	if p.asksAllVoters || p.copied != nil && counted.hasMajority(*p.copied) {
 		return counted

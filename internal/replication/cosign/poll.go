@@ -103,8 +103,11 @@ func (t tally) hasPendingVote() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.IsPending })
 }
 
+// hasAbsentVoter ignores a silent voter, which has already been awaited for pollTimeout.
 func (t tally) hasAbsentVoter() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.err != nil && !errors.Is(received.err, errNoHash) })
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool {
+		return received.err != nil && !errors.Is(received.err, errNoHash) && !errors.Is(received.err, errSilentVoter)
+	})
 }
 
 func (t tally) hasMissingWitness() bool {

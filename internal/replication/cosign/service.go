@@ -30,6 +30,10 @@ const (
 	jobIdleTimeout = 30 * time.Second
 	// answerTimeout is how long a request waits for a running job.
 	answerTimeout = time.Second
+	// A request fails, and is not pending, while its job has read no row for jobStallTimeout.
+	jobStallTimeout = 30 * time.Second
+	// rebuildStallTimeout replaces jobStallTimeout at PriorityRebuild, where all writes may wait for the node that asks.
+	rebuildStallTimeout = 5 * time.Second
 )
 
 // Priority selects the rate at which a state is read. A job has the highest that was requested.
@@ -104,6 +108,33 @@ type job struct {
 	err    error
 	// mismatch is set with answer if the rows differ from the state digest. Only a majority's equal hashes excuse that.
 	mismatch *store.DigestMismatchError
+
+	reader      *store.StateReader
+	isThrottled atomic.Bool
+	// progressMutex guards advancedAt.
+	progressMutex sync.Mutex
+	advancedAt    time.Time
+}
+
+// waitForThrottle excludes the delay of throttle from measureStall.
+func (j *job) waitForThrottle(throttle pacing.Throttle, bytes int) error {
+	j.isThrottled.Store(true)
+	err := throttle(bytes)
+	j.progressMutex.Lock()
+	defer j.progressMutex.Unlock()
+	j.advancedAt = time.Now()
+	j.isThrottled.Store(false)
+	return err
+}
+
+// measureStall returns a lower bound of the time for which the job has neither read a row nor waited for its Throttle.
+func (j *job) measureStall() time.Duration {
+	j.progressMutex.Lock()
+	defer j.progressMutex.Unlock()
+	if j.reader.PollProgress() || j.isThrottled.Load() {
+		j.advancedAt = time.Now()
+	}
+	return time.Since(j.advancedAt)
 }
 
 func (j *job) isDone() bool {
@@ -176,8 +207,16 @@ func (s *Service) AnswerRequest(ctx context.Context, request Request) (Answer, e
 	case <-found.done:
 		return found.answer, found.err
 	case <-ctx.Done():
-		return Answer{IsPending: true}, nil
 	}
+	stallTimeout := jobStallTimeout
+	if request.Priority == PriorityRebuild {
+		stallTimeout = rebuildStallTimeout
+	}
+	// The job continues, so a later request counts this node again if its disk resumes.
+	if stallDuration := found.measureStall(); stallDuration >= stallTimeout && !found.isDone() {
+		return Answer{}, fmt.Errorf("the hash of the state at log index %d has read no row for %v", request.Index, stallDuration.Round(time.Second))
+	}
+	return Answer{IsPending: true}, nil
 }
 
 func (s *Service) signStatement(statement ledger.StateStatement) Answer {
@@ -225,7 +264,7 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	started := &job{done: make(chan struct{}), idleTimer: time.AfterFunc(jobIdleTimeout, cancel), cancel: cancel}
+	started := &job{done: make(chan struct{}), idleTimer: time.AfterFunc(jobIdleTimeout, cancel), cancel: cancel, reader: reader, advancedAt: time.Now()}
 	started.priority.Store(int32(request.Priority))
 	s.jobs[request.Index] = started
 	s.workers.Go(func() {
@@ -255,7 +294,7 @@ func (s *Service) computeStatement(ctx context.Context, running *job, reader *st
 		if requested := Priority(running.priority.Load()); requested != priority {
 			priority, throttle = requested, s.options.NewThrottle(ctx, requested)
 		}
-		err := throttle(bytes)
+		err := running.waitForThrottle(throttle, bytes)
 		if err == nil && firstPriority == PriorityScrub && Priority(running.priority.Load()) == PriorityRebuild {
 			return errJobPromoted
 		}

@@ -56,10 +56,11 @@ func (e *Expiry) isRowExpired(space keyspace, key, value []byte) bool {
 	return space == keyspaceInactive && e.ForgottenDates.ContainsClient(key)
 }
 
-// scanUnexpiredRows is scanRows without the expired rows.
-func (e *Expiry) scanUnexpiredRows(view *engine.View, space keyspace, keys engine.KeyRange, visit func(key, value []byte) error) error {
+// scanUnexpiredRows is scanRows without the expired rows, for which it calls onExpiredRow.
+func (e *Expiry) scanUnexpiredRows(view *engine.View, space keyspace, keys engine.KeyRange, onExpiredRow func(), visit func(key, value []byte) error) error {
 	return scanRows(view, space, keys, func(key, value []byte) error {
 		if e.isRowExpired(space, key, value) {
+			onExpiredRow()
 			return nil
 		}
 		return visit(key, value)

@@ -75,8 +75,10 @@ func TestStateHashIsIndependentOfThePartition(t *testing.T) {
 	reader, err := store.OpenRetainedState(store.GetDurableIndex())
 	require.NoError(t, err)
 	reader.options.Deterministic = false
+	reader.PollProgress()
 	boundaries, err := reader.findPartBoundaries(1)
 	require.NoError(t, err)
+	require.True(t, reader.PollProgress(), "the search for boundaries is progress")
 	require.Greater(t, len(boundaries), 2)
 	actual, err := reader.hashState(boundaries, nil, nil)
 	require.NoError(t, errors.Join(err, reader.Close()))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -20,7 +21,7 @@ import (
 // errScanStopped ends a scan whose consumer needs no more rows.
 var errScanStopped = errors.New("scan stopped")
 
-// StateReader reads the logical rows of one flush point. One goroutine uses it.
+// StateReader reads the logical rows of one flush point. One goroutine uses it, apart from PollProgress.
 type StateReader struct {
 	options Options
 	point   metadata
@@ -28,7 +29,21 @@ type StateReader struct {
 	// linkDirectory, unless empty, holds the reader's own links to a base.
 	linkDirectory string
 	// cursorPath, unless empty, is where ComputeStatement keeps its position.
-	cursorPath string
+	cursorPath  string
+	hasProgress atomic.Bool
+}
+
+// PollProgress reports whether r has read a row since the previous call. That includes rows which
+// no Throttle receives: expired ones, and those before a part boundary. Any goroutine may call it, also after Close.
+func (r *StateReader) PollProgress() bool {
+	return r.hasProgress.Swap(false)
+}
+
+func (r *StateReader) recordProgress() {
+	// The load keeps parallel tasks from contending for the cache line.
+	if !r.hasProgress.Load() {
+		r.hasProgress.Store(true)
+	}
 }
 
 // GetClusterVersion returns the cluster version of the flush point.
@@ -79,7 +94,7 @@ func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, 
 			keys.End = estimates[index+1][1:]
 		}
 		if err := scanRows(r.view, keyspaceLive, keys, func(key, _ []byte) error {
-			if !statehash.StartsSegment(key) {
+			if r.recordProgress(); !statehash.StartsSegment(key) {
 				return nil
 			}
 			boundaries[index] = bytes.Clone(key)
@@ -137,6 +152,7 @@ func (r *StateReader) buildStatement(stateHash ledger.Hash, actual Position, err
 func (r *StateReader) visitPacedRows(start statehash.Row, endKey []byte, actual *Position, throttle pacing.Throttle, visit func(statehash.Row) error) error {
 	pendingBytes, unitBytes := 0, int(min(throttleUnitBytes, r.options.Shape.StepBytes/throttleUnitsPerStep))
 	if err := r.visitRows(start, endKey, actual, func(row statehash.Row) error {
+		r.recordProgress()
 		err := visit(row)
 		if pendingBytes += len(row.Key) + len(row.Value); err == nil && pendingBytes >= unitBytes {
 			err, pendingBytes = throttle.WaitForBytes(pendingBytes), 0
@@ -166,7 +182,7 @@ func (r *StateReader) visitRows(start statehash.Row, endKey []byte, actual *Posi
 				err = pages.FinishPages()
 			}
 		case statehash.KindInactiveClient:
-			err = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceInactive, keys, newVisitor(kind))
+			err = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceInactive, keys, r.recordProgress, newVisitor(kind))
 		case statehash.KindTerm:
 			err = scanRows(r.view, keyspaceTerms, keys, newVisitor(kind))
 		default:
@@ -188,7 +204,7 @@ func (r *StateReader) visitRows(start statehash.Row, endKey []byte, actual *Posi
 func (r *StateReader) visitKeys(keys engine.KeyRange, actual *Position, visit func(key, value []byte) error) error {
 	var tombstoneErr error
 	readTombstone, stop := iter.Pull2(func(yield func(key, value []byte) bool) {
-		tombstoneErr = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceTombstones, keys, func(key, value []byte) error {
+		tombstoneErr = r.point.Expiry.scanUnexpiredRows(r.view, keyspaceTombstones, keys, r.recordProgress, func(key, value []byte) error {
 			if !yield(key, value) {
 				return errScanStopped
 			}

@@ -15,6 +15,16 @@ func init() {
 		cosign, "TestCopiedFilesNeedAMajorityOrNoContradiction", "in chain but got nil")
 	register("copy-accepted-beside-confirmed-voter", replaceText("replication/cosign/confirm.go", "!errors.Is(err, errUnconfirmedCopy)", "!errors.Is(err, errNoHash)"),
 		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "Not equal")
+	register("stalled-job-stays-pending", replaceText("replication/cosign/service.go", "stallDuration >= stallTimeout &&", "false && stallDuration >= stallTimeout &&"),
+		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "deadline exceeded")
+	register("throttled-job-counts-as-stalled", replaceText("replication/cosign/service.go", " || j.isThrottled.Load()", ""),
+		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "a voter that its Throttle delays counts")
+	register("slow-job-counts-as-stalled", replaceText("replication/cosign/service.go", "j.reader.PollProgress() || ", ""),
+		cosign, "TestJobThatReadsRowsIsNotStalled", "Should be zero")
+	register("silent-voter-awaited-for-each-file", replaceText("replication/cosign/confirm.go", "p.silentVoters.wrapAskFunc(ctx, p.AskPeer)", "p.AskPeer"),
+		cosign, "TestSilentVoterIsNotAwaitedForEachFile", "deadline exceeded")
+	register("silent-voter-never-counts-again", replaceText("replication/cosign/silent_voters.go", "delete(s.probes, key)", "s.probes[key] = nil"),
+		cosign, "TestSilentVoterCountsOnceItAnswers", "a witness is missing")
 	register("minority-outvotes", replaceText("replication/cosign/collect.go", " && counted.hasMajority(other)", ""),
 		cosign, "TestMinorityOutvotesNobody", "has another state hash")
 }
