@@ -6,6 +6,10 @@ Case: `recover_takes_unmounted_archive_for_new_archive`. Found by a model develo
 
 **Cause.** The location looks the same as that of a new archive.
 
-**Fix.** Open; none was attempted. It needs evidence from the survivors that the old cluster had an archive. `--history` refuses such a location.
+**Fix.** A survivor's `archive.json` names its archive. If `--archive` is that location, or the file is unreadable, the location must hold an object of the ledger,
+as one of `--history` must. Requiring that of every location was rejected, because it refuses a recovery to a new archive. An archive that has both moved and become unmounted therefore still looks new.
+A first attempt also required that the survivor had found objects there. The case still failed, because a survivor can stop before it has seen what the others archive.
 
-**Test.** The case, which is listed in `open_cases.txt`.
+**Test.** `backup/TestRecoverRequiresTheArchiveThatASurvivorUsed`, the mutation `restore-source/unmounted-archive-is-new`, and the case.
+
+**Cost.** A recovery that reuses the location of a lost archive needs `--accept-loss`.

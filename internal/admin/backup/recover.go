@@ -10,8 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -123,30 +126,46 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 	r.stored = make([]*storedLedger, len(r.HistoryBuckets))
 	for index := 0; index < len(r.stored) && err == nil; index++ {
 		if r.stored[index], err = listStoredLedger(ctx, r.HistoryBuckets[index], r.Genesis); err == nil && len(r.stored[index].copies) == 0 {
-			err = r.checkEmptyHistory(ctx, index)
+			err = r.checkLocationWritten(ctx, r.HistoryBuckets[index], fmt.Sprintf("location %d of --history", index+1))
 		}
 	}
 	if err == nil && r.parent.archiveBucket != nil {
-		// The new nodes create the directory of a new archive. Any other may hold records that the survivors lack.
-		if stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis); err != nil && !r.parent.isArchiveAbsent && !r.AcceptLoss {
-			return fmt.Errorf("search the new cluster's archive for records of the old one, which --accept-loss omits: %w", err)
-		} else if err != nil {
-			r.parent.addWarning("the new cluster's archive was not searched for records of the old one: %v", err)
-		} else {
-			r.stored = append(r.stored, stored)
-		}
+		return r.listArchive(ctx)
 	}
 	return err
 }
 
-// checkEmptyHistory requires that HistoryBuckets[index] was written for the ledger or an ancestor. An unmounted directory or a wrong prefix lists nothing.
-func (r *recovery) checkEmptyHistory(ctx context.Context, index int) error {
+// listArchive adds the new cluster's archive to r.stored. Unless it is new, it may hold records that the survivors lack.
+func (r *recovery) listArchive(ctx context.Context) error {
+	isUsed := slices.ContainsFunc(r.Directories, func(directory string) bool {
+		isUsed, err := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, r.parent.archiveLocation)
+		// An unreadable progress file may name this location.
+		return isUsed || ignoreNotExist(err) != nil
+	})
+	stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis)
+	if err == nil && isUsed && len(stored.copies) == 0 {
+		err = r.checkLocationWritten(ctx, r.parent.archiveBucket, r.parent.archiveLocation+", which a survivor may have used,")
+	}
+	// The new nodes create the directory of a new archive.
+	switch isNew := !isUsed && r.parent.isArchiveAbsent; {
+	case err == nil:
+		r.stored = append(r.stored, stored)
+	case isNew || r.AcceptLoss:
+		r.parent.addWarning("the new cluster's archive was not searched for records of the old one: %v", err)
+	default:
+		return fmt.Errorf("search the new cluster's archive for records of the old one, which --accept-loss omits: %w", err)
+	}
+	return nil
+}
+
+// checkLocationWritten requires that bucket was written for the ledger or an ancestor. An unmounted directory or a wrong prefix lists nothing.
+func (r *recovery) checkLocationWritten(ctx context.Context, bucket objectstore.Bucket, description string) error {
 	for ancestor := r.Genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
-		if objects, err := r.HistoryBuckets[index].ListObjects(ctx, ancestor.LedgerID, "", 1); err != nil || len(objects) > 0 {
+		if objects, err := bucket.ListObjects(ctx, ancestor.LedgerID, "", 1); err != nil || len(objects) > 0 {
 			return err
 		}
 	}
-	return fmt.Errorf("location %d of --history holds no object of ledger %s; check its path and its mount, or omit it", index+1, r.Genesis.LedgerID)
+	return fmt.Errorf("%s holds no object of ledger %s; check its path and its mount, or omit it", description, r.Genesis.LedgerID)
 }
 
 // preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.

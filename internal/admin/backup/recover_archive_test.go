@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
@@ -24,6 +26,39 @@ func TestRecoverTakesNoOutageForANewArchive(t *testing.T) {
 			err := r.listSources(t.Context())
 			require.NoError(t, r.result.Survivors[0].log.Close())
 			require.Equal(t, isOutageExpected, err != nil, "outage of the archive: %v", err)
+		})
+	}
+}
+
+func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	emptyPath := t.TempDir()
+	absentPath := filepath.Join(emptyPath, "archive")
+	formatProgress := func(location string, isInitialized bool) string {
+		return fmt.Sprintf(`{"format_version":1,"location":%q,"is_initialized":%t}`, location, isInitialized)
+	}
+	for name, test := range map[string]struct {
+		progress, location     string
+		acceptsLoss, isRefused bool
+	}{
+		"empty mount point":        {progress: formatProgress(emptyPath, true), location: emptyPath + "/", isRefused: true},
+		"below a mount point":      {progress: formatProgress(absentPath, true), location: absentPath, isRefused: true},
+		"damaged progress file":    {progress: "{", location: emptyPath, isRefused: true},
+		"accepted loss":            {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsLoss: true},
+		"other location":           {progress: formatProgress(emptyPath, true), location: absentPath},
+		"stop before first upload": {progress: formatProgress(emptyPath, false), location: emptyPath, isRefused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := source.writeLoggingSurvivor(0, loggedWrite{2, "value"})
+			require.NoError(t, os.WriteFile(filepath.Join(directory, datadir.ArchiveProgressFileName), []byte(test.progress), 0o600))
+			r := recovery{RecoverOptions: RecoverOptions{Genesis: source.genesis, Directories: []string{directory}, AcceptLoss: test.acceptsLoss}}
+			r.parent = &parentState{
+				archiveBucket: openTestBucket(t, test.location), archiveLocation: test.location, isArchiveAbsent: objectstore.IsPathAbsent(test.location),
+			}
+			require.NoError(t, r.openSurvivors(t.Context()))
+			err := r.listSources(t.Context())
+			require.NoError(t, r.result.Survivors[0].log.Close())
+			require.Equal(t, test.isRefused, err != nil, "refusal of the archive: %v", err)
 		})
 	}
 }

@@ -76,7 +76,8 @@ type parentState struct {
 	newestTime  ledger.Timestamp
 	principals  discardedPrincipals
 	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
-	archiveBucket objectstore.Bucket
+	archiveBucket   objectstore.Bucket
+	archiveLocation string
 	// isArchiveAbsent is set if archiveBucket is a directory that the new nodes will create.
 	isArchiveAbsent bool
 	// ledgerDirectories, buckets and then archiveBucket are searched for the ledger's chunks.
@@ -119,6 +120,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 		return nil, err
 	}
 	if archiveConfig != nil {
+		parent.archiveLocation = archiveConfig.Location.String()
 		parent.isArchiveAbsent = archiveConfig.Location.Directory != "" && objectstore.IsPathAbsent(archiveConfig.Location.Directory)
 		if parent.archiveBucket, err = objectstore.Open(archiveConfig.Location, objectstore.Options{CredentialsFile: t.CredentialsFile}); err != nil {
 			return nil, err

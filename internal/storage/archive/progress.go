@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
@@ -78,12 +81,19 @@ func (a *Archiver) loadProgress() {
 }
 
 func (a *Archiver) readProgress() (stored progress, err error) {
-	err = a.readLocalJSON(a.getProgressPath(), maxProgressBytes, &stored)
+	err = readLocalJSON(a.options.FS, a.getProgressPath(), maxProgressBytes, &stored)
 	return stored, err
 }
 
-func (a *Archiver) readLocalJSON(path string, maxBytes int64, target any) error {
-	file, err := a.options.FS.Open(path)
+// HasUsedLocation reports whether the node of dataDirectory last ran with location as its archive.
+func HasUsedLocation(fileSystem vfs.FS, dataDirectory, location string) (bool, error) {
+	var stored progress
+	err := readLocalJSON(fileSystem, fileSystem.PathJoin(dataDirectory, datadir.ArchiveProgressFileName), maxProgressBytes, &stored)
+	return err == nil && filepath.Clean(stored.Location) == filepath.Clean(location), err
+}
+
+func readLocalJSON(fileSystem vfs.FS, path string, maxBytes int64, target any) error {
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}

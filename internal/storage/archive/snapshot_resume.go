@@ -36,7 +36,7 @@ func (s *snapshotter) savePendingUpload(previous, staged Snapshot) error {
 // readPendingUpload returns nil unless an earlier process has left all that the upload needs.
 func (s *session) readPendingUpload() *pendingUpload {
 	var pending pendingUpload
-	if s.readLocalJSON(s.getStagedPath(pendingUploadName), maxPendingUploadBytes, &pending) != nil || pending.Location != s.options.Location {
+	if readLocalJSON(s.options.FS, s.getStagedPath(pendingUploadName), maxPendingUploadBytes, &pending) != nil || pending.Location != s.options.Location {
 		return nil
 	}
 	for _, file := range pending.Staged.Files {
@@ -65,7 +65,7 @@ func (s *snapshotter) saveStatement(statement string) error {
 func (s *snapshotter) readSavedStatement(staged *Snapshot) string {
 	var saved pendingStatement
 	verifier, err := s.getVerifier()
-	if err != nil || s.readLocalJSON(s.getStagedPath(pendingStatementName), maxPendingUploadBytes, &saved) != nil {
+	if err != nil || readLocalJSON(s.options.FS, s.getStagedPath(pendingStatementName), maxPendingUploadBytes, &saved) != nil {
 		return ""
 	}
 	if _, err := (Snapshot{Manifest: staged.Manifest, Statement: saved.Statement}).OpenStatement(verifier); err != nil {

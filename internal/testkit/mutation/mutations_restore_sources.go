@@ -34,7 +34,9 @@ func init() {
 		backupPackage, "TestRecoverReadsDetachedChunks", "the replay lacks")
 	register("detached-chunks-not-copied", "admin/backup/recover.go", ", getDetachedDirectory(survivor))", ")",
 		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
-	register("archive-outage-is-absence", "admin/backup/recover.go", "!r.parent.isArchiveAbsent", "!errors.Is(err, os.ErrNotExist)",
+	register("unmounted-archive-is-new", "admin/backup/recover.go", "isUsed || ignoreNotExist(err)", "isUsed && ignoreNotExist(err)",
+		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
+	register("archive-outage-is-absence", "admin/backup/recover.go", "r.parent.isArchiveAbsent", "errors.Is(err, os.ErrNotExist)",
 		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
 	register("dangling-link-lists-nothing", "storage/objectstore/directory.go", " && hasReachableAncestor(filepath.Join(b.path, name))", "",
 		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
