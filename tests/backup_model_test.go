@@ -456,6 +456,7 @@ func (m *backupModel) recoverCluster() {
 	forEachNode(m.t, m.cluster.Nodes, (*localcluster.Node).Kill)
 	order := m.random.Perm(len(m.cluster.Nodes))
 	first, second := m.cluster.Nodes[order[0]], m.cluster.Nodes[order[1]]
+	isTorn := hasTornLog(m.t, first) || hasTornLog(m.t, second)
 	damagedPaths := m.damageFiles(listFiles(m.t, first.DataDirectory), m.random.IntN(6))
 	command := append([]string{"recover"}, slices.Sorted(slices.Values([]string{first.DataDirectory, second.DataDirectory}))...)
 	if m.loadGenesis().GetFirstAvailableVersion() == 1 {
@@ -469,7 +470,9 @@ func (m *backupModel) recoverCluster() {
 		command = append(command, "--history", m.archiveLocation)
 	}
 	// One intact log of three cannot show that it has the lost end of another. replaceCluster still requires every write.
-	if slices.ContainsFunc(damagedPaths, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "wal" }) {
+	if isTorn {
+		command = append(command, "--accept-loss")
+	} else if slices.ContainsFunc(damagedPaths, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "wal" }) {
 		if _, err := m.tryDryRun(slices.Clone(command)...); err != nil {
 			require.ErrorContains(m.t, err, "survivor "+first.DataDirectory+" may have had later entries")
 			command = append(command, "--accept-loss")

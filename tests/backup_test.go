@@ -452,8 +452,9 @@ func TestRestoreAndRecoverFollowTheMembers(t *testing.T) {
 	runCommand(ctx, t, listBackupArguments(cluster, location, "--trust", cluster.TrustPath)...)
 	require.NoError(t, added.Kill())
 	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
-	recovered := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", added.DataDirectory)...)
-	require.False(t, recovered.MayLoseWrites)
+	command, tornCount := addFlagForTornLogs(ctx, t, cluster, []string{"recover", added.DataDirectory}, added)
+	recovered := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, command...)...)
+	require.Equal(t, tornCount > 0, recovered.MayLoseWrites)
 	for _, parent := range []ledger.Parent{restored.Parent, recovered.Parent} {
 		require.False(t, getLastID(load.getWrites()).IsAfter(parent.TransactionID))
 	}

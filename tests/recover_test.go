@@ -8,15 +8,38 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// addFlagForTornLogs counts the survivors whose last log write a kill has torn. If there is one, it requires that command refuses, and adds --accept-loss.
+func addFlagForTornLogs(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, command []string, survivors ...*localcluster.Node) (_ []string, tornCount int) {
+	for _, survivor := range survivors {
+		if hasTornLog(t, survivor) {
+			tornCount++
+		}
+	}
+	if tornCount == 0 {
+		return command, 0
+	}
+	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, cluster, command...)...), "may have had later entries")
+	return slices.Clip(append(command, "--accept-loss")), tornCount
+}
+
+func hasTornLog(t *testing.T, node *localcluster.Node) bool {
+	log, recovery, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "wal"), IsReadOnly: true})
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	return recovery.HasDroppedTail
+}
 
 // With two of five nodes down, every acknowledged write is in the log of each of the other three.
 func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
@@ -40,13 +63,13 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	load.stop()
 
 	before := []map[string]string{readTree(t, outdated.DataDirectory), readTree(t, survivor.DataDirectory)}
-	command := []string{"recover", outdated.DataDirectory, survivor.DataDirectory}
+	command, tornCount := addFlagForTornLogs(ctx, t, cluster, []string{"recover", outdated.DataDirectory, survivor.DataDirectory}, outdated, survivor)
 	dryRunArguments := listDryRunArguments(t, cluster, command...)
 	dryRun := runJSONCommand[backup.RecoverResult](ctx, t, dryRunArguments...)
 	require.Empty(t, readDirectoryNames(filepath.Dir(dryRunArguments[len(dryRunArguments)-2])))
 	require.Equal(t, survivor.ID, dryRun.SourceID)
 	require.True(t, dryRun.MayLoseWrites)
-	require.Len(t, dryRun.MissingIDs, 3)
+	require.Len(t, dryRun.MissingIDs, 3+tornCount)
 	require.Contains(t, runCommand(ctx, t, dryRunArguments...), "May be lost")
 
 	child, parent := startChildCluster(ctx, t, cluster, 3, command...)

@@ -18,6 +18,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -108,7 +109,7 @@ func damageVersions(versions ...ledger.Version) func(ledger.Version, []byte) []b
 	}
 }
 
-// writeSurvivor returns a data directory with the chunks and an empty log, and without a store.
+// writeSurvivor returns a data directory with the chunks and a log without entries, and no store.
 func (l *testLedger) writeSurvivor(chunks []testChunk) string {
 	directory := l.t.TempDir()
 	require.NoError(l.t, os.WriteFile(filepath.Join(directory, "identity.json"), fmt.Appendf(nil, `{"ledger_id":%q,"node_id":1}`, l.genesis.LedgerID), 0o600))
@@ -117,6 +118,8 @@ func (l *testLedger) writeSurvivor(chunks []testChunk) string {
 		require.NoError(l.t, os.WriteFile(filepath.Join(directory, "ledger", chunk.name.String()), chunk.content, 0o600))
 	}
 	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(directory, "wal"), MaxSegmentBytes: 64 << 10})
+	require.NoError(l.t, err)
+	_, err = log.Append([]wal.Update{{Metadata: (&rejoin.Metadata{}).Encode()}})
 	require.NoError(l.t, err)
 	require.NoError(l.t, log.Close())
 	return directory

@@ -24,7 +24,7 @@ func TestOnlyAPersistentReadErrorIsDamageOfALog(t *testing.T) {
 						return &os.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
 					}
 					return nil
-				})), source.genesis))
+				}))))
 				require.NoError(t, survivor.log.Close())
 				require.Equal(t, isDamageExpected, survivor.log.Damage != nil, "damage after EIO for %s", faultDuration)
 				require.Less(t, time.Since(startedAt), 10*time.Second, "the delay is repeated for each block")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,5 +80,64 @@ func TestLostLogEndNeedsAnIntactLogInEveryMajority(t *testing.T) {
 			r.candidates = append(r.candidates, &Survivor{NodeID: id, log: &wal.Salvage{}})
 		}
 		require.Equal(t, test.isLossExpected, r.findLogLoss([]ledger.NodeID{1, 2, 3, 4, 5}) != nil, test.intactIDs)
+	}
+}
+
+func editFirstSegment(t *testing.T, dataDirectory string, edit func(content []byte)) {
+	path := filepath.Join(dataDirectory, "wal", "00000001.segment")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	edit(content)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestLogThatIsZeroedFromAnySectorNeedsAcceptLoss(t *testing.T) {
+	const sectorBytes = 512
+	source := newTestLedger(t).extendLedger(2, 'a')
+	writes := []loggedWrite{{2, "shared"}, {2, strings.Repeat("y", 5000)}}
+	damaged, lagging := source.writeLoggingSurvivor(0, writes...), source.writeLoggingSurvivor(0, writes[0])
+	var offsets []int
+	editFirstSegment(t, damaged, func(content []byte) {
+		for offset := bytes.LastIndex(content, []byte("yyyyyyyy")) / sectorBytes * sectorBytes; offset >= 0; offset -= sectorBytes {
+			// The first block has the metadata. With zeroed padding, it equals the first write of an earlier release.
+			if offset == 0 || offset >= iofault.BlockBytes {
+				offsets = append(offsets, offset)
+			}
+		}
+	})
+	for _, offset := range offsets {
+		editFirstSegment(t, damaged, func(content []byte) { clear(content[offset:]) })
+		_, err := source.recoverDirectories(RecoverOptions{}, damaged, lagging)
+		if err == nil || !strings.Contains(err.Error(), "--accept-loss") {
+			t.Errorf("the log is zeroed from offset %d, expected a refusal, got %v", offset, err)
+		}
+	}
+	result, err := source.recoverDirectories(RecoverOptions{AcceptLoss: true}, damaged, lagging)
+	require.NoError(t, err)
+	require.EqualValues(t, 22, result.Parent.TransactionID.Version)
+}
+
+func TestMissingLogNeedsAcceptLossWithoutALedger(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	damaged := source.writeLoggingSurvivor(0, loggedWrite{2, "acknowledged"})
+	for _, name := range []string{"wal", "ledger"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(damaged, name)))
+	}
+	_, err := source.recoverDirectories(RecoverOptions{}, damaged, source.writeLoggingSurvivor(0))
+	require.ErrorContains(t, err, "--accept-loss")
+}
+
+func TestLedgerRevealsTheLostEndOfALogWithoutEndMarkers(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	directory := source.writeLoggingSurvivor(0, loggedWrite{2, "shared"})
+	editFirstSegment(t, directory, func(content []byte) {
+		content[iofault.BlockBytes-1] = 0
+		clear(content[2*iofault.BlockBytes-1:])
+	})
+	for version, isLossExpected := range map[ledger.Version]bool{21: false, 22: false, 23: true} {
+		survivor := &Survivor{Directory: directory, CommittedID: ledger.TransactionID{Term: 2, Version: version}}
+		require.NoError(t, survivor.readLog(vfs.Default))
+		require.NoError(t, survivor.log.Close())
+		require.Equal(t, isLossExpected, survivor.hasUnknownLogEnd, "the ledger ends at version %d", version)
 	}
 }

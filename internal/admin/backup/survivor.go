@@ -75,7 +75,7 @@ func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis
 	if identityErr != nil {
 		s.Damage = "its " + datadir.IdentityFileName + " is damaged, so its node ID is unknown"
 	}
-	return s, s.readLog(vfs.Default, genesis)
+	return s, s.readLog(vfs.Default)
 }
 
 func (s *Survivor) readIdentity(genesis *ledger.Genesis) error {

@@ -26,7 +26,7 @@ type loggedBatch struct {
 	lastID       ledger.TransactionID
 }
 
-func (s *Survivor) readLog(fileSystem vfs.FS, genesis *ledger.Genesis) (err error) {
+func (s *Survivor) readLog(fileSystem vfs.FS) (err error) {
 	// A missing log is an empty one, which counts as a lost disk.
 	if s.log, err = wal.OpenSalvage(retryingFileSystem{fileSystem}, filepath.Join(s.Directory, datadir.WALDirectoryName)); err != nil {
 		return err
@@ -55,9 +55,13 @@ func (s *Survivor) readLog(fileSystem vfs.FS, genesis *ledger.Genesis) (err erro
 		return nil
 	})
 	s.LastID, s.committedTerm = selectLaterID(s.ledgerID, s.logID), max(s.committedTerm, s.CommittedID.Term)
+	// A log that was deleted or wholly erased equals a new one, and the other files need not show its entries.
+	isEmpty := len(s.log.Metadata) == 0 && len(s.log.Entries) == 0
+	// Without end markers, only a later record in the ledger or the store reveals an erased end.
+	endsBeforeCommit := !s.log.HasEndMarker && !s.logID.IsZero() && s.CommittedID.IsAfter(s.logID)
 	// A start of the node erases a damaged end, and records that in the manifest and then in the metadata.
 	s.hasUnknownLogEnd = s.log.MinLastIndex != 0 || s.log.HasErasedEnd || metadata.WriterID == rejoin.DroppedTailWriterID ||
-		metadata.Disk == rejoin.DiskLost || s.log.IsMissing && s.CommittedID.IsAfter(genesis.GetID())
+		metadata.Disk == rejoin.DiskLost || isEmpty || endsBeforeCommit
 	s.minVotePosition = metadata.MinVoteLogPosition
 	switch {
 	case s.log.Damage != nil:

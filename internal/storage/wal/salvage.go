@@ -43,8 +43,8 @@ type Salvage struct {
 	MinLastIndex cluster.LogIndex
 	// HasErasedEnd is set if the manifest records that Open dropped the groups after damage, and Metadata predates that.
 	HasErasedEnd bool
-	// IsMissing is set if the directory is empty or does not exist.
-	IsMissing bool
+	// HasEndMarker is set if a marker confirms the last group. Earlier releases write none.
+	HasEndMarker bool
 
 	// start is the position before the log, or that of the genesis record if the manifest is lost.
 	start    cluster.LogPosition
@@ -73,8 +73,6 @@ type salvagedGroup struct {
 	groupHeader
 	groupPayload
 	isIntact bool
-	// isTorn is set if the last block of a damaged group was never written.
-	isTorn bool
 }
 
 type salvager struct {
@@ -143,7 +141,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 	case err == nil:
 		s.hasManifest = true
 	case errors.Is(err, os.ErrNotExist) && len(names) == 0 && !isUnlisted:
-		s.IsMissing = true
+		// The directory is empty or does not exist.
 	case errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) || iofault.IsDeviceError(err):
 		s.recordAccessError(err)
 		s.reportDamage("read %s: %v", manifestName, err)
@@ -247,14 +245,17 @@ func (s *salvager) scanSegment(source *segment) error {
 		encoded := content[offset+groupHeaderBytes:]
 		encoded = encoded[:min(header.payloadBytes, uint64(len(encoded)))]
 		end := offset + alignToBlock(groupHeaderBytes+int64(len(encoded)))
-		group := salvagedGroup{groupHeader: header, isTorn: isZero(content[end-blockBytes : end])}
+		group := salvagedGroup{groupHeader: header}
 		if computeChecksum(encoded) == header.payloadChecksum {
 			payload, err := decodeGroupPayload(encoded)
 			for index := range payload.records {
 				payload.records[index].segment, payload.records[index].offset = source, payload.records[index].offset+offset
 			}
 			group.groupPayload, group.isIntact = payload, err == nil
+			// An earlier release writes metadata when it takes over a log. Any other group can lack endMarkerFlag only through damage.
+			inheritsMarker := s.endMarkers.isExpected && header.sequence == s.endMarkers.lastSequence+1 && payload.metadata == nil
 			s.endMarkers.addGroup(header, content[offset:end], offset)
+			s.endMarkers.isExpected = s.endMarkers.isExpected || inheritsMarker
 		}
 		s.groups, nextSequence, offset = append(s.groups, group), header.sequence+1, end-blockBytes
 		// A later group reveals an earlier loss by its sequence number. Only a manifest gives the order of the segments.
@@ -271,16 +272,12 @@ func (s *salvager) replayGroups() {
 	previous, highestCommit := s.stored.baseSequence, s.stored.state.hardState.commit
 	// hasGap is set from a lost group to the next entry. hasLostEntry is set if a header shows that such a group had a payload.
 	hasGap, hasLostEntry := false, false
-	hasTornTail := false
 	for index, group := range s.groups {
 		if group.sequence != previous+1 && (s.hasManifest || index > 0) {
 			s.reportDamage("group sequence=%d is missing", previous+1)
 			hasGap = true
 		}
-		if !group.isIntact && group.isTorn && index == len(s.groups)-1 && group.sequence > s.stored.state.sequence {
-			hasTornTail = true
-			break // Its write was never synced.
-		}
+		// A torn last group counts too: it has the same bytes as a synced one whose end was erased.
 		if !group.isIntact && group.payloadBytes > emptyPayloadBytes {
 			s.reportDamage("group sequence=%d is corrupt", group.sequence)
 			hasGap, hasLostEntry = true, hasLostEntry || index < len(s.groups)-1
@@ -301,9 +298,10 @@ func (s *salvager) replayGroups() {
 	}
 	if previous < s.stored.state.sequence {
 		s.reportHiddenGroups("the last group has sequence=%d, but sequence=%d was synced", previous, s.stored.state.sequence)
-	} else if (!hasTornTail || s.endMarkers.hasMarker(previous+1)) && s.endMarkers.isMarkerMissing(previous) {
+	} else if s.endMarkers.isMarkerMissing(previous) {
 		s.reportHiddenGroups("the end marker after group sequence=%d is missing", previous)
 	}
+	s.HasEndMarker = s.endMarkers.hasMarker(previous)
 	s.Entries = slices.DeleteFunc(s.Entries, func(entry SalvagedEntry) bool { return entry.GetPosition().Index <= s.stored.start.Index })
 	s.start = cmp.Or(s.stored.start, cluster.GenesisPosition)
 	if s.End = s.start; len(s.Entries) > 0 {

@@ -24,6 +24,10 @@ func init() {
 		backupPackage, lostEndTest, "An error is expected")
 	register("dropped-tail-ignored", "admin/backup/survivor_log.go", "metadata.WriterID == rejoin.DroppedTailWriterID", "false",
 		backupPackage, lostEndTest, "An error is expected")
+	register("zeroed-padding-hides-log-end", "storage/wal/salvage.go", "|| inheritsMarker", "|| inheritsMarker && false",
+		backupPackage, "TestLogThatIsZeroedFromAnySectorNeedsAcceptLoss", "expected a refusal")
+	register("empty-log-accepted", "admin/backup/survivor_log.go", "|| isEmpty ||", "|| isEmpty && false ||",
+		backupPackage, "TestMissingLogNeedsAcceptLossWithoutALedger", "An error is expected")
 	register("overwritten-entry-kept", "storage/wal/salvage.go", "for ; followsGap && count > 0;", "for ; false && count > 0;",
 		"./internal/storage/wal", "TestSalvageKeepsTheEntriesAfterDamage", "does not contain")
 	register("log-access-error-ignored", "storage/wal/salvage.go", "s.AccessError = err", "_ = err",
