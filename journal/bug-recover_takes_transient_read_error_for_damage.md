@@ -6,8 +6,8 @@ Case: `recover_takes_transient_read_error_for_damage`. Suspected by a model test
 
 **Cause.** Only the reads of a location were repeated before they counted as damage.
 
-**Fix.** A read of a survivor's segments, `MANIFEST`, chunks or `identity.json` is repeated for 4 s after EIO. Once that has failed in a file, its later reads are repeated once, without a delay. The reads of a survivor's store, which only `--accept-unsigned-state` uses, and of its deltas are not repeated.
+**Fix.** A read of a survivor's segments, `MANIFEST`, chunks or `identity.json` is repeated for 4 s after EIO. Once that has failed in a file, its later reads are repeated once, without a delay. The search for its newest delta is repeated for 4 s too, since a failure hid records that only that delta showed. The reads that rebuild a survivor's store, which only `--accept-unsigned-state` does, are not repeated.
 
-**Test.** `backup/TestOnlyAPersistentReadErrorIsDamageOfALog`, and the mutation `restore-source/survivor-read-not-repeated`.
+**Test.** `backup/TestOnlyAPersistentReadErrorIsDamageOfALog`, `backup/TestTransientReadErrorHidesNoFlushedRecord`, `backup/TestTransientReadErrorIsNoDamageOfAChunk`, `backup/TestTransientReadErrorIsNoDamageOfTheIdentity`, and the mutation `restore-source/survivor-read-not-repeated`.
 
 **Cost.** 4 to 8 s for each file with an unreadable block.

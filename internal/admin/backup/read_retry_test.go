@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -10,6 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 func TestOnlyAPersistentReadErrorIsDamageOfALog(t *testing.T) {
@@ -34,4 +40,68 @@ func TestOnlyAPersistentReadErrorIsDamageOfALog(t *testing.T) {
 			})
 		}
 	}
+}
+
+// injectTransientFault returns a file system whose operations of kind fail with EIO for the next 3 s.
+func injectTransientFault(kind errorfs.OpKind) vfs.FS {
+	startedAt := time.Now()
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == kind && time.Since(startedAt) < 3*time.Second {
+			return &os.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+}
+
+func TestTransientReadErrorHidesNoFlushedRecord(t *testing.T) {
+	source, survivor := newTestLedger(t), &Survivor{Directory: t.TempDir()}
+	state, err := openEmptyStore(survivor.Directory, source.genesis)
+	require.NoError(t, err)
+	header := transaction.BatchHeader{Term: 2, FirstVersion: 2, Time: state.GetPosition().Time, RequestsFlush: true}
+	flush, err := state.ApplyEntry(cluster.LogPosition{Term: 2, Index: 2}, &transaction.Batch{BatchHeader: header})
+	require.NoError(t, err)
+	require.NoError(t, state.WriteFlush(flush, source.computeRoot(1)))
+	require.NoError(t, state.Close())
+	for _, kind := range []errorfs.OpKind{errorfs.OpList, errorfs.OpOpen, errorfs.OpFileReadAt} {
+		synctest.Test(t, func(t *testing.T) {
+			flushedID, err := survivor.findLastFlushedID(injectTransientFault(kind), source.genesis)
+			require.NoError(t, err, "operation %v", kind)
+			require.Equal(t, source.genesis.GetID(), flushedID)
+		})
+	}
+}
+
+func TestTransientReadErrorIsNoDamageOfAChunk(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "chunk")
+	require.NoError(t, os.WriteFile(path, []byte("content"), 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		file, err := injectTransientFault(errorfs.OpFileReadAt).Open(path)
+		require.NoError(t, err)
+		buffer := make([]byte, len("content"))
+		_, err = sourceFile{file, &readRetrier{}}.ReadAt(buffer, 0)
+		require.NoError(t, err)
+		require.Equal(t, "content", string(buffer))
+		require.NoError(t, file.Close())
+	})
+}
+
+func TestTransientReadErrorIsNoDamageOfTheIdentity(t *testing.T) {
+	// On Linux, a read of the unmapped address 0 fails with EIO.
+	const unreadablePath = "/proc/self/mem"
+	if _, err := os.ReadFile(unreadablePath); !errors.Is(err, syscall.EIO) {
+		t.Skipf("read %s: %v, expected EIO", unreadablePath, err)
+	}
+	source := newTestLedger(t)
+	survivor := &Survivor{Directory: source.writeSurvivor(nil)}
+	path := filepath.Join(survivor.Directory, datadir.IdentityFileName)
+	require.NoError(t, os.Rename(path, path+".intact"))
+	require.NoError(t, os.Symlink(unreadablePath, path))
+	synctest.Test(t, func(t *testing.T) {
+		result := make(chan error, 1)
+		go func() { result <- survivor.readIdentity(source.genesis) }()
+		time.Sleep(3 * time.Second)
+		require.NoError(t, os.Rename(path+".intact", path))
+		require.NoError(t, <-result)
+		require.EqualValues(t, 1, survivor.NodeID)
+	})
 }

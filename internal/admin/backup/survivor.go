@@ -64,7 +64,7 @@ func openSurvivor(ctx context.Context, directory string, genesis *ledger.Genesis
 		return s, err
 	}
 	// A readable chunk or delta also shows that the directory belongs to this ledger.
-	flushedID, err := s.findLastFlushedID(genesis)
+	flushedID, err := s.findLastFlushedID(vfs.Default, genesis)
 	if isOutage(objectstore.MarkUnreadable(err)) {
 		return s, err
 	}
@@ -169,7 +169,7 @@ func newFileCopy(name ledger.ChunkName, path string) chunkCopy {
 
 // sourceFile reports a persistent device error as damage of the source.
 type sourceFile struct {
-	file    *os.File
+	file    io.ReaderAt
 	retrier *readRetrier
 }
 

@@ -71,13 +71,15 @@ func (s *Survivor) rebuildStore(options store.Options, last ledger.Version) (_ *
 
 // findLastFlushedID returns the last record of the newest delta, or the zero ID if there is no readable one.
 // It shows records that both the ledger and the log have lost.
-func (s *Survivor) findLastFlushedID(genesis *ledger.Genesis) (ledger.TransactionID, error) {
-	source := snapshot.NewDirectory(vfs.Default, filepath.Join(s.Directory, datadir.SnapshotsDirectoryName))
-	contents, err := source.ListContents()
+func (s *Survivor) findLastFlushedID(fileSystem vfs.FS, genesis *ledger.Genesis) (ledger.TransactionID, error) {
+	source := snapshot.NewDirectory(fileSystem, filepath.Join(s.Directory, datadir.SnapshotsDirectoryName))
+	contents, err := retryRead(&readRetrier{}, source.ListContents)
 	if err != nil || len(contents.Deltas) == 0 {
 		return ledger.TransactionID{}, err
 	}
-	delta, err := store.VerifyDelta(getStoreOptions(s.Directory, genesis), source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas))))
+	options, path := getStoreOptions(s.Directory, genesis), source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas)))
+	options.FS = fileSystem
+	delta, err := retryRead(&readRetrier{}, func() (store.Delta, error) { return store.VerifyDelta(options, path) })
 	if err != nil {
 		return ledger.TransactionID{}, err
 	}
