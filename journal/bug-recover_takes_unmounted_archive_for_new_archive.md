@@ -13,3 +13,5 @@ A first attempt also required that the survivor had found objects there. The cas
 **Test.** `backup/TestRecoverRequiresTheArchiveThatASurvivorUsed`, the mutation `restore-source/unmounted-archive-is-new`, and the case.
 
 **Cost.** A recovery that reuses the location of a lost archive needs `--accept-loss`.
+So does that of a cluster that has not yet uploaded anything, because its archive is as empty as an unmounted one. `TestLiveOldNodesAreFencedOut` recovered such a cluster and failed.
+It now waits for the first upload, and its assertions are unchanged.

@@ -103,6 +103,9 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 	if command == "restore" {
 		source = t.TempDir()
 		runCommand(ctx, t, listBackupArguments(old, source)...)
+	} else {
+		// recover cannot distinguish an archive before its first upload from an unmounted one.
+		waitUntil(ctx, t, "the archive has records", func() bool { return getStatus(ctx, t, old.Nodes[0]).Archive.RestorableVersion > 0 })
 	}
 	_, err = old.WaitUntilConverged(ctx)
 	require.NoError(t, err)
