@@ -137,14 +137,11 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 
 // listArchive adds the new cluster's archive to r.stored. Unless it is new, it may hold records that the survivors lack.
 func (r *recovery) listArchive(ctx context.Context) error {
-	isUsed := slices.ContainsFunc(r.Directories, func(directory string) bool {
-		isUsed, err := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, r.parent.archiveLocation)
-		// An unreadable progress file may name this location.
-		return isUsed || ignoreNotExist(err) != nil
-	})
+	archiveUse := r.describeArchiveUse()
+	isUsed := archiveUse != ""
 	stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis)
 	if err == nil && isUsed && len(stored.copies) == 0 {
-		err = r.checkLocationWritten(ctx, r.parent.archiveBucket, r.parent.archiveLocation+", which a survivor may have used,")
+		err = r.checkLocationWritten(ctx, r.parent.archiveBucket, fmt.Sprintf("%s (%s)", r.parent.archiveLocation, archiveUse))
 	}
 	// The new nodes create the directory of a new archive.
 	switch isNew := !isUsed && r.parent.isArchiveAbsent; {
@@ -156,6 +153,19 @@ func (r *recovery) listArchive(ctx context.Context) error {
 		return fmt.Errorf("search the new cluster's archive for records of the old one, which --accept-loss omits: %w", err)
 	}
 	return nil
+}
+
+// describeArchiveUse returns why the new cluster's archive may be that of a survivor, or an empty string.
+func (r *recovery) describeArchiveUse() string {
+	for _, directory := range r.Directories {
+		isUsed, err := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, r.parent.archiveLocation)
+		if isUsed {
+			return "the archive of " + directory
+		} else if ignoreNotExist(err) != nil {
+			return fmt.Sprintf("possibly the archive of %s, whose %s is damaged: %v; if the location is new, use a copy without that file", directory, datadir.ArchiveProgressFileName, err)
+		}
+	}
+	return ""
 }
 
 // checkLocationWritten requires that bucket was written for the ledger or an ancestor. An unmounted directory or a wrong prefix lists nothing.

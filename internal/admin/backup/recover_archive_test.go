@@ -34,6 +34,8 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 	source := newTestLedger(t).extendLedger(2, 'a')
 	emptyPath := t.TempDir()
 	absentPath := filepath.Join(emptyPath, "archive")
+	linkPath := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(emptyPath, linkPath))
 	formatProgress := func(location string, isInitialized bool) string {
 		return fmt.Sprintf(`{"format_version":1,"location":%q,"is_initialized":%t}`, location, isInitialized)
 	}
@@ -43,6 +45,7 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 	}{
 		"empty mount point":        {progress: formatProgress(emptyPath, true), location: emptyPath + "/", isRefused: true},
 		"below a mount point":      {progress: formatProgress(absentPath, true), location: absentPath, isRefused: true},
+		"below a symbolic link":    {progress: formatProgress(absentPath, true), location: filepath.Join(linkPath, "archive"), isRefused: true},
 		"damaged progress file":    {progress: "{", location: emptyPath, isRefused: true},
 		"accepted loss":            {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsLoss: true},
 		"other location":           {progress: formatProgress(emptyPath, true), location: absentPath},

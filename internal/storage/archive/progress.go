@@ -89,7 +89,19 @@ func (a *Archiver) readProgress() (stored progress, err error) {
 func HasUsedLocation(fileSystem vfs.FS, dataDirectory, location string) (bool, error) {
 	var stored progress
 	err := readLocalJSON(fileSystem, fileSystem.PathJoin(dataDirectory, datadir.ArchiveProgressFileName), maxProgressBytes, &stored)
-	return err == nil && filepath.Clean(stored.Location) == filepath.Clean(location), err
+	return err == nil && resolveLinks(stored.Location) == resolveLinks(location), err
+}
+
+// resolveLinks resolves the part of path that exists.
+func resolveLinks(path string) string {
+	path = filepath.Clean(path)
+	if resolvedPath, err := filepath.EvalSymlinks(path); err == nil {
+		return resolvedPath
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
 }
 
 func readLocalJSON(fileSystem vfs.FS, path string, maxBytes int64, target any) error {

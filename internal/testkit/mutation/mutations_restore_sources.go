@@ -38,7 +38,7 @@ func init() {
 		backupPackage, "TestRecoverReadsDetachedChunks", "the replay lacks")
 	register("detached-chunks-not-copied", "admin/backup/recover.go", ", getDetachedDirectory(survivor))", ")",
 		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
-	register("unmounted-archive-is-new", "admin/backup/recover.go", "isUsed || ignoreNotExist(err)", "isUsed && ignoreNotExist(err)",
+	register("unmounted-archive-is-new", "admin/backup/recover.go", "if isUsed {", "if isUsed && false {",
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
 	register("archive-outage-is-absence", "admin/backup/recover.go", "r.parent.isArchiveAbsent", "errors.Is(err, os.ErrNotExist)",
 		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
