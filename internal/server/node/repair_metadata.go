@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 )
@@ -44,6 +45,26 @@ func (s *supervisor) hasDamagedInode(topLevelName string) bool {
 	return iofault.Classify(err) == iofault.Unreadable
 }
 
+// mayBeTransient reports whether an error of damaged is no proof of corruption.
+func mayBeTransient(damaged map[string]error) bool {
+	for _, damage := range damaged {
+		if !iofault.IsCorruptionError(damage) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitUntilMetadataAnswers returns once each entry of directory is readable or corrupt, or ctx ends.
+func (s *supervisor) waitUntilMetadataAnswers(ctx context.Context, directory string) {
+	s.setUnavailableReason("waiting until a file is readable: an inode or the listing of %s fails; if that lasts, replace the disk", directory)
+	for timing.SleepContext(ctx, max(s.reopenBackoff.getNextDelay(maxRepairDelay), pollInterval)) {
+		if !mayBeTransient(iofault.FindDamagedEntries(s.fileSystem, directory)) {
+			return
+		}
+	}
+}
+
 // handleDamagedMetadata turns the entries that stay inaccessible in the top-level directory of path into missing files.
 func (s *supervisor) handleDamagedMetadata(ctx context.Context, cause error, path, kind string) error {
 	directory := s.getDataPath(s.getTopLevelName(path))
@@ -52,9 +73,10 @@ func (s *supervisor) handleDamagedMetadata(ctx context.Context, cause error, pat
 	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
 		damaged := iofault.FindDamagedEntries(s.fileSystem, directory)
 		// Only the ledger holds data that the store and the WAL lack. EIO may be an outage of every node.
-		needsSource := kind == kindChunk
-		for _, damage := range damaged {
-			needsSource = needsSource || !iofault.IsCorruptionError(damage)
+		needsSource := kind == kindChunk || mayBeTransient(damaged)
+		if kind == kindChunk && mayBeTransient(damaged) {
+			s.waitUntilMetadataAnswers(ctx, directory) // The chunks may be intact, and the last copies.
+			return
 		}
 		if mustReplace = s.waitForReplacementSource(ctx, path, kind, needsSource); mustReplace {
 			s.logger.Error("replacing a directory with damaged metadata", "directory", directory, "damaged_entry_count", len(damaged))
