@@ -12,7 +12,7 @@ Case: `recover_accepts_erased_end_of_old_log`. Found by a model tester, and repr
 The start after a reboot zeroes the group's first block itself. For a write of one block, that is the directory of a node that rebooted without it. The other blocks of a longer write have no salt, so they equal the old content of a recycled segment.
 The sync marker is outside the data directory, and a reboot deletes it. No reader of the directory can therefore tell these histories apart.
 
-A current log has one such state: zeros from the padding of a group with metadata give the bytes of that group as an earlier release writes it after a downgrade.
+A current log had one such state, with zeros from the padding of a group with metadata. That part is [fixed](bug-zeroed_wal_padding_hides_later_writes.md).
 
 **Test.** `backup/TestLedgerRevealsTheLostEndOfALogWithoutEndMarkers` for the fixed part. The case is listed in `open_cases.txt`.
 

@@ -6,7 +6,7 @@ Case: `recover_takes_zeroed_block_for_torn_write`. Found by a model tester.
 
 **Cause.** The salvage assumed that a last group whose last block is zero was never synced. A model developer found a sibling: zeros from within the padding of a group erase the flag that announces its end marker, so the log looked like a complete one of an earlier release.
 
-**Fix.** Every invalid last group is damage that may hide entries. A group without metadata needs an end marker if its predecessor did, since an earlier release writes metadata when it takes over a log. Zeros from the padding of a group with metadata [remain undetected](bug-recover_accepts_erased_end_of_old_log.md).
+**Fix.** Every invalid last group is damage that may hide entries. A group without metadata needs an end marker if its predecessor did, since an earlier release writes metadata when it takes over a log. Zeros from the padding of a group with metadata stayed undetected until [a tag in the manifest](bug-zeroed_wal_padding_hides_later_writes.md) replaced that rule.
 
 **Test.** `backup/TestLogThatIsZeroedFromAnySectorNeedsAcceptLoss`, and the mutation `restore-source/zeroed-padding-hides-log-end`.
 `TestRecoverKeepsEveryWriteThatASurvivorHolds`, `TestRestoreAndRecoverFollowTheMembers` and `TestBackupModel` kill their survivors. They now add the flag if the node's own replay finds a torn write, and still require every acknowledged write.

@@ -103,8 +103,8 @@ func TestDamagedWALRejoins(t *testing.T) {
 	}
 	flipLastGroup := func(t *testing.T, path string) {
 		editFile(t, path, func(content []byte) []byte {
-			// The last block is the end marker, and the byte before it is the flag that announces it.
-			groups := content[:len(bytes.TrimRight(content, "\x00"))/4096*4096-1]
+			// The last block is the end marker.
+			groups := content[:len(bytes.TrimRight(content, "\x00"))/4096*4096]
 			content[len(bytes.TrimRight(groups, "\x00"))-1] ^= 1
 			return content
 		})

@@ -99,10 +99,7 @@ func TestLogThatIsZeroedFromAnySectorNeedsAcceptLoss(t *testing.T) {
 	var offsets []int
 	editFirstSegment(t, damaged, func(content []byte) {
 		for offset := bytes.LastIndex(content, []byte("yyyyyyyy")) / sectorBytes * sectorBytes; offset >= 0; offset -= sectorBytes {
-			// The first block has the metadata. With zeroed padding, it equals the first write of an earlier release.
-			if offset == 0 || offset >= iofault.BlockBytes {
-				offsets = append(offsets, offset)
-			}
+			offsets = append(offsets, offset)
 		}
 	})
 	for _, offset := range offsets {
@@ -130,10 +127,11 @@ func TestMissingLogNeedsAcceptLossWithoutALedger(t *testing.T) {
 func TestLedgerRevealsTheLostEndOfALogWithoutEndMarkers(t *testing.T) {
 	source := newTestLedger(t).extendLedger(2, 'a')
 	directory := source.writeLoggingSurvivor(0, loggedWrite{2, "shared"})
-	editFirstSegment(t, directory, func(content []byte) {
-		content[iofault.BlockBytes-1] = 0
-		clear(content[2*iofault.BlockBytes-1:])
-	})
+	editFirstSegment(t, directory, func(content []byte) { clear(content[2*iofault.BlockBytes:]) })
+	manifestPath := filepath.Join(directory, "wal", "MANIFEST")
+	manifest, err := os.ReadFile(manifestPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(manifestPath, bytes.ReplaceAll(manifest, []byte("LKVEND01"), make([]byte, 8)), 0o600))
 	for version, isLossExpected := range map[ledger.Version]bool{21: false, 22: false, 23: true} {
 		survivor := &Survivor{Directory: directory, CommittedID: ledger.TransactionID{Term: 2, Version: version}}
 		require.NoError(t, survivor.readLog(vfs.Default))

@@ -49,13 +49,9 @@ func TestDamagedHeaderIsReportedWithoutAnEndMarker(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	log, _ := openLog(t, newTestOptions(fs))
 	appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2, 200)}})
-	// An earlier release writes neither the marker nor the flag at the end of the group.
 	active, earlier := log.segments[log.activeIndex], cloneSyncedState(fs)
 	name := formatSegmentName(active.number)
-	content := readFile(t, earlier, name)
-	clear(content[active.usedBytes:])
-	content[active.usedBytes-1] = 0
-	writeFile(t, earlier, name, content)
+	removeEndMarker(t, earlier, log)
 	_, recovery := recoverContents(t, cloneSyncedState(earlier))
 	require.False(t, recovery.HasDroppedTail, "an intact log")
 

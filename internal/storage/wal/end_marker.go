@@ -9,17 +9,15 @@ import (
 // an end marker in the next block, which the next group overwrites. A log that does not end with its
 // marker has a torn or damaged last write.
 //
-// The marker is a group header with the inverted salt and the sequence number of the group before it. The last
-// byte of that group's padding is endMarkerFlag. Earlier releases write neither and ignore both.
-const endMarkerFlag = 1
+// The marker is a group header with the inverted salt and the sequence number of the group before it.
+//
+// endMarkerTag follows each copy of the manifest, where damage to a segment cannot erase it, and announces the marker.
+// Earlier releases ignore both. They replace the manifest before their first append, which removes the tag.
+const endMarkerTag = "LKVEND01"
 
 // appendEndMarkerBlock pads group, and appends the block that encodeEndMarker fills.
 func appendEndMarkerBlock(group []byte) []byte {
-	padded := padToBlock(group)
-	if len(padded) > len(group) {
-		padded[len(padded)-1] = endMarkerFlag
-	}
-	return append(padded, make([]byte, blockBytes)...)
+	return append(padToBlock(group), make([]byte, blockBytes)...)
 }
 
 func encodeEndMarker(block []byte, salt uint64, lastSequence Sequence) {
@@ -42,22 +40,19 @@ type blockAddress struct {
 
 // endMarkerCheck collects what a scan of the segments shows about the end of the log.
 type endMarkerCheck struct {
-	// isExpected is set if the group lastSequence was written with a marker, which is then at expectedAddress.
-	isExpected      bool
+	// isExpected is unset only if the manifest is from an earlier release.
+	isExpected bool
+	// lastSequence is that of the last intact group, whose marker belongs at expectedAddress, or 0.
 	lastSequence    Sequence
 	expectedAddress blockAddress
 	// markers holds the sequence number of each valid marker. A torn write may leave one after the log's own.
 	markers map[blockAddress]Sequence
 }
 
-// addGroup takes an intact group with its padding. One without padding counts as its predecessor does.
-func (c *endMarkerCheck) addGroup(header groupHeader, padded []byte, offset int64) {
-	if header.sequence < c.lastSequence {
-		return
-	}
-	c.lastSequence, c.expectedAddress = header.sequence, blockAddress{header.salt, offset + int64(len(padded))}
-	if groupHeaderBytes+header.payloadBytes < uint64(len(padded)) {
-		c.isExpected = padded[len(padded)-1] != 0
+// addGroup takes an intact group whose padding ends at endOffset.
+func (c *endMarkerCheck) addGroup(header groupHeader, endOffset int64) {
+	if header.sequence >= c.lastSequence {
+		c.lastSequence, c.expectedAddress = header.sequence, blockAddress{header.salt, endOffset}
 	}
 }
 
@@ -79,7 +74,7 @@ func (c *endMarkerCheck) hasMarker(sequence Sequence) bool {
 // elsewhere than after that group is from a torn write whose sequence number was used again.
 func (c *endMarkerCheck) isMarkerMissing(lastSequence Sequence) bool {
 	isScanned := c.lastSequence == lastSequence
-	isMissing := c.isExpected && isScanned
+	isMissing := c.isExpected && c.lastSequence > 0
 	for address, sequence := range c.markers {
 		if sequence == lastSequence && (!isScanned || address == c.expectedAddress) {
 			return false

@@ -52,8 +52,14 @@ func TestErasedLastGroupIsReported(t *testing.T) {
 // requireErasureIsReported zeroes the header of the last group, which is one block.
 func requireErasureIsReported(t *testing.T, fs *vfs.MemFS, log *Log) {
 	t.Helper()
-	active, damaged := log.segments[log.activeIndex], cloneSyncedState(fs)
-	overwriteBlock(t, damaged, log, active, active.usedBytes-blockBytes, make([]byte, blockBytes))
+	requireZerosAreReported(t, fs, log, log.segments[log.activeIndex].usedBytes-blockBytes, blockBytes)
+}
+
+// requireZerosAreReported zeroes a range of a copy of the active segment.
+func requireZerosAreReported(t *testing.T, fs *vfs.MemFS, log *Log, offset, sizeBytes int64) {
+	t.Helper()
+	damaged := cloneSyncedState(fs)
+	overwriteBlock(t, damaged, log, log.segments[log.activeIndex], offset, make([]byte, sizeBytes))
 	salvage, err := OpenSalvage(damaged, testDirectory)
 	require.NoError(t, err)
 	require.NoError(t, salvage.Close())
@@ -106,4 +112,54 @@ func TestMarkerOfATornWriteHidesNoLaterErasure(t *testing.T) {
 	appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 3, 200)}})
 	appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 4, 200)}})
 	requireErasureIsReported(t, fs, log)
+}
+
+func TestZerosFromThePaddingOfAnyGroupAreReported(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	options := newTestOptions(fs)
+	options.MinSegmentBytes = options.MaxSegmentBytes
+	log, _ := openLog(t, options)
+	for index := range uint64(2) {
+		appendUpdate(t, log, Update{Metadata: []byte("started")})
+		appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2+index, 200)}})
+	}
+	active := log.segments[0]
+	for offset := int64(blockBytes / 2); offset < active.usedBytes; offset += blockBytes {
+		requireZerosAreReported(t, fs, log, offset, active.sizeBytes-offset)
+	}
+}
+
+func TestOpenMarksTheEndOfALogOfAnEarlierRelease(t *testing.T) {
+	// The larger group ends at the end of its file.
+	for _, entryBytes := range []int{200, 10 * blockBytes} {
+		fs := vfs.NewCrashableMem()
+		log, _ := openLog(t, newTestOptions(fs))
+		appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2, entryBytes)}})
+		fs = cloneSyncedState(fs)
+		removeEndMarker(t, fs, log)
+
+		for startCount := range 2 {
+			var recovery Recovery
+			log, recovery = openLog(t, newTestOptions(fs))
+			require.NoError(t, recovery.Damage)
+			require.False(t, recovery.HasDroppedTail, "an intact log after %d starts", startCount)
+		}
+		appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 3, 200)}})
+		requireZerosAreReported(t, fs, log, log.segments[log.activeIndex].usedBytes-blockBytes, 2*blockBytes)
+	}
+}
+
+// removeEndMarker gives a log of one segment the bytes that an earlier release writes.
+func removeEndMarker(t *testing.T, fs *vfs.MemFS, log *Log) {
+	t.Helper()
+	only := log.segments[0]
+	name := formatSegmentName(only.number)
+	content := readFile(t, fs, name)[:max(log.options.MinSegmentBytes, only.usedBytes)]
+	clear(content[only.usedBytes:])
+	writeFile(t, fs, name, content)
+	stored, err := decodeManifestFile(readFile(t, fs, manifestName))
+	require.NoError(t, err)
+	stored.segments[0].sizeBytes = int64(len(content))
+	tagged := encodeManifestFile(formatVersion, stored.encodeBody())
+	writeFile(t, fs, manifestName, bytes.ReplaceAll(tagged, []byte(endMarkerTag), make([]byte, len(endMarkerTag))))
 }

@@ -17,6 +17,8 @@ import (
 // that one corrupt block loses nothing. All format versions share the envelope:
 //
 //	magic, format version (4 bytes), body length (4 bytes), body, CRC-32C
+//
+// The padding starts with endMarkerTag.
 const (
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
@@ -37,6 +39,8 @@ type manifest struct {
 	// baseSequence precedes the sequence number of the first group.
 	baseSequence Sequence
 	segments     []segmentDescriptor
+	// predatesEndMarkers is set if the file has no endMarkerTag. Encoding ignores it.
+	predatesEndMarkers bool
 }
 
 // buildManifestLocked describes the log with newSpares added.
@@ -101,7 +105,8 @@ func decodeManifestBody(body []byte) (manifest, error) {
 func encodeManifestFile(version uint32, body []byte) []byte {
 	envelope := binary.LittleEndian.AppendUint32([]byte(manifestMagic), version)
 	envelope = binary.LittleEndian.AppendUint32(envelope, uint32(len(body)))
-	return bytes.Repeat(padToBlock(appendChecksum(append(envelope, body...))), 2)
+	envelope = appendChecksum(append(envelope, body...))
+	return bytes.Repeat(padToBlock(append(envelope, endMarkerTag...)), 2)
 }
 
 // decodeManifestFile decodes the first copy with a valid checksum. The checksum
@@ -119,7 +124,9 @@ func decodeManifestFile(contents []byte) (manifest, error) {
 		if version != formatVersion {
 			return manifest{}, fmt.Errorf("%w %d: this release reads version %d", ErrUnsupportedVersion, version, formatVersion)
 		}
-		return decodeManifestBody(envelope[manifestHeaderBytes:bodyEnd])
+		decoded, err := decodeManifestBody(envelope[manifestHeaderBytes:bodyEnd])
+		decoded.predatesEndMarkers = !bytes.Contains(contents, []byte(endMarkerTag)) // The body has no client's bytes.
+		return decoded, err
 	}
 	return manifest{}, fmt.Errorf("%w: no copy has a valid checksum", ErrCorrupt)
 }

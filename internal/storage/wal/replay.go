@@ -51,6 +51,7 @@ func newReplay(log *Log, stored manifest) *replay {
 		last:             groupHeader{sequence: stored.baseSequence},
 		newest:           groupHeader{sequence: stored.state.sequence, hardState: stored.state.hardState},
 		droppedOffsets:   map[*segment][]int64{},
+		endMarkers:       endMarkerCheck{isExpected: !stored.predatesEndMarkers},
 	}
 }
 
@@ -151,7 +152,7 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 		return sizeBytes, nil
 	}
 	r.last, r.lastOffset, r.hasDroppedTail = header, offset, false
-	r.endMarkers.addGroup(header, r.buffer, offset)
+	r.endMarkers.addGroup(header, offset+sizeBytes)
 	r.log.activeIndex = len(r.log.segments) - 1
 	segment.recordGroup(header.sequence, offset+sizeBytes)
 	r.log.index.addGroup(payload.records, segment, offset)
@@ -210,6 +211,7 @@ func (r *replay) finishState() {
 
 // syncPrefix makes the prefix and the file sizes durable. It rewrites the last
 // group, because after a failed fsync Linux may keep unwritten pages as clean.
+// An intact log also gets its end marker, before a manifest announces that.
 func (r *replay) syncPrefix() error {
 	for i, segment := range r.log.segments {
 		if segment.isSummarized {
@@ -219,6 +221,11 @@ func (r *replay) syncPrefix() error {
 			group := r.buffer[:segment.usedBytes-r.lastOffset]
 			if _, err := segment.file.ReadAt(group, r.lastOffset); err != nil {
 				return err
+			}
+			if r.log.state.damage == "" {
+				group = appendEndMarkerBlock(group)
+				encodeEndMarker(group[len(group)-blockBytes:], segment.salt, r.last.sequence)
+				segment.sizeBytes = max(segment.sizeBytes, segment.usedBytes+blockBytes)
 			}
 			if _, err := segment.file.WriteAt(group, r.lastOffset); err != nil {
 				return err

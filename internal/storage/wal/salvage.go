@@ -152,6 +152,7 @@ func (s *salvager) scanDirectory(log *Log) error {
 	default:
 		return fmt.Errorf("read %s: %w", manifestName, err)
 	}
+	s.endMarkers.isExpected = !s.stored.predatesEndMarkers
 	if s.HasErasedEnd = s.stored.state.damage != ""; s.HasErasedEnd {
 		s.reportDamage("%s", s.stored.state.damage)
 	}
@@ -252,10 +253,7 @@ func (s *salvager) scanSegment(source *segment) error {
 				payload.records[index].segment, payload.records[index].offset = source, payload.records[index].offset+offset
 			}
 			group.groupPayload, group.isIntact = payload, err == nil
-			// An earlier release writes metadata when it takes over a log. Any other group can lack endMarkerFlag only through damage.
-			inheritsMarker := s.endMarkers.isExpected && header.sequence == s.endMarkers.lastSequence+1 && payload.metadata == nil
-			s.endMarkers.addGroup(header, content[offset:end], offset)
-			s.endMarkers.isExpected = s.endMarkers.isExpected || inheritsMarker
+			s.endMarkers.addGroup(header, end)
 		}
 		s.groups, nextSequence, offset = append(s.groups, group), header.sequence+1, end-blockBytes
 		// A later group reveals an earlier loss by its sequence number. Only a manifest gives the order of the segments.

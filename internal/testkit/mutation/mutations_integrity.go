@@ -11,6 +11,10 @@ func init() {
 	registerMutations(
 		newMutation("end-marker-is-ignored", wal, "TestErasedLastGroupIsReported", "Should be true",
 			replaceText("storage/wal/replay.go", " || r.endMarkers.isMarkerMissing(r.last.sequence)", "")),
+		newMutation("end-marker-is-not-announced", wal, "TestZerosFromThePaddingOfAnyGroupAreReported", "Should be true",
+			replaceText("storage/wal/manifest.go", "append(envelope, endMarkerTag...)", "envelope")),
+		newMutation("upgraded-log-lacks-end-marker", wal, "TestOpenMarksTheEndOfALogOfAnEarlierRelease", "an intact log after 1 starts",
+			replaceText("storage/wal/replay.go", `if r.log.state.damage == "" {`, "if false {")),
 		newMutation("full-segment-keeps-end-marker", wal, "TestErasedLastGroupIsReported", "Should be true",
 			replaceText("storage/wal/append.go", "if target != active {", "if active == nil {")),
 		newMutation("extension-keeps-end-marker", wal, "TestMarkerOfAnExtendedSegmentHidesNoErasure", "Should be true",

@@ -24,7 +24,7 @@ func init() {
 		backupPackage, lostEndTest, "An error is expected")
 	register("dropped-tail-ignored", "admin/backup/survivor_log.go", "metadata.WriterID == rejoin.DroppedTailWriterID", "false",
 		backupPackage, lostEndTest, "An error is expected")
-	register("zeroed-padding-hides-log-end", "storage/wal/salvage.go", "|| inheritsMarker", "|| inheritsMarker && false",
+	register("zeroed-padding-hides-log-end", "storage/wal/salvage.go", "!s.stored.predatesEndMarkers", "false",
 		backupPackage, "TestLogThatIsZeroedFromAnySectorNeedsAcceptLoss", "expected a refusal")
 	register("empty-log-accepted", "admin/backup/survivor_log.go", "|| isEmpty ||", "|| isEmpty && false ||",
 		backupPackage, "TestMissingLogNeedsAcceptLossWithoutALedger", "An error is expected")
