@@ -3,7 +3,10 @@ package iofault
 import (
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,7 +16,7 @@ import (
 // lookupOperations are the values of fs.PathError.Op that read an inode or a directory block before they change anything.
 var lookupOperations = []string{"remove", "unlinkat", "openat", "openfdat", "fstatat", "lstat", "mkdir", "rename", "link"}
 
-// FindFailedLookup returns the failed read of a corrupt inode or directory block that explains why a removal, rename, link
+// FindFailedLookup returns the failed read of an inode or directory block that explains why a removal, rename, link
 // or mkdir in err failed. It returns nil if there is none, or if err includes any other error of class WriteFailed.
 func FindFailedLookup(fileSystem vfs.FS, err error) (failedLookup error) {
 	hasFailedWrite := false
@@ -21,7 +24,7 @@ func FindFailedLookup(fileSystem vfs.FS, err error) (failedLookup error) {
 		if classifyCause(cause, operation) != WriteFailed {
 			return
 		}
-		if !IsCorruptionError(cause) || operation == nil || !slices.Contains(lookupOperations, operation.Op) {
+		if operation == nil || !slices.Contains(lookupOperations, operation.Op) {
 			hasFailedWrite = true
 			return
 		}
@@ -77,8 +80,7 @@ func ReplaceDamagedDirectory(fileSystem vfs.FS, path string, damaged map[string]
 	}
 	parent := fileSystem.PathDir(path)
 	siblingPath := formatKeptPath(fileSystem, path, parent)
-	linkedPaths, err := linkAccessibleFiles(fileSystem, path, siblingPath, damaged)
-	if err != nil {
+	if err := linkAccessibleFiles(fileSystem, path, siblingPath, damaged); err != nil {
 		return errors.Join(err, fileSystem.RemoveAll(siblingPath))
 	}
 	if err := exchangeDirectories(path, siblingPath); err != nil {
@@ -87,34 +89,57 @@ func ReplaceDamagedDirectory(fileSystem vfs.FS, path string, damaged map[string]
 	if err := durable.SyncDirectory(fileSystem, parent); err != nil {
 		return err
 	}
-	for _, linkedPath := range linkedPaths {
-		_ = fileSystem.Remove(linkedPath) // A second link only keeps the file's space in use.
-	}
+	RemoveDuplicateLinks(parent)
 	return nil
 }
 
-// linkAccessibleFiles returns the paths of the links that it has made below target.
-func linkAccessibleFiles(fileSystem vfs.FS, source, target string, damaged map[string]error) (linkedPaths []string, err error) {
+// RemoveDuplicateLinks unlinks the files that the siblings of ReplaceDamagedDirectory in parent share with the directories in use.
+// It ignores errors, since a second link only keeps the file's space in use.
+func RemoveDuplicateLinks(parent string) {
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		usedName, _, isKept := strings.Cut(entry.Name(), keptInfix)
+		keptPath, usedPath := filepath.Join(parent, entry.Name()), filepath.Join(parent, usedName)
+		if !isKept {
+			continue
+		}
+		_ = filepath.WalkDir(keptPath, func(keptFile string, file fs.DirEntry, err error) error {
+			usedFile := usedPath + strings.TrimPrefix(keptFile, keptPath)
+			// Through a symbolic link to a directory, both paths may name the only link.
+			if err == nil && file.Type().IsRegular() && isSameFile(os.Lstat, keptFile, usedFile) &&
+				!isSameFile(os.Stat, filepath.Dir(keptFile), filepath.Dir(usedFile)) {
+				_ = os.Remove(keptFile)
+			}
+			return nil
+		})
+	}
+}
+
+func isSameFile(readInfo func(string) (fs.FileInfo, error), firstPath, secondPath string) bool {
+	first, firstErr := readInfo(firstPath)
+	second, secondErr := readInfo(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func linkAccessibleFiles(fileSystem vfs.FS, source, target string, damaged map[string]error) error {
 	info, names, err := readMetadata(fileSystem, source)
 	switch {
 	case err != nil && (damaged[source] == nil || Classify(err) != Unreadable):
-		return nil, err
+		return err
 	case info == nil:
-		return nil, nil
+		return nil
 	case !info.IsDir():
-		return []string{target}, fileSystem.Link(source, target)
+		return fileSystem.Link(source, target)
 	}
 	if err := fileSystem.MkdirAll(target, info.Mode().Perm()); err != nil {
-		return nil, err
+		return err
 	}
 	for _, name := range names {
-		paths, err := linkAccessibleFiles(fileSystem, fileSystem.PathJoin(source, name), fileSystem.PathJoin(target, name), damaged)
-		if err != nil {
-			return nil, err
+		if err := linkAccessibleFiles(fileSystem, fileSystem.PathJoin(source, name), fileSystem.PathJoin(target, name), damaged); err != nil {
+			return err
 		}
-		linkedPaths = append(linkedPaths, paths...)
 	}
-	return linkedPaths, durable.SyncDirectory(fileSystem, target)
+	return durable.SyncDirectory(fileSystem, target)
 }
 
 // exchangeByRenames is for a file system without an atomic exchange. A crash may leave path missing, but deletes no file.

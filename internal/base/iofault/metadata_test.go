@@ -79,3 +79,17 @@ func TestFailedListingInARemovalHasItsWholePath(t *testing.T) {
 	err := &fs.PathError{Op: "readdirnames", Path: "/data/base", Err: &fs.PathError{Op: "readdirent", Path: "base", Err: syscall.EBADMSG}}
 	require.Equal(t, err.Path, FindUnreadablePath(errors.Join(err)))
 }
+
+func TestLinksOfAnInterruptedReplacementAreRemoved(t *testing.T) {
+	directory := createDirectoryWithFiles(t, "linked", "repaired")
+	keptDirectory := directory + keptInfix + "1"
+	require.NoError(t, os.Rename(createDirectoryWithFiles(t, "damaged", "repaired"), keptDirectory))
+	require.NoError(t, os.Link(filepath.Join(directory, "linked"), filepath.Join(keptDirectory, "linked")))
+	RemoveDuplicateLinks(filepath.Dir(directory))
+	require.Equal(t, []string{"linked", "repaired"}, listMatchingNames(t, directory))
+	require.Equal(t, []string{"damaged", "repaired"}, listMatchingNames(t, keptDirectory))
+
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Symlink(keptDirectory, directory)))
+	RemoveDuplicateLinks(filepath.Dir(directory))
+	require.Equal(t, []string{"damaged", "repaired"}, listMatchingNames(t, keptDirectory), "the only link is removed")
+}

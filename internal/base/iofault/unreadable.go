@@ -18,6 +18,8 @@ const (
 	BlockBytes = 4 << 10
 	// fillByte differs from the zeros of space that was allocated and never written.
 	fillByte = 0xA5
+	// keptInfix separates the name of a kept original from the time of its replacement.
+	keptInfix = ".unreadable-"
 )
 
 // IsUnreadable reads the whole file or lists the directory at path, and reports whether that fails with class Unreadable.
@@ -67,7 +69,7 @@ func MoveUnreadableDirectory(fileSystem vfs.FS, path, keptDirectory string) erro
 }
 
 func formatKeptPath(fileSystem vfs.FS, path, keptDirectory string) string {
-	return fileSystem.PathJoin(keptDirectory, fmt.Sprintf("%s.unreadable-%d", fileSystem.PathBase(path), time.Now().UnixNano()))
+	return fileSystem.PathJoin(keptDirectory, fmt.Sprintf("%s%s%d", fileSystem.PathBase(path), keptInfix, time.Now().UnixNano()))
 }
 
 func copyReadableBlocks(fileSystem vfs.FS, path, copyPath string) (err error) {

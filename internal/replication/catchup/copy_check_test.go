@@ -142,3 +142,12 @@ func TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk(t *testing.T) {
 	missingVersion, check.Members = lost.FirstVersion, f.holders[:2]
 	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt, "a member has the chunk")
 }
+
+func TestDamagedChunkOfAPeerIsNotVerified(t *testing.T) {
+	f := newCopyFixture(t)
+	peers := []Peer{f.holders[0].(Peer), f.holders[1].(Peer)}
+	require.True(t, HasVerifiedChunk(t.Context(), peers[:1], f.sealed[4]))
+	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[4].String()), 1000)
+	require.False(t, HasVerifiedChunk(t.Context(), peers[:1], f.sealed[4]), "a damaged chunk counts")
+	require.True(t, HasVerifiedChunk(t.Context(), peers, f.sealed[4]))
+}

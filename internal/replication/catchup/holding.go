@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -89,4 +91,13 @@ func queryHolding(ctx context.Context, member any, query HoldingQuery) (holding 
 		err = fmt.Errorf("holding has first_version=%d and last_examined_version=%d, expected at least 1 and %d", holding.FirstVersion, holding.LastExaminedVersion, query.Versions.First)
 	}
 	return holding, err
+}
+
+// HasVerifiedChunk reports whether one of peers has read and authenticated its own file of the sealed chunk name for this call.
+func HasVerifiedChunk(ctx context.Context, peers []Peer, name ledger.ChunkName) bool {
+	versions := chunkstore.VersionRange{First: name.FirstVersion, Last: name.LastVersion}
+	return slices.ContainsFunc(peers, func(peer Peer) bool {
+		holding, err := queryHolding(ctx, peer, HoldingQuery{Versions: versions})
+		return err == nil && slices.Contains(holding.Verified, versions)
+	})
 }

@@ -24,6 +24,13 @@ func RepairSnapshots(ctx context.Context, committed *store.Store, options Option
 	options.Store.CacheBytes = onlineCacheBytes
 	r := newReceiver(options)
 	r.committed = committed
+	if len(options.Peers) == 0 {
+		// The only member derives its manifests. Any other damaged file has to expire.
+		if err := cmp.Or(committed.RemoveSpareDeltas(), committed.RepairManifests()); err != nil {
+			return err
+		}
+		return committed.VerifySnapshotFiles(verifyThrottle)
+	}
 	err := tryPeers(ctx, options.Peers, func(peer Peer) error { return (&session{receiver: r, peer: peer}).repairSnapshots(ctx) })
 	if err == nil {
 		err = cmp.Or(r.staging.removeAll(), committed.RemoveSpareDeltas(), committed.RepairManifests())

@@ -9,11 +9,13 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/ledger"
 )
 
-// handleFailedWrite ends the process, unless the operation failed on corrupt metadata before it wrote anything.
+// handleFailedWrite ends the process, unless the operation failed on unreadable metadata before it wrote anything.
 func (s *supervisor) handleFailedWrite(ctx context.Context, cause error) error {
 	if failedLookup := iofault.FindFailedLookup(s.fileSystem, cause); failedLookup != nil {
 		return s.handleUnreadableFile(ctx, fmt.Errorf("%s: %w", cause.Error(), failedLookup))
@@ -31,7 +33,7 @@ func (s *supervisor) getTopLevelName(path string) string {
 // classifyDamagedDirectory returns no kind unless the owner of the top-level directory repairs single missing files.
 func classifyDamagedDirectory(name string) (kind string) {
 	switch {
-	case name == datadir.LedgerDirectoryName:
+	case name == datadir.LedgerDirectoryName, name == datadir.LedgerDirectoryName+datadir.DetachedSuffix, name == datadir.LedgerDirectoryName+datadir.DamagedSuffix:
 		return kindChunk
 	case name == datadir.SnapshotsDirectoryName, name == datadir.CatchUpDirectoryName, strings.HasSuffix(name, snapshot.TemporarySuffix):
 		return kindSnapshot
@@ -55,11 +57,46 @@ func mayBeTransient(damaged map[string]error) bool {
 	return false
 }
 
-// waitUntilMetadataAnswers returns once each entry of directory is readable or corrupt, or ctx ends.
+// listUnreadableChunks returns the entries of damaged that may be intact, and false unless all of those are sealed chunks.
+func listUnreadableChunks(damaged map[string]error) (names []ledger.ChunkName, areAllSealed bool) {
+	for path, damage := range damaged {
+		if iofault.IsCorruptionError(damage) {
+			continue
+		}
+		name, _ := ledger.ParseChunkName(filepath.Base(path))
+		if !name.IsSealed() {
+			return nil, false
+		}
+		names = append(names, name)
+	}
+	return names, true
+}
+
+// checkChunkCopies permits the replacement of chunks that may be intact. Their originals keep their space.
+func (s *supervisor) checkChunkCopies(ctx context.Context, names []ledger.ChunkName) error {
+	if len(names) == 0 {
+		return nil
+	}
+	freeBytes, resumeBytes, err := s.getDiskSpace()
+	if err != nil {
+		return err
+	}
+	if requiredBytes := resumeBytes + uint64(len(names))*uint64(s.config.Genesis.ChunkSizeBytes); freeBytes < requiredBytes {
+		return fmt.Errorf("the copies need %d free bytes, and the disk has %d", requiredBytes, freeBytes)
+	}
+	for _, name := range names {
+		if !catchup.HasVerifiedChunk(ctx, s.listPeers(0), name) {
+			return fmt.Errorf("no peer has verified a copy of chunk %s", name)
+		}
+	}
+	return nil
+}
+
+// waitUntilMetadataAnswers returns once each entry of directory is readable, corrupt or a sealed chunk, or ctx ends.
 func (s *supervisor) waitUntilMetadataAnswers(ctx context.Context, directory string) {
 	s.setUnavailableReason("waiting until a file is readable: an inode or the listing of %s fails; if that lasts, replace the disk", directory)
 	for timing.SleepContext(ctx, max(s.reopenBackoff.getNextDelay(maxRepairDelay), pollInterval)) {
-		if !mayBeTransient(iofault.FindDamagedEntries(s.fileSystem, directory)) {
+		if _, areAllSealed := listUnreadableChunks(iofault.FindDamagedEntries(s.fileSystem, directory)); areAllSealed {
 			return
 		}
 	}
@@ -74,14 +111,24 @@ func (s *supervisor) handleDamagedMetadata(ctx context.Context, cause error, pat
 		damaged := iofault.FindDamagedEntries(s.fileSystem, directory)
 		// Only the ledger holds data that the store and the WAL lack. EIO may be an outage of every node.
 		needsSource := kind == kindChunk || mayBeTransient(damaged)
-		if kind == kindChunk && mayBeTransient(damaged) {
-			s.waitUntilMetadataAnswers(ctx, directory) // The chunks may be intact, and the last copies.
+		var unreadableChunks []ledger.ChunkName
+		if kind == kindChunk {
+			var areAllSealed bool
+			if unreadableChunks, areAllSealed = listUnreadableChunks(damaged); !areAllSealed {
+				s.waitUntilMetadataAnswers(ctx, directory) // The chunks may be intact, and the last copies.
+				return
+			}
+		}
+		if !s.waitForReplacementSource(ctx, path, kind, needsSource) {
 			return
 		}
-		if mustReplace = s.waitForReplacementSource(ctx, path, kind, needsSource); mustReplace {
-			s.logger.Error("replacing a directory with damaged metadata", "directory", directory, "damaged_entry_count", len(damaged))
-			err = iofault.ReplaceDamagedDirectory(s.fileSystem, directory, damaged)
+		if err := s.checkChunkCopies(ctx, unreadableChunks); err != nil {
+			// The replica reopens, because a peer with the same fault may need its other chunks.
+			s.logger.Warn("keeping a directory with unreadable chunks", "directory", directory, "error", err)
+			return
 		}
+		s.logger.Error("replacing a directory with damaged metadata", "directory", directory, "damaged_entry_count", len(damaged))
+		mustReplace, err = true, iofault.ReplaceDamagedDirectory(s.fileSystem, directory, damaged)
 	}); responderErr != nil || !mustReplace {
 		return responderErr
 	}

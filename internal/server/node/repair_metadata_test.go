@@ -13,10 +13,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // newSupervisorWithCorruptInode has no peer. The fault follows the file at name when its directory is renamed.
 func newSupervisorWithCorruptInode(t *testing.T, name string) (s *supervisor, corruptPath, intactPath string) {
+	return newSupervisorWithFailingInode(t, name, syscall.EBADMSG)
+}
+
+func newSupervisorWithFailingInode(t *testing.T, name string, errno syscall.Errno) (s *supervisor, corruptPath, intactPath string) {
 	s = newSupervisorWithLog(t)
 	corruptPath, intactPath = s.getDataPath(name), s.getDataPath(name+".intact")
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(corruptPath), 0o700), os.WriteFile(corruptPath, nil, 0o600), os.WriteFile(intactPath, nil, 0o600)))
@@ -24,7 +31,7 @@ func newSupervisorWithCorruptInode(t *testing.T, name string) (s *supervisor, co
 	require.NoError(t, err)
 	s.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if info, err := os.Stat(operation.Path); err == nil && os.SameFile(info, corruptInfo) {
-			return &fs.PathError{Op: "stat", Path: operation.Path, Err: syscall.EBADMSG}
+			return &fs.PathError{Op: "stat", Path: operation.Path, Err: errno}
 		}
 		return nil
 	}))
@@ -76,5 +83,47 @@ func TestUnlistableDirectoryDoesNotEndTheProcess(t *testing.T) {
 			return nil
 		}))
 		require.NoError(t, handleFailureWithTimeout(t, s, cause))
+	}
+}
+
+func TestUnreadableChunkInodeStaysWithoutAVerifiedCopy(t *testing.T) {
+	name := ledger.ChunkName{FirstVersion: 1, LastVersion: 2}
+	s, unreadablePath, intactPath := newSupervisorWithFailingInode(t, "ledger/"+name.String(), syscall.EIO)
+	require.NoError(t, handleFailureWithTimeout(t, s, &os.LinkError{Op: "rename", Old: intactPath, New: unreadablePath, Err: syscall.EIO}))
+	require.FileExists(t, unreadablePath)
+	require.ErrorContains(t, s.checkChunkCopies(t.Context(), []ledger.ChunkName{name}), "no peer has verified")
+	require.Error(t, handleFailureWithTimeout(t, s, &fs.PathError{Op: "remove", Path: intactPath, Err: syscall.EIO}), "a failed write is ignored")
+}
+
+func TestUnreadableSnapshotInodeOfTheOnlyVoterBecomesAMissingFile(t *testing.T) {
+	s, unreadablePath, _ := newSupervisorWithFailingInode(t, "snapshots/1.manifest", syscall.EIO)
+	require.NoError(t, handleFailureWithTimeout(t, s, &fs.PathError{Op: "unlinkat", Path: unreadablePath, Err: syscall.EIO}))
+	require.NoFileExists(t, unreadablePath)
+}
+
+func TestCorruptInodeOfAnyEntryDoesNotEndTheProcess(t *testing.T) {
+	for _, name := range []string{"store-damaged", "ledger.detached", "ledger.detached/1-2.chunk", "ledger.damaged/1-2.chunk"} {
+		s, corruptPath, intactPath := newSupervisorWithCorruptInode(t, name)
+		require.NoError(t, handleFailureWithTimeout(t, s, &os.LinkError{Op: "rename", Old: intactPath, New: corruptPath, Err: syscall.EBADMSG}))
+		require.FileExists(t, corruptPath)
+	}
+}
+
+func TestUnreadableMarkerKeepsTheReplicaClosed(t *testing.T) {
+	// A read at offset 0 of this file fails with EIO.
+	const unreadablePath = "/proc/self/mem"
+	if _, err := os.ReadFile(unreadablePath); !errors.Is(err, syscall.EIO) {
+		t.Skipf("a read of %s gives %v, expected EIO", unreadablePath, err)
+	}
+	for _, name := range []string{datadir.DivergedFileName, datadir.DamageFileName, datadir.UnconfirmedFileName} {
+		s := newSupervisorWithLog(t)
+		require.NoError(t, os.Symlink(unreadablePath, s.getDataPath(name)))
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*unreadableTimeout)
+			defer cancel()
+			require.NoError(t, s.superviseReplica(ctx))
+			require.Error(t, ctx.Err(), "the node has stopped waiting")
+		})
+		require.NoDirExists(t, s.getDataPath(datadir.StoreDirectoryName))
 	}
 }

@@ -155,10 +155,16 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 			}
 			return nil
 		})
+		peers, startedAt := m.listPeers(m.current.getStatus().LeaderID), time.Now()
+		verifiedBytes := m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)
+		verifyThrottle := newThrottle(ctx, newLimiter(catchUpBytesPerSecond), verifiedBytes)
+		if len(peers) == 0 {
+			verifyThrottle = newThrottle(ctx, m.scrubLimiter, verifiedBytes) // The only member repeats its verification until the damaged file expires.
+		}
 		err := catchup.RepairSnapshots(ctx, committed, catchup.Options{
-			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: m.listPeers(m.current.getStatus().LeaderID), Confirmer: confirmer,
+			Store: m.getStoreOptions(), NodeID: m.config.NodeID, Peers: peers, Confirmer: confirmer,
 			Throttle: newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.receivedBytes),
-		}, newThrottle(ctx, newLimiter(catchUpBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStore)))
+		}, verifyThrottle)
 		if ctx.Err() != nil {
 			return
 		}
@@ -169,6 +175,9 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 			m.repairs.hasSnapshotDamage.Store(false)
 		case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged) && committed.GetDamage() == nil:
 			m.logger.Warn("snapshot repair must be repeated", "error", err)
+			if len(peers) == 0 {
+				timing.SleepContext(ctx, localRebuildDelayFactor*time.Since(startedAt))
+			}
 			sendSignal(m.snapshotSignal)
 		default:
 			m.current.stopWithError(err)

@@ -32,6 +32,9 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 	directoryKind := classifyDamagedDirectory(s.getTopLevelName(path))
 	hasDamagedMetadata := directoryKind != "" && iofault.HasDamagedMetadata(s.fileSystem, path)
 	if kind == "" && !hasDamagedMetadata {
+		if s.hasDamagedInode(s.getTopLevelName(path)) {
+			return s.waitUntilReadable(ctx, cause)
+		}
 		return s.newIOError(cause)
 	}
 	s.logger.Error("a file is unreadable", "path", path, "cause", cause)
@@ -55,6 +58,20 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 		return s.repairFiles(ctx, fmt.Errorf("%w: %s", errRebuildDue, cause.Error()))
 	}
 	return s.replaceUnreadableFile(ctx, cause, path, kind, keptDirectory)
+}
+
+// waitUntilReadable answers rejoin probes while the file of cause, which no peer can replace, is unreadable.
+func (s *supervisor) waitUntilReadable(ctx context.Context, cause error) error {
+	path := iofault.FindUnreadablePath(cause)
+	s.logger.Error("a file is unreadable", "path", path, "cause", cause)
+	s.setUnavailableReason("waiting until a file is readable: %s; if that lasts, repair the file system or replace the disk", path)
+	return s.runWithResponder(ctx, func(ctx context.Context) {
+		for timing.SleepContext(ctx, max(s.reopenBackoff.getNextDelay(maxRepairDelay), pollInterval)) {
+			if !iofault.IsUnreadable(s.fileSystem, path) {
+				return
+			}
+		}
+	})
 }
 
 func (s *supervisor) replaceUnreadableFile(ctx context.Context, cause error, path, kind, keptDirectory string) error {

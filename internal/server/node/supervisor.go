@@ -44,8 +44,9 @@ type supervisor struct {
 // only a new process or an operator can correct.
 func (s *supervisor) superviseReplica(ctx context.Context) error {
 	s.repairs.scrubs.loadFile(s.getDataPath(datadir.ScrubFileName))
-	divergence, err := s.readMarker(datadir.DivergedFileName)
-	if err := errors.Join(err, s.loadDamageMarker(), s.loadUnconfirmedMarker()); err != nil {
+	iofault.RemoveDuplicateLinks(s.options.DataDirectory)
+	divergence, err := s.loadMarkers(ctx)
+	if err != nil {
 		return err
 	}
 	if divergence != nil && irregularSnapshotPattern.MatchString(*divergence) {
@@ -117,7 +118,9 @@ func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
 		return s.handleUnreadableFile(ctx, cause)
 	case errors.Is(cause, errStoreConfirmed) && !errors.Is(cause, store.ErrDamaged):
 		s.logger.Info("serving again", "cause", cause)
-		return s.clearSuspicion()
+		if err := s.clearSuspicion(); err != nil {
+			return s.handleFailure(ctx, err)
+		}
 	case isMismatch && s.repairs.hasDigestMismatch():
 		// The next replica asks the voters before it requests a rebuild.
 	case isBehind, errors.Is(cause, errRebuildDue), errors.Is(cause, store.ErrDamaged), errors.Is(cause, ledger.ErrCorrupt):
@@ -160,7 +163,7 @@ func (s *supervisor) repairFiles(ctx context.Context, cause error) error {
 		return nil
 	case class == iofault.Unreadable && !errors.Is(err, store.ErrDamaged):
 		return s.handleUnreadableFile(ctx, err)
-	case class == iofault.WriteFailed && iofault.IsCorruptionError(err):
+	case class == iofault.WriteFailed && iofault.FindFailedLookup(s.fileSystem, err) != nil:
 		return s.handleFailedWrite(ctx, err)
 	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
 		s.logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
@@ -183,6 +186,19 @@ func (s *supervisor) refuseService(ctx context.Context, reason string) {
 
 func (n *Node) getDataPath(name string) string {
 	return filepath.Join(n.options.DataDirectory, name)
+}
+
+// loadMarkers waits until every marker is readable, or ctx ends.
+func (s *supervisor) loadMarkers(ctx context.Context) (divergence *string, err error) {
+	for {
+		divergence, err = s.readMarker(datadir.DivergedFileName)
+		if err = errors.Join(err, s.loadDamageMarker(), s.loadUnconfirmedMarker()); iofault.Classify(err) != iofault.Unreadable {
+			return divergence, err
+		}
+		if err = s.waitUntilReadable(ctx, err); err != nil || ctx.Err() != nil {
+			return nil, err
+		}
+	}
 }
 
 // readMarker returns the reason in a marker file, or nil if there is no such

@@ -138,7 +138,7 @@ func replaceDirectory(options Options, name string) error {
 
 // discardDirectory deletes the directory at path. A file with a corrupt inode cannot be unlinked, so its directory is moved aside.
 func discardDirectory(options Options, path string) error {
-	if err := options.FS.RemoveAll(path); !iofault.IsCorruptionError(err) {
+	if err := options.FS.RemoveAll(path); !iofault.IsCorruptionError(err) && iofault.FindFailedLookup(options.FS, err) == nil {
 		return err
 	}
 	keptDirectory := path + datadir.DamagedSuffix
