@@ -51,6 +51,8 @@ type Options struct {
 	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
 	// chunks to CopyDeferredChunk, if that many peers have not deferred them.
 	MinChunkHolderCount int
+	// Silences, unless nil, lets a new replica without an archive skip the chunks that no peer has. It outlives a Run.
+	Silences *SilenceTracker
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
@@ -125,6 +127,15 @@ func Run(ctx context.Context, options Options) (err error) {
 	err = tryPeers(ctx, r.orderPeers(ctx), copyState)
 	if errors.Is(err, ErrNoSource) && r.HasArchive && r.unservedVersion > r.chunks.GetLastID().Version {
 		r.mustDefer = true
+		err = tryPeers(ctx, r.orderPeers(ctx), copyState)
+	}
+	for errors.Is(err, ErrNoSource) && r.canSkipLostChunks() {
+		if copyErr := r.copyNextHeldChunk(ctx); errors.Is(copyErr, ErrNoSource) {
+			break
+		} else if copyErr != nil {
+			return copyErr
+		}
+		r.unservedVersion = 0
 		err = tryPeers(ctx, r.orderPeers(ctx), copyState)
 	}
 	if errors.Is(err, ErrNoSource) && r.hasLaggingPeer {

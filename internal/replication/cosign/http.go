@@ -19,6 +19,8 @@ const (
 	Path           = "/cosign/v1/hash"
 	queryFormat    = "index=%d&priority=%d&delta=%t"
 	maxAnswerBytes = 1 << 10
+	// stallDetectionHeader marks the answers of a release that fails a request whose job is stalled.
+	stallDetectionHeader = "Ledgerkv-Detects-Stalls"
 	// UnconfirmedCopyMessage is the body of status 404 from a node whose store is an unconfirmed copy.
 	UnconfirmedCopyMessage = "the store is an unconfirmed copy"
 )
@@ -38,6 +40,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	default:
+		writer.Header().Set(stallDetectionHeader, "1")
 		_, _ = writer.Write(answer.encodeAnswer()) // The peer detects a truncated body.
 	}
 }
@@ -69,7 +72,9 @@ func NewAskFunc(get func(ctx context.Context, id ledger.NodeID, path string, hea
 		if response.StatusCode != http.StatusOK {
 			return Answer{}, fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(body))
 		}
-		return decodeAnswer(body)
+		answer, err := decodeAnswer(body)
+		answer.mayBeStalled = answer.IsPending && response.Header.Get(stallDetectionHeader) == ""
+		return answer, err
 	}
 }
 

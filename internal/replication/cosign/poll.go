@@ -103,6 +103,15 @@ func (t tally) hasPendingVote() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.IsPending })
 }
 
+// expireUnmonitoredVotes makes a silent voter of each pending one that would not report a stall.
+func (t tally) expireUnmonitoredVotes() {
+	for id, received := range t.votes {
+		if received.mayBeStalled {
+			t.votes[id] = vote{err: errSilentVoter}
+		}
+	}
+}
+
 // hasAbsentVoter ignores a silent voter, which has already been awaited for pollTimeout.
 func (t tally) hasAbsentVoter() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool {

@@ -21,14 +21,16 @@ func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
 		bodies   map[ledger.NodeID]string
 		expected bool
 	}{
-		"majority":        {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed}, true},
-		"minority":        {1, map[ledger.NodeID]string{2: unconfirmed, 6: unconfirmed}, false},
-		"confirmed voter": {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed, 4: store.ErrNotRetained.Error()}, false},
-		"closed voter":    {1, map[ledger.NodeID]string{2: closed, 3: unconfirmed, 4: unconfirmed}, true},
-		"opening voter":   {1, map[ledger.NodeID]string{2: opening, 3: unconfirmed, 4: unconfirmed}, false},
-		"closed majority": {1, map[ledger.NodeID]string{2: unconfirmed, 3: closed, 4: closed, 5: closed}, false},
-		"release 0.1.0":   {1, map[ledger.NodeID]string{2: unconfirmed, 3: "404 page not found"}, false},
-		"non-voter":       {6, map[ledger.NodeID]string{1: unconfirmed, 2: unconfirmed, 3: unconfirmed}, false},
+		"majority":                    {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed}, true},
+		"minority":                    {1, map[ledger.NodeID]string{2: unconfirmed, 6: unconfirmed}, false},
+		"confirmed voter":             {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed, 4: store.ErrNotRetained.Error()}, false},
+		"closed voter":                {1, map[ledger.NodeID]string{2: closed, 3: unconfirmed, 4: unconfirmed}, true},
+		"opening voter":               {1, map[ledger.NodeID]string{2: opening, 3: unconfirmed, 4: unconfirmed}, false},
+		"voter 5 out of service":      {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed, 5: opening}, true},
+		"no majority without voter 5": {1, map[ledger.NodeID]string{2: unconfirmed, 5: opening}, false},
+		"closed majority":             {1, map[ledger.NodeID]string{2: unconfirmed, 3: closed, 4: closed, 5: closed}, false},
+		"release 0.1.0":               {1, map[ledger.NodeID]string{2: unconfirmed, 3: "404 page not found"}, false},
+		"non-voter":                   {6, map[ledger.NodeID]string{1: unconfirmed, 2: unconfirmed, 3: unconfirmed}, false},
 	} {
 		confirmer := Confirmer{
 			NodeID:      testCase.nodeID,
@@ -43,7 +45,8 @@ func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
 				return recorder.Result(), nil
 			}),
 		}
-		actual := confirmer.HasOnlyUnconfirmedMajority(t.Context(), func(id ledger.NodeID) bool { return testCase.bodies[id] != "" })
+		actual := confirmer.HasOnlyUnconfirmedMajority(t.Context(), func(id ledger.NodeID) bool { return testCase.bodies[id] != "" },
+			func(id ledger.NodeID) bool { return id == 5 })
 		require.Equal(t, testCase.expected, actual, name)
 	}
 }

@@ -156,6 +156,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		NodeID:              s.config.NodeID,
 		RequiredIndex:       requiredIndex,
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
+		Silences:            &s.catchUpSilences,
 		HasArchive:          s.archive != nil,
 		StoreDamaged:        s.repairs.needsRebuild(),
 		Throttle:            newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
@@ -170,7 +171,9 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		options.RequiredIndex, leaderID = max(requiredIndex, behind.RequiredIndex), behind.LeaderID
 	}
-	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
+	confirmer := s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
+	confirmer.CopyStartedAt = time.Now()
+	options.Peers, options.Confirmer = s.listPeers(leaderID), confirmer
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
 
 	s.logger.Info("catching up from peers", "cause", cause)

@@ -31,6 +31,8 @@ const (
 	// witnessTimeout lets a voter that starts together with a majority of unconfirmed copies connect.
 	witnessTimeout      = 5 * time.Second
 	witnessPollInterval = time.Second
+	// unreadyWitnessTimeout is the wait for a connected voter that does not become ready, as on a stalled disk.
+	unreadyWitnessTimeout = 15 * time.Second
 )
 
 var (
@@ -125,19 +127,31 @@ func (m *maintainer) confirmCopiedStore(ctx context.Context) {
 	}
 }
 
-// acceptCopyIfNobodyServes accepts an unconfirmed copy if a majority is connected and all open stores are
-// unconfirmed. No voter could otherwise evaluate a request, not even the removal of the absent voters.
+// acceptCopyIfNobodyServes accepts an unconfirmed copy if a majority is connected and no voter with another
+// store is in service. No voter could otherwise evaluate a request, not even the removal of the absent voters.
 // The comparison with the voters stays due, so it follows their return.
 func (m *maintainer) acceptCopyIfNobodyServes(ctx context.Context) {
 	if m.repairs.unconfirmedSourceID.Load() == nil || m.repairs.needsRebuild() {
 		return
 	}
 	confirmer := m.newConfirmer(0, nil)
+	unreadySince := map[ledger.NodeID]time.Time{}
+	isOutOfService := func(id ledger.NodeID) bool {
+		since, isUnready := unreadySince[id]
+		return isUnready && time.Since(since) >= unreadyWitnessTimeout
+	}
 	for deadline := time.Now().Add(witnessTimeout); timing.SleepContext(ctx, witnessPollInterval); {
-		if !confirmer.HasOnlyUnconfirmedMajority(ctx, m.transport.IsConnected) {
+		for _, id := range m.getVoterIDs() {
+			if id == m.config.NodeID || !m.transport.IsConnected(id) || m.fetchMemberReadiness(ctx, id, witnessTimeout) {
+				delete(unreadySince, id)
+			} else if unreadySince[id].IsZero() {
+				unreadySince[id] = time.Now()
+			}
+		}
+		if !confirmer.HasOnlyUnconfirmedMajority(ctx, m.transport.IsConnected, isOutOfService) {
 			deadline = time.Now().Add(witnessTimeout)
 		} else if time.Now().After(deadline) {
-			m.logger.Warn("every connected voter holds an unconfirmed copy; this node serves from its own, and compares it when more voters return")
+			m.logger.Warn("every connected voter holds an unconfirmed copy or is out of service; this node serves from its own, and compares it when more voters return")
 			m.current.stopWithError(errStoreConfirmed)
 			return
 		}

@@ -29,6 +29,8 @@ type Holding struct {
 	Verified            []VersionRange `json:"verified"`
 	LastExaminedVersion ledger.Version `json:"last_examined_version"`
 	ReadBytes           int64          `json:"read_bytes"`
+	// ChunkEndVersion ends the last sealed chunk or run of missing files that was examined, or is 0.
+	ChunkEndVersion ledger.Version `json:"chunk_end_version,omitempty"`
 	// Detached lists the versions of the detached chunks, which no peer can copy. An unsealed one is listed by its first version.
 	Detached []VersionRange `json:"detached,omitempty"`
 }
@@ -78,7 +80,7 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 		name, isSealed := s.FindSealedChunk(next)
 		var err error
 		if isSealed {
-			held.Last = name.LastVersion
+			held.Last, holding.ChunkEndVersion = name.LastVersion, name.LastVersion
 			err = s.verifyHeldChunk(name, usesEarlierReads, &holding.ReadBytes)
 		}
 		switch first := s.GetFirstLocalVersion(); {

@@ -13,7 +13,7 @@ func init() {
 		store, "TestRestoreRefusesEveryAlteredRow", "in chain but got nil")
 	register("copy-ignores-contradiction", replaceText("replication/cosign/confirm.go", "len(counted.listOtherStatements(statement)) > 0", "false"),
 		cosign, "TestCopiedFilesNeedAMajorityOrNoContradiction", "in chain but got nil")
-	register("copy-accepted-beside-confirmed-voter", replaceText("replication/cosign/confirm.go", "!errors.Is(err, errUnconfirmedCopy)", "!errors.Is(err, errNoHash)"),
+	register("copy-accepted-beside-confirmed-voter", replaceText("replication/cosign/confirm.go", "!errors.Is(received.err, ErrReplicaClosed)", "false"),
 		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "Not equal")
 	register("stalled-job-stays-pending", replaceText("replication/cosign/service.go", "stallDuration >= stallTimeout &&", "false && stallDuration >= stallTimeout &&"),
 		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "deadline exceeded")
@@ -25,6 +25,10 @@ func init() {
 		cosign, "TestSilentVoterIsNotAwaitedForEachFile", "deadline exceeded")
 	register("silent-voter-never-counts-again", replaceText("replication/cosign/silent_voters.go", "delete(s.probes, key)", "s.probes[key] = nil"),
 		cosign, "TestSilentVoterCountsOnceItAnswers", "a witness is missing")
+	register("unmonitored-voter-stays-pending", replaceText("replication/cosign/confirm.go", "counted.expireUnmonitoredVotes()", ""),
+		cosign, "TestPendingVoterThatReportsNoStallIsAwaitedForALimitedTime", "a witness is missing")
+	register("voter-out-of-service-is-awaited", replaceText("replication/cosign/confirm.go", "!isOutOfService(id)", "!isOutOfService(id*0)"),
+		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "voter 5 out of service")
 	register("minority-outvotes", replaceText("replication/cosign/collect.go", " && counted.hasMajority(other)", ""),
 		cosign, "TestMinorityOutvotesNobody", "has another state hash")
 }

@@ -36,6 +36,10 @@ func init() {
 		"./tests", "TestExtractRefusesAGap", "Not equal")
 	register("lost-chunk-not-deferred", "replication/catchup/run.go", "r.mustDefer = true", "",
 		catchupPackage, "TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas", "no peer can supply")
+	register("lost-chunk-not-skipped", "replication/catchup/lost_chunks.go", "return !hasRoot", "return hasRoot",
+		catchupPackage, "TestNewReplicaWithoutAnArchiveSkipsTheChunksThatNoPeerHas", "no peer can supply")
+	register("chunk-of-silent-peer-skipped", "replication/catchup/lost_chunks.go", "member.isAwaited, ", "",
+		catchupPackage, "TestChunkIsNotSkippedWhileASilentPeerIsAwaited", "the silent peer may have the chunk")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > c.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
 	register("peers-not-asked", "server/node/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",

@@ -43,11 +43,14 @@ def compute_tag(table, block_offset, checksum_offset):
 
 
 def raise_term(data_directory, transaction_id, value):
-    """The row exceeds a page, so it ends its block, which an encoding byte and a CRC-32C follow."""
+    """The row exceeds a page, so it ends its block, which an encoding byte and a CRC-32C follow.
+
+    Returns the path of the table, its earlier content, and the start and end offsets of the block."""
     row = bytes(map(int, transaction_id.split("."))) + value
     path = next((path for path in data_directory.glob("snapshots/*.delta") if row in path.read_bytes()), None)
     harness.require_setup(path, "a delta with the row", "none")
-    table = bytearray(path.read_bytes())
+    original = path.read_bytes()
+    table = bytearray(original)
     offset = table.index(row)
     checksum_offset = offset + len(row) + 1
     start = next(start for start in [offset - offset % 4096, *range(offset, -1, -1)] if compute_checksum(table[start:checksum_offset]) == table[checksum_offset:checksum_offset + 4])
@@ -59,6 +62,7 @@ def raise_term(data_directory, transaction_id, value):
         table[tag_range] = compute_tag(table, start, checksum_offset)
     with open(path, "r+b") as file:
         file.write(table)
+    return path, original, start, checksum_offset + 4
 
 
 def check_behavior():
@@ -81,4 +85,5 @@ def check_behavior():
     return set(answers) <= {transaction_id, None}, f"the write has ID {transaction_id}; node 2 answers {answers}"
 
 
-harness.run_case(check_behavior, "node 2 never returns the altered row")
+if __name__ == "__main__":
+    harness.run_case(check_behavior, "node 2 never returns the altered row")

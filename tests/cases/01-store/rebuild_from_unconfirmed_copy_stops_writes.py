@@ -20,7 +20,7 @@ def write_values(cluster, count, value, key="document"):
         harness.require_setup(harness.wait_until(lambda: write_value(cluster, [2], value, key), 25), "a write through node 2", "none in 25 s")
 
 
-def check_behavior():
+def check_behavior(inject_fault=harness.Cluster.kill_nodes):
     cluster = harness.Cluster(3, "--insecure", "--snapshot-interval=20")
     for path in cluster.config_directory.glob("node-*/config.toml"):
         path.write_text('wal_retention = "1 MiB"\n' + path.read_text())
@@ -32,9 +32,9 @@ def check_behavior():
     if os.environ.get("CASE_CONTROL"):
         cluster.start_nodes(3)
         cluster.require_ready(3)
-        cluster.kill_nodes(1)
+        inject_fault(cluster, 1)
     else:
-        cluster.kill_nodes(1)
+        inject_fault(cluster, 1)
         cluster.start_nodes(3)
     value = os.urandom(20_000)
     write_values(cluster, 1, value, "container")
@@ -57,4 +57,5 @@ def check_behavior():
     return False, f"no write commits in 40 s; damaged files: {len(paths)}; /readyz: {reasons}; member remove 1: {harness.format_result(removal)[:200]}"
 
 
-harness.run_case(check_behavior, "nodes 2 and 3 accept a write")
+if __name__ == "__main__":
+    harness.run_case(check_behavior, "nodes 2 and 3 accept a write")

@@ -19,8 +19,8 @@ def read_hashed_bytes(cluster, node_id):
     return float(match[1]) if match else 0
 
 
-def check_behavior():
-    cluster = start_cluster()
+def check_behavior(create_cluster=start_cluster):
+    cluster = create_cluster()
     for index in range(200):
         is_written = harness.wait_until(lambda: cluster.send_request(1, "PUT", f"/v1/kv/state/{index}", os.urandom(1_000_000))[0] == 200, 20)
         harness.require_setup(is_written, "a write commits within 20 s", cluster.get_status())
@@ -41,4 +41,5 @@ def check_behavior():
     return is_written, f"is_written={is_written} after {time.monotonic() - start_time:.0f} s; node 3 reports {cluster.get_status(3).get('detail')!r}"
 
 
-harness.run_case(check_behavior, "a write commits within 75 s of the fault")
+if __name__ == "__main__":
+    harness.run_case(check_behavior, "a write commits within 75 s of the fault")
