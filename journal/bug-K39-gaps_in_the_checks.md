@@ -13,7 +13,7 @@ The mutation `expiry/recent-client-forgotten` survives the old checker, and the 
 **No single clock jumped far.** The scripted tests in `simulation/clock_test.go` move one by six years. The random schedules are unchanged, so that their seeds keep their meaning.
 
 **`TestUnknownAndUnsentRequestsCountAndAreResolved` failed once.** It assumed that every terminal sends three requests within 2.4 s. A SIGSTOP of 3 s just after its start
-gave the same failed assertion, with 5 unknown requests instead of 8. The test now counts the stalled requests in its own driver, and repeats the run with a longer
-drain timeout while they are too few. Its assertions are unchanged. It passed 23 runs with that pause at different moments, one of which took the second run.
+gave the same failed assertion, with 5 unknown requests instead of 8. A first correction repeated the run with drain timeouts of up to a minute, which was less strict.
+The test now runs once under `testing/synctest`, over in-memory connections, with the timing, seed and assertions of commit 1ef112a. Virtual time advances only while every goroutine waits, so the machine's speed does not matter.
 
 **Cost.** None in the product.

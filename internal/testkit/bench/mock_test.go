@@ -91,13 +91,19 @@ type mockStore struct {
 	records       []ledger.Record
 }
 
-func startMockStore(t *testing.T, store *mockStore) *mockStore {
-	store.version, store.outcomes = 1, map[mockRequestID]ledger.TransactionID{}
+// initializeHandler prepares a new store, and returns its API.
+func (s *mockStore) initializeHandler() http.Handler {
+	s.version, s.outcomes = 1, map[mockRequestID]ledger.TransactionID{}
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST /v1/transactions", store.handleTransaction)
-	mux.HandleFunc("POST /v1/transactions/stream", store.handleStream)
-	mux.HandleFunc("GET /v1/kv/{key...}", store.handleGet)
-	mux.HandleFunc("GET /v1/kv", store.handleScan)
+	mux.HandleFunc("POST /v1/transactions", s.handleTransaction)
+	mux.HandleFunc("POST /v1/transactions/stream", s.handleStream)
+	mux.HandleFunc("GET /v1/kv/{key...}", s.handleGet)
+	mux.HandleFunc("GET /v1/kv", s.handleScan)
+	return mux
+}
+
+func startMockStore(t *testing.T, store *mockStore) *mockStore {
+	mux := store.initializeHandler()
 	for range 3 {
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)

@@ -43,6 +43,8 @@ type Target struct {
 	soak *soak
 	// production is set by RunLocal for the production profile.
 	production *production
+	// usesVirtualTime is set by tests under synctest, whose clock stands still while a goroutine reads a timerfd.
+	usesVirtualTime bool
 }
 
 func printProgress(progress io.Writer, format string, arguments ...any) {
@@ -101,7 +103,7 @@ func prepareAndMeasureLoad(ctx context.Context, load *generator, target Target) 
 func measureLoad(ctx context.Context, load *generator, target Target) (*Result, error) {
 	options := load.options
 	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
-	if options.Rate > 0 || options.ReadRate > 0 {
+	if (options.Rate > 0 || options.ReadRate > 0) && !target.usesVirtualTime {
 		restore, err := raiseTimerResolution()
 		if err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -155,30 +156,22 @@ func TestClosedLoop(t *testing.T) {
 
 // stallingDriver withholds each answer until its context ends, the first time
 // that each terminal sends request number 3. It is not a Streamer.
-type stallingDriver struct {
-	Driver
-	// stallCount counts the answers that were withheld before their context ended.
-	stallCount *atomic.Int64
-}
+type stallingDriver struct{ Driver }
 
 type stallingConnection struct {
 	Connection
 	hasStalled bool
-	stallCount *atomic.Int64
 }
 
 func (d stallingDriver) NewConnection(terminalIndex int) (Connection, error) {
 	connection, err := d.Driver.NewConnection(terminalIndex)
-	return &stallingConnection{Connection: connection, hasStalled: terminalIndex < preloadTerminalCount, stallCount: d.stallCount}, err
+	return &stallingConnection{Connection: connection, hasStalled: terminalIndex < preloadTerminalCount}, err
 }
 
 func (c *stallingConnection) Execute(ctx context.Context, transaction *Transaction) (Outcome, error) {
 	outcome, err := c.Connection.Execute(ctx, transaction)
 	if transaction.RequestNumber == 3 && !c.hasStalled {
 		c.hasStalled = true
-		if ctx.Err() == nil {
-			c.stallCount.Add(1)
-		}
 		<-ctx.Done()
 		return Outcome{}, ctx.Err()
 	}
@@ -187,24 +180,20 @@ func (c *stallingConnection) Execute(ctx context.Context, transaction *Transacti
 
 func TestUnknownAndUnsentRequestsCountAndAreResolved(t *testing.T) {
 	t.Parallel()
-	options := getTestOptions(WorkloadHandoff)
-	var result *Result
-	// On a loaded machine, a run can end before every terminal has reached its third request.
-	for _, options.DrainTimeout = range []time.Duration{2 * time.Second, 10 * time.Second, time.Minute} {
-		store := startMockStore(t, &mockStore{})
-		driver := stallingDriver{newTestTarget(t, store).Driver, new(atomic.Int64)}
-		var err error
-		result, err = runAndCheckLedger(t, options, Target{Driver: driver}, store)
+	// In virtual time, every terminal reaches its third request before the drain timeout on any machine.
+	synctest.Test(t, func(t *testing.T) {
+		store := &mockStore{endpoints: []string{"http://127.0.0.1:0"}}
+		options := getTestOptions(WorkloadHandoff)
+		options.DrainTimeout = 2 * time.Second
+		driver := stallingDriver{pipeDriver{newTestTarget(t, store).Driver, store.initializeHandler()}}
+		result, err := runAndCheckLedger(t, options, Target{Driver: driver, usesVirtualTime: true}, store)
 		require.NoError(t, err)
-		if driver.stallCount.Load() == int64(options.TerminalCount) {
-			break
-		}
-	}
-	require.EqualValues(t, options.TerminalCount, result.Writes.UnknownCount)
-	require.InEpsilon(t, 800, result.Writes.UnsentCount, 0.15)
-	require.GreaterOrEqual(t, result.Writes.Latency.P50, toMilliseconds(options.DrainTimeout))
-	require.ErrorContains(t, result.CheckOfferedRate(), fmt.Sprintf("%d of %d scheduled requests were never sent", result.Writes.UnsentCount, result.Writes.Latency.Count))
-	require.Equal(t, "INVALID", result.GetSummary()[0].Label)
+		require.EqualValues(t, options.TerminalCount, result.Writes.UnknownCount)
+		require.InEpsilon(t, 800, result.Writes.UnsentCount, 0.15)
+		require.GreaterOrEqual(t, result.Writes.Latency.P50, toMilliseconds(options.DrainTimeout))
+		require.ErrorContains(t, result.CheckOfferedRate(), fmt.Sprintf("%d of %d scheduled requests were never sent", result.Writes.UnsentCount, result.Writes.Latency.Count))
+		require.Equal(t, "INVALID", result.GetSummary()[0].Label)
+	})
 }
 
 func TestTimeoutMovesToTheNextNode(t *testing.T) {
