@@ -4,6 +4,7 @@ Prints one JSON object. The exit status is 0 on success, 1 if a check failed and
 """
 
 import argparse
+import base64
 import codecs
 import json
 import sys
@@ -94,16 +95,19 @@ def read_input(path: Path, position: Position) -> bytes:
     return data.replace(b"\r\n", b"\n")
 
 
+def describe_field(name: str, data: bytes | None) -> JSONObject:
+    """Data that is not UTF-8 goes in the field NAME_base64."""
+    try:
+        return {name: None if data is None else data.decode()}
+    except UnicodeDecodeError as error:
+        return {f"{name}_base64": base64.b64encode(error.object).decode()}
+
+
 def describe_record(record: Record) -> JSONObject:
-    """A byte that is not UTF-8 becomes the code point U+DC00 plus its value."""
-
-    def decode_field(data: bytes | None) -> str | None:
-        return None if data is None else data.decode(errors="surrogateescape")
-
     result: JSONObject = {"transaction_id": f"{record.term}.{record.version}", "time": record.time}
     if isinstance(transaction := record.content, Transaction):
-        result["principal"] = decode_field(transaction.principal)
-        result["writes"] = [{"key": decode_field(write.key), "value": decode_field(write.value)} for write in transaction.writes]
+        result |= describe_field("principal", transaction.principal)
+        result["writes"] = [describe_field("key", write.key) | describe_field("value", write.value) for write in transaction.writes]
     return result
 
 
