@@ -194,7 +194,8 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 				return a
 			}
 			isLinkSuspected := h.recordLinkTimeout(a)
-			if h.scheduleRetry(a); h.recordUnsuitable(a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
+			h.scheduleRetry(a)
+			if h.postponeNextCopy(a); h.recordUnsuitable(a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
 				return a
 			}
 		}

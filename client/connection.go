@@ -65,6 +65,8 @@ type connection struct {
 	socket   net.Conn
 	lastUsed time.Time
 	trust    serverTrust
+	// monitored carries socket if that uses TLS.
+	monitored monitoredSocket
 	// checkedRevision is the revision of the members at which the server's certificate was last accepted.
 	checkedRevision uint64
 	// rotationCount is that of the endpoint's dialer before the dial.
@@ -78,7 +80,8 @@ type connection struct {
 func dialEndpoint(ctx context.Context, target *endpoint, options *Options) (link *connection, err error) {
 	link = &connection{endpoint: target, rotationCount: target.dialer.rotationCount.Load(), buffer: make([]byte, 0, connectionBufferBytes)}
 	if link.socket, err = target.dialer.dialAddress(ctx, target.address); err == nil && target.useTLS {
-		link.socket, link.trust, err = startTLS(ctx, link.socket, target.address, options, target.getTLSConfig(options))
+		link.monitored.Conn = link.socket
+		link.socket, link.trust, err = startTLS(ctx, &link.monitored, target.address, options, target.getTLSConfig(options))
 	}
 	if err != nil {
 		return nil, err
@@ -210,6 +213,8 @@ func (c *connection) readResponse(progress *responseProgress) (response, error) 
 		return parseResponse(c.buffer, c.socket)
 	}
 	progress.receivedBytes.Add(int64(len(c.buffer)))
+	c.monitored.progress = progress
+	defer func() { c.monitored.progress = nil }()
 	return parseResponse(c.buffer, progressReader{progress, c.socket})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ var errRedundantResponse = errors.New("another attempt is receiving the response
 type responseProgress struct {
 	receivedBytes atomic.Int64
 	isRedundant   atomic.Bool
+	// hasSocketActivity is set if a part of a TLS record has arrived since the last comparison.
+	hasSocketActivity atomic.Bool
 	// timeout cancels the attempt. It is set before the first byte is counted.
 	timeout atomic.Pointer[time.Timer]
 	// comparedBytes is receivedBytes at the last comparison, and gainedBytes its increase since the one before. Only the call uses them.
@@ -60,6 +63,20 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// monitoredSocket is below a TLS connection, which delivers only complete records. Only its reader sets progress, which may be nil.
+type monitoredSocket struct {
+	net.Conn
+	progress *responseProgress
+}
+
+func (s *monitoredSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	if byteCount > 0 && s.progress != nil {
+		s.progress.hasSocketActivity.Store(true)
+	}
+	return byteCount, err
+}
+
 // responseTransfer selects among the copies of a large response. Only a second copy
 // shows whether the slow link is a node's, or the client's own, which all copies share.
 type responseTransfer struct {
@@ -83,6 +100,7 @@ func (h *hedgedCall) compareCopies(now time.Time) {
 	}
 	slices.SortStableFunc(copies, func(a, b *attempt) int { return cmp.Compare(b.progress.comparedBytes, a.progress.comparedBytes) })
 	index := slices.IndexFunc(copies, func(a *attempt) bool { return a.progress.gainedBytes > 0 })
+	defer h.extendAttempts(now)
 	if index < 0 {
 		return
 	}
@@ -100,24 +118,56 @@ func (h *hedgedCall) compareCopies(now time.Time) {
 		a.progress.isRedundant.Store(true)
 		a.cancel()
 	}
-	h.extendAttempts(copies, now)
+}
+
+// selectArrivingCopies includes the copy with the most bytes while it receives a TLS record, which can take longer than the attempt timeout.
+func (h *hedgedCall) selectArrivingCopies() (arriving []*responseProgress) {
+	var largest *responseProgress
+	isLargestActive := false
+	for _, a := range h.inFlight {
+		progress := a.progress
+		if progress == nil || progress.comparedBytes == 0 || progress.isRedundant.Load() {
+			continue
+		}
+		if isActive := progress.hasSocketActivity.Swap(false); largest == nil || progress.comparedBytes > largest.comparedBytes {
+			largest, isLargestActive = progress, isActive
+		}
+		if progress.gainedBytes > 0 && progress.comparedBytes >= minLinkLimitBytes {
+			arriving = append(arriving, progress)
+		}
+	}
+	if isLargestActive && largest.gainedBytes == 0 {
+		arriving = append(arriving, largest)
+	}
+	return arriving
 }
 
 // extendAttempts restarts the attempt timeout of each copy that is arriving, since other copies may have delayed it.
 // A further attempt after each AttemptTimeout replaces the failover that the timeout would have caused.
 // A call that cannot hedge has no other failover, so its timeout is fixed.
-func (h *hedgedCall) extendAttempts(copies []*attempt, now time.Time) {
-	if h.hedgeDelay >= hedgingDisabled || h.isSerial || h.client.getMaxAttemptCount() == 1 {
+func (h *hedgedCall) extendAttempts(now time.Time) {
+	arriving := h.selectArrivingCopies()
+	if len(arriving) == 0 || h.hedgeDelay >= hedgingDisabled || h.isSerial || h.client.getMaxAttemptCount() == 1 {
 		return
 	}
-	for _, a := range copies {
-		if a.progress.gainedBytes > 0 && !a.progress.isRedundant.Load() {
-			a.progress.timeout.Load().Reset(h.client.options.AttemptTimeout)
-		}
+	for _, progress := range arriving {
+		progress.timeout.Load().Reset(h.client.options.AttemptTimeout)
 	}
 	if now.Sub(h.lastStartTime) >= h.client.options.AttemptTimeout {
 		h.retryDue, h.transfer.stallTime = true, now
 		h.startDueAttempt()
+	}
+}
+
+// postponeNextCopy leaves the link to a larger copy for one AttemptTimeout, if failed timed out in its response before it could be compared.
+func (h *hedgedCall) postponeNextCopy(failed *attempt) {
+	if failed.progress == nil || failed.progress.comparedBytes == 0 || !errors.Is(failed.failure, errNoResponse) {
+		return
+	}
+	minBytes := max(failed.progress.comparedBytes, minLinkLimitBytes)
+	if slices.ContainsFunc(h.inFlight, func(a *attempt) bool { return a.progress != nil && a.progress.comparedBytes >= minBytes }) {
+		h.lastStartTime = time.Now()
+		h.timer.Reset(h.client.options.AttemptTimeout)
 	}
 }
 

@@ -88,3 +88,21 @@ func TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline(t *testing.T) {
 	require.Zero(t, flushEntries())
 	require.Positive(t, flushEntries(), "results of the second process")
 }
+
+func TestCopyThatTimedOutBehindAnotherIsNotReplacedAtOnce(t *testing.T) {
+	c := newMockClient(t, Options{}, startMockNode(t, respondCommitted), startMockNode(t, respondCommitted))
+	call := &hedgedCall{
+		client: c, request: request{target: "/v1/kv/photo", deadline: time.Now().Add(time.Hour)}, hedgeDelay: time.Hour,
+		usage: callUsage{}, completed: make(chan *attempt, maxConcurrentAttempts), timer: time.NewTimer(time.Hour),
+	}
+	for _, receivedBytes := range []int64{2 * minLinkLimitBytes, 1} {
+		call.registerAttempt(&attempt{endpoint: c.balancer.acquireEndpoint(time.Now(), call.usage), startTime: time.Now(), progress: &responseProgress{comparedBytes: receivedBytes}})
+	}
+	failed := call.inFlight[1]
+	failed.failure = newConnectionError(failed.endpoint, errNoResponse)
+	call.completed <- failed
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	call.waitForFinalAttempt(ctx)
+	require.Equal(t, 2, call.attemptCount)
+}

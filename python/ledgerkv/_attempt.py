@@ -27,6 +27,8 @@ class Attempt:
         self._connection: Connection | None = None
         self.has_timed_out = False
         self.has_stream_response = False
+        # The socket has been ready since the call's last comparison, perhaps with only a part of a TLS record.
+        self.has_socket_activity = False
         self._steps = self._exchange_messages(transport, request)
         # None once the attempt is complete.
         self.wait: Wait | None = None
@@ -101,6 +103,7 @@ def advance_attempts(attempts: Sequence[Attempt], wake_time: float) -> None:
     ready = wait_for_sockets([attempt.wait for attempt in attempts if attempt.wait], min([wake_time, *(attempt.deadline for attempt in attempts)]))
     for attempt in attempts:
         if attempt.wait in ready:
+            attempt.has_socket_activity = True
             attempt.advance_exchange()
         if attempt.wait and time.monotonic() >= attempt.deadline:
             attempt.has_timed_out = True

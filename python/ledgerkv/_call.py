@@ -123,6 +123,7 @@ class Call:
                     return attempt
                 self._has_stream_response |= attempt.has_stream_response
                 self._schedule_retry(attempt.endpoint, attempt.failure)
+                self._postpone_next_copy(attempt)
                 if attempt.has_timed_out and attempt.may_be_submitted() and self._size_bytes > MIN_LINK_LIMIT_BYTES:
                     self._record_link_timeout(attempt.failure)
             now = time.monotonic()
@@ -166,10 +167,20 @@ class Call:
                 self._dropped_count += 1
                 self._release_attempt(attempt).cancel_exchange()
                 self._is_retry_due, self._next_attempt_time = True, now
-        if leading:
-            self._extend_attempts(gained_bytes, now)
+        if arriving := self._select_arriving_copies(gained_bytes):
+            self._extend_attempts(arriving, now)
 
-    def _extend_attempts(self, gained_bytes: Counter[Attempt], now: float) -> None:
+    def _select_arriving_copies(self, gained_bytes: Counter[Attempt]) -> list[Attempt]:
+        """Includes the copy with the most bytes while it receives a TLS record, which can take longer than the attempt timeout."""
+        arriving = [attempt for attempt in self._in_flight if gained_bytes[attempt] and self._compared_bytes[attempt] >= MIN_LINK_LIMIT_BYTES]
+        largest = max(self._in_flight, key=self._compared_bytes.__getitem__, default=None)
+        if largest and largest.has_socket_activity and self._compared_bytes[largest] and not gained_bytes[largest]:
+            arriving.append(largest)
+        for attempt in self._in_flight:
+            attempt.has_socket_activity = False
+        return arriving
+
+    def _extend_attempts(self, arriving: list[Attempt], now: float) -> None:
         """Restarts the attempt timeout of each copy that is arriving, since other copies may have delayed it.
 
         A further attempt after each attempt_timeout replaces the failover that the timeout would have caused.
@@ -178,11 +189,17 @@ class Call:
         transport = self._transport
         if not transport.hedging.is_enabled or self._is_serial or len(transport.balancer.endpoints) == 1:
             return
-        for attempt in self._in_flight:
-            if gained_bytes[attempt] and self._compared_bytes[attempt] >= MIN_LINK_LIMIT_BYTES:
-                attempt.deadline = now + transport.attempt_timeout
+        for attempt in arriving:
+            attempt.deadline = now + transport.attempt_timeout
         if now - self._last_start_time >= transport.attempt_timeout:
             self._is_retry_due, self._next_attempt_time, self._stall_time = True, now, now
+
+    def _postpone_next_copy(self, failed: Attempt) -> None:
+        """Leaves the link to a larger copy for one attempt_timeout, if failed timed out in its response before it could be compared."""
+        received_bytes = failed.get_received_bytes()
+        if failed.has_timed_out and received_bytes and any(other.get_received_bytes() >= max(received_bytes, MIN_LINK_LIMIT_BYTES) for other in self._in_flight):
+            self._last_start_time = time.monotonic()
+            self._next_attempt_time = self._last_start_time + self._transport.attempt_timeout
 
     def _record_link_timeout(self, failure: LedgerError) -> None:
         """Continues with one copy at a time, unless the caller can divide the request."""

@@ -8,6 +8,7 @@ from unittest import mock
 from ledgerkv import Client, Credentials, LedgerError
 from ledgerkv._attempt import Attempt, advance_attempts
 from ledgerkv._balancer import Balancer
+from ledgerkv._call import Call
 from ledgerkv._hedging import LatencyClass
 from ledgerkv._http import Connection
 from ledgerkv._transport import Request, Transport
@@ -41,6 +42,18 @@ class ConnectionTest(unittest.TestCase):
         for listener in listeners:
             listener.settimeout(TEST_TIMEOUT_SECONDS / 6)
             listener.accept()[0].close()
+
+    def test_copy_that_timed_out_behind_another_is_not_replaced_at_once(self) -> None:
+        transport = Transport(Credentials([f"http://127.0.0.1:{self.create_listener().getsockname()[1]}" for _ in range(2)]), None, 3600, None, False)
+        call = Call(transport, Request("/v1/kv/photo", LatencyClass.LOCAL_READ), time.monotonic() + 0.2)
+        for endpoint, received_bytes in zip(transport.balancer.endpoints, (8 << 10, 1)):
+            attempt = mock.Mock(endpoint=endpoint, has_stream_response=False)
+            attempt.get_received_bytes.return_value = received_bytes
+            attempt.is_final.return_value = attempt.may_be_submitted.return_value = False
+            call._in_flight.append(attempt)
+        attempt.wait, attempt.has_timed_out, attempt.failure = None, True, LedgerError("unavailable", "no response")
+        with mock.patch("ledgerkv._call.advance_attempts", lambda *_: time.sleep(0.01)), mock.patch("ledgerkv._call.Attempt", side_effect=AssertionError("another copy")):
+            self.assertRaisesRegex(LedgerError, "timeout", call.execute_request)
 
     def test_spare_connections_close_without_another_call(self) -> None:
         address = self.create_listener().getsockname()
