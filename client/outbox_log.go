@@ -102,6 +102,9 @@ func (l *outboxLog) recoverFile() (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_RDWR, 0); err != nil {
 		return err
 	}
+	if err := l.applyStagedContent(); err != nil {
+		return err
+	}
 	l.sizeBytes, l.pendingOffset = 0, 0
 	lines := newLineScanner(l.file)
 	offset := int64(0)
@@ -279,7 +282,7 @@ func (l *outboxLog) readPendingEntries(thresholdBytes int64) (entries []outboxRe
 	return entries, err
 }
 
-// compactFile ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged.
+// compactFile ignores a failure that precedes the rename, because the log is then unchanged. On a full disk it overwrites a log without entries in place.
 func (l *outboxLog) compactFile(entries []outboxRecord) error {
 	l.releaseReserve()
 	previous, err := l.file.Stat()
@@ -287,14 +290,32 @@ func (l *outboxLog) compactFile(entries []outboxRecord) error {
 		err = l.rewriteFile(entries)
 	}
 	if current, statErr := os.Stat(l.path); statErr == nil && os.SameFile(previous, current) {
-		return nil
+		if len(entries) > 0 || !isDiskFull(err) {
+			return nil
+		}
+		if content, err := l.encodeState(nil); err != nil || !l.stageContent(content) {
+			return err
+		}
+		err = l.recoverFile()
 	}
 	return l.recordFailure(err)
 }
 
 // rewriteFile replaces the file with one that has the state and the pending entries.
+func (l *outboxLog) rewriteFile(entries []outboxRecord) error {
+	content, err := l.encodeState(entries)
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(l.path, l.path+".tmp", content, 0o600); err != nil {
+		return err
+	}
+	return l.recoverFile()
+}
+
+// encodeState returns the content of a compacted log.
 // The header has no reference of a pending entry, since the status must not name one that is lost without a result.
-func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
+func (l *outboxLog) encodeState(entries []outboxRecord) (content []byte, err error) {
 	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.acknowledgedReference, Identity: l.lastIdentity}}, entries...)
 	if l.batch.Type == recordBatch {
 		records = append(records, l.batch)
@@ -302,17 +323,13 @@ func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
 	if l.abandonedSequence > l.acknowledgedSequence {
 		records = append(records, outboxRecord{Type: recordAbandonment, Sequence: l.abandonedSequence, Reference: entries[0].Reference})
 	}
-	var content []byte
 	for _, record := range records {
 		record.UnsyncedBytes = 0
 		if content, err = record.appendLine(content); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := replaceFile(l.path, l.path+".tmp", content, 0o600); err != nil {
-		return err
-	}
-	return l.recoverFile()
+	return content, nil
 }
 
 func (l *outboxLog) closeFiles() (err error) {
