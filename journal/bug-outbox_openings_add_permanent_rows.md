@@ -18,3 +18,7 @@ A bound has to give up disk images or unlimited time offline, or move that set o
 | One ID per boot | It still grows, and images of a volume within one boot share an ID again |
 | Dated claims | It only halves the growth, and an entry older than 30 days needs an undated claim anyway |
 | An index in the archive | It would bound the store, but refusals are not in the ledger, and dropping the rows needs a new cluster version |
+
+**Second failed attempt.** In a prototype of the Python client, closing left a single-use token in a volatile directory, named after the last entry's identity. An opening that could delete the token kept the client ID.
+Only one copy gets the token, so images within one boot stay distinct. This case passed with 1 ID, and so did the two image cases above.
+But a reboot, a crash or a new container has no token, and without tokens 100 openings again gave 100 IDs. The growth of terminals that restart daily is thus unchanged, so it was not landed: it would only have hidden the bug from this case.

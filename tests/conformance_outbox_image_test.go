@@ -171,3 +171,34 @@ func TestOutboxEntryExecutesUnderOnePrincipal(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, sendEntry(1, "retained", "unsent.0", firstNumber), "status of an entry whose ID a writer of other keys has used")
 }
+
+func TestEntryOfAnEarlierOutboxIsClaimed(t *testing.T) {
+	t.Parallel()
+	const number = 1_800_000_000_000 << 20
+	c := startSecuredCluster(t)
+	first := c.newClient(c.loadOptions(c.addPrincipal("first", "--grant", "read,write")))
+	second := c.newClient(c.loadOptions(c.addPrincipal("second", "--grant", "read,write")))
+	// Commit sends no matching header, like the outbox of release 0.2.0-dev.
+	sendEntry := func(sender *client.Client, clientID string, number uint64) error {
+		_, err := sender.Commit(c.ctx, client.Transaction{RequestID: client.RequestID{ClientID: clientID, Number: number}, Writes: []client.Write{{Key: "key"}}})
+		return err
+	}
+	for _, clientID := range []string{"gate.k3f7abcdefgh2345.0", "0123456789abcdef0123.31"} {
+		require.NoError(t, sendEntry(first, clientID, number))
+		require.ErrorIs(t, sendEntry(second, clientID, number), client.ErrRequestConflict, "result of the second copy")
+		require.NoError(t, sendEntry(first, clientID, number), "result of a retry")
+	}
+	for _, id := range []client.RequestID{{ClientID: "gate.1", Number: number}, {ClientID: "containerscanner.1", Number: number >> 20}} {
+		require.NoError(t, sendEntry(first, id.ClientID, id.Number))
+		require.NoError(t, sendEntry(second, id.ClientID, id.Number), "result of an ID that no outbox generates")
+	}
+
+	const sharedClientID = "image.k3f7abcdefgh2345.0"
+	stream := first.NewStream(c.ctx, func(client.Result, error) {})
+	for offset := range uint64(1100) {
+		require.NoError(t, stream.Send(client.Transaction{RequestID: client.RequestID{ClientID: sharedClientID, Number: number + 1 + offset}, Writes: []client.Write{{Key: "key"}}}))
+	}
+	require.NoError(t, stream.Close())
+	require.ErrorIs(t, sendEntry(first, sharedClientID, number), client.ErrRequestExpired)
+	require.NoError(t, sendEntry(second, sharedClientID, number), "result of an unsent entry of another image")
+}

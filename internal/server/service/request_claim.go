@@ -51,7 +51,7 @@ func (s *Service) countPermittedRequests(call *Call, requests []transaction.Requ
 	count, err := s.matchRequests(call, requests, nil)
 	if err != nil {
 		return 0, transaction.Unavailable
-	} else if !call.Matching.ClaimsIDs || s.principals == nil {
+	} else if s.principals == nil || !needsClaims(call.Matching, requests) {
 		return count, transaction.RequestConflict
 	}
 	// For the same reason, a first request that has a claim learns its holder before the others are claimed.
@@ -72,8 +72,12 @@ func (s *Service) countPermittedRequests(call *Call, requests []transaction.Requ
 // countClaimedRequests claims requests, and has the results of countPermittedRequests.
 func (s *Service) countClaimedRequests(call *Call, requests []transaction.Request) (int, transaction.ResultCode) {
 	claims, needsSearch := s.claimRequests(call, requests), false
-	for _, code := range claims {
-		switch code {
+	for index, code := range claims {
+		// The images of an earlier outbox share a client ID, so another principal's expired numbers include entries that nobody has sent.
+		if code == transaction.RequestExpired && !call.Matching.ClaimsIDs {
+			claims[index] = claimGranted
+		}
+		switch claims[index] {
 		case claimGranted:
 		case transaction.RequestConflict, transaction.RequestExpired:
 			// A retry keeps its outcome. Any writer can expire claims, so expiry alone must not stop a request.

@@ -36,6 +36,26 @@ func hasOutboxID(request *transaction.Request) bool {
 	return request.Number >= minOutboxRequestNumber && outboxClientIDPattern.Match(request.ClientID)
 }
 
+// minEarlierOutboxRequestNumber is the number of an entry that was appended in 2004.
+const minEarlierOutboxRequestNumber = 1 << 60
+
+// earlierOutboxClientIDPattern also matches the random part that the Go or the Python client of release 0.2.0-dev generates.
+var earlierOutboxClientIDPattern = regexp.MustCompile(`(^|\.)([a-z2-7]{16}|[0-9a-f]{20})\.[0-9]{1,2}(@[^.@]+)?$`)
+
+// needsClaims includes the outboxes of release 0.2.0-dev, which ask for no matching. Their IDs
+// are recognized more strictly than by hasOutboxID, because principals may share any other ID.
+func needsClaims(matching RequestMatching, requests []transaction.Request) bool {
+	if matching != (RequestMatching{}) {
+		return matching.ClaimsIDs
+	}
+	for index := range requests {
+		if requests[index].Number < minEarlierOutboxRequestNumber || !earlierOutboxClientIDPattern.Match(requests[index].ClientID) {
+			return false
+		}
+	}
+	return len(requests) > 0
+}
+
 // listClientTags returns the empty tag, and the tags of the ledger of genesis and of its ancestors.
 func listClientTags(genesis *ledger.Genesis) []string {
 	tags := []string{""}

@@ -28,7 +28,11 @@ func init() {
 	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",
 		"client/import.go", "stream.findExecutedRows(ctx, batch)", "")
 	register("outbox-entry-is-not-claimed", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "statuses of concurrent copies",
-		"internal/server/service/request_claim.go", "!call.Matching.ClaimsIDs", "true")
+		"internal/server/service/request_claim.go", "!needsClaims(call.Matching, requests)", "true")
+	register("earlier-outbox-entry-is-not-claimed", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of the second copy",
+		"internal/server/service/request_matching.go", "return len(requests) > 0", "return false")
+	register("expired-claim-stops-earlier-outbox", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of an unsent entry",
+		"internal/server/service/request_claim.go", "&& !call.Matching.ClaimsIDs", "&& false")
 	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
 	register("backlog-is-only-claimed", "./tests", "TestConformanceOfTheSearchForABacklog", "header of a backlog",
@@ -63,6 +67,10 @@ func init() {
 		"client/outbox_reserve.go", "entryReserveBytes = 384", "entryReserveBytes = 0")
 	register("compaction-drops-outbox-reserve", "./client", "TestOutboxSendsAfterACompactionAndAFullDisk", "no space left on device",
 		"client/outbox_log.go", "pendingCount > 0 && thresholdBytes > 0", "false")
+	register("outbox-compaction-needs-rename", "./client", "TestSentBacklogIsCompactedWithoutARename", "size after the compaction",
+		"client/outbox_log.go", "len(entries) > 0 || !isDiskFull(err)", "true")
+	register("staged-content-replaces-later-entries", "./client", "TestSentBacklogIsCompactedWithoutARename", "status with an older marker",
+		"client/outbox_overwrite.go", "!bytes.Equal(prefix, content)", "prefix != nil")
 	register("unfinished-batch-is-not-divided", "./client", "TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline", "results of the second process",
 		"client/outbox_send.go", "o.client.link.recordTimeout()", "")
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
