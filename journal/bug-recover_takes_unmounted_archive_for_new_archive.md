@@ -7,7 +7,7 @@ Case: `recover_takes_unmounted_archive_for_new_archive`. Found by a model develo
 **Cause.** The location looks the same as that of a new archive.
 
 **Fix.** A survivor's `archive.json` names its archive. If `--archive` is that location, or the file is unreadable, the location must hold an object of the ledger,
-as one of `--history` must. Requiring that of every location was rejected, because it refuses a recovery to a new archive. An archive that has both moved and become unmounted therefore still looks new.
+as one of `--history` must. Requiring that of every location was rejected, because it refuses a recovery to a new archive. An archive that has both moved and become unmounted therefore still looked new, until [a later fix](bug-recover_takes_moved_unmounted_archive_for_new.md).
 A first attempt also required that the survivor had found objects there. The case still failed, because a survivor can stop before it has seen what the others archive.
 
 **Test.** `backup/TestRecoverRequiresTheArchiveThatASurvivorUsed`, the mutation `restore-source/unmounted-archive-is-new`, and the case.

@@ -21,6 +21,9 @@ import (
 // ParentDirectoryName holds, in the output of a recovery, the parent's ledger through the last kept record.
 const ParentDirectoryName = "parent"
 
+// errLocationEmpty describes both a new location and an unmounted one.
+var errLocationEmpty = errors.New("holds no object")
+
 // RecoverOptions configures Recover.
 type RecoverOptions struct {
 	Target
@@ -30,6 +33,8 @@ type RecoverOptions struct {
 	Directories []string
 	// AcceptLoss keeps the records before damage that hides later ones.
 	AcceptLoss bool
+	// AcceptEmptyArchive confirms that the new cluster's archive is new if it has no object of the ledger.
+	AcceptEmptyArchive bool
 	// PreferredDirectory is the one of Directories whose log is kept if the logs conflict, or is empty.
 	PreferredDirectory string
 }
@@ -137,35 +142,45 @@ func (r *recovery) listSources(ctx context.Context) (err error) {
 
 // listArchive adds the new cluster's archive to r.stored. Unless it is new, it may hold records that the survivors lack.
 func (r *recovery) listArchive(ctx context.Context) error {
-	archiveUse := r.describeArchiveUse()
-	isUsed := archiveUse != ""
+	archiveUse, err := r.describeArchiveUse(ctx)
+	if err != nil {
+		return err
+	}
 	stored, err := listStoredLedger(ctx, r.parent.archiveBucket, r.Genesis)
-	if err == nil && isUsed && len(stored.copies) == 0 {
-		err = r.checkLocationWritten(ctx, r.parent.archiveBucket, fmt.Sprintf("%s (%s)", r.parent.archiveLocation, archiveUse))
+	if err == nil && archiveUse != "" && len(stored.copies) == 0 {
+		err = r.checkLocationWritten(ctx, r.parent.archiveBucket, r.parent.archiveLocation)
 	}
 	// The new nodes create the directory of a new archive.
-	switch isNew := !isUsed && r.parent.isArchiveAbsent; {
+	switch isEmpty := r.parent.isArchiveAbsent || errors.Is(err, errLocationEmpty); {
 	case err == nil:
 		r.stored = append(r.stored, stored)
-	case isNew || r.AcceptLoss:
+	case r.AcceptLoss || isEmpty && (archiveUse == "" || r.AcceptEmptyArchive):
 		r.parent.addWarning("the new cluster's archive was not searched for records of the old one: %v", err)
+	case isEmpty:
+		return fmt.Errorf("--archive is %s: %w\nif the location is new, add --accept-empty-archive", archiveUse, err)
 	default:
 		return fmt.Errorf("search the new cluster's archive for records of the old one, which --accept-loss omits: %w", err)
 	}
 	return nil
 }
 
-// describeArchiveUse returns why the new cluster's archive may be that of a survivor, or an empty string.
-func (r *recovery) describeArchiveUse() string {
+// describeArchiveUse returns why the new cluster's archive may be the old one's, or an empty string if r.stored has that archive.
+// A different path proves nothing, because a mount point can change, and a survivor can lack its progress file.
+func (r *recovery) describeArchiveUse(ctx context.Context) (string, error) {
 	for _, directory := range r.Directories {
 		isUsed, err := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, r.parent.archiveLocation)
 		if isUsed {
-			return "the archive of " + directory
+			return "the archive of " + directory, nil
 		} else if ignoreNotExist(err) != nil {
-			return fmt.Sprintf("possibly the archive of %s, whose %s is damaged: %v; if the location is new, use a copy without that file", directory, datadir.ArchiveProgressFileName, err)
+			return fmt.Sprintf("possibly the archive of %s, whose %s is damaged (%v)", directory, datadir.ArchiveProgressFileName, err), nil
 		}
 	}
-	return ""
+	for _, stored := range r.stored {
+		if isArchive, err := stored.archive.IsWrittenByNodes(ctx); isArchive || err != nil {
+			return "", err
+		}
+	}
+	return "possibly the old cluster's archive, which no --history names", nil
 }
 
 // checkLocationWritten requires that bucket was written for the ledger or an ancestor. An unmounted directory or a wrong prefix lists nothing.
@@ -175,7 +190,7 @@ func (r *recovery) checkLocationWritten(ctx context.Context, bucket objectstore.
 			return err
 		}
 	}
-	return fmt.Errorf("%s holds no object of ledger %s; check its path and its mount, or omit it", description, r.Genesis.LedgerID)
+	return fmt.Errorf("%s %w of ledger %s; check its path and its mount, or omit it", description, errLocationEmpty, r.Genesis.LedgerID)
 }
 
 // preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
@@ -21,9 +23,15 @@ func TestRecoverTakesNoOutageForANewArchive(t *testing.T) {
 			require.NoError(t, os.MkdirAll(filepath.Dir(linkPath), 0o700))
 			require.NoError(t, os.Symlink("unmounted", linkPath))
 			r := recovery{RecoverOptions: RecoverOptions{Genesis: source.genesis, Directories: []string{source.writeLoggingSurvivor(0, loggedWrite{2, "value"})}}}
+			r.AcceptEmptyArchive = true
 			r.parent = &parentState{archiveBucket: openTestBucket(t, archivePath), isArchiveAbsent: objectstore.IsPathAbsent(archivePath)}
 			require.NoError(t, r.openSurvivors(t.Context()))
 			err := r.listSources(t.Context())
+			require.Equal(t, isOutageExpected, err != nil, "outage of the archive: %v", err)
+
+			r.AcceptEmptyArchive, r.HistoryBuckets = false, []objectstore.Bucket{openTestBucket(t, t.TempDir())}
+			require.NoError(t, archive.New(r.HistoryBuckets[0], source.genesis.LedgerID).Initialize(t.Context(), source.genesis))
+			err = r.listSources(t.Context())
 			require.NoError(t, r.result.Survivors[0].log.Close())
 			require.Equal(t, isOutageExpected, err != nil, "outage of the archive: %v", err)
 		})
@@ -39,22 +47,38 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 	formatProgress := func(location string, isInitialized bool) string {
 		return fmt.Sprintf(`{"format_version":1,"location":%q,"is_initialized":%t}`, location, isInitialized)
 	}
+	archiveBucket, backupBucket := openTestBucket(t, t.TempDir()), openTestBucket(t, t.TempDir())
+	require.NoError(t, archive.New(archiveBucket, source.genesis.LedgerID).Initialize(t.Context(), source.genesis))
+	backupDescription, err := json.Marshal(map[string]any{"format_version": 1, "genesis": source.genesis})
+	require.NoError(t, err)
+	require.NoError(t, objectstore.CreateSmallObject(t.Context(), backupBucket, source.genesis.LedgerID+"/archive.json", backupDescription))
 	for name, test := range map[string]struct {
-		progress, location     string
-		acceptsLoss, isRefused bool
+		progress, location                   string
+		history                              objectstore.Bucket
+		acceptsLoss, acceptsEmpty, isRefused bool
 	}{
-		"empty mount point":        {progress: formatProgress(emptyPath, true), location: emptyPath + "/", isRefused: true},
-		"below a mount point":      {progress: formatProgress(absentPath, true), location: absentPath, isRefused: true},
-		"below a symbolic link":    {progress: formatProgress(absentPath, true), location: filepath.Join(linkPath, "archive"), isRefused: true},
-		"damaged progress file":    {progress: "{", location: emptyPath, isRefused: true},
-		"accepted loss":            {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsLoss: true},
-		"other location":           {progress: formatProgress(emptyPath, true), location: absentPath},
-		"stop before first upload": {progress: formatProgress(emptyPath, false), location: emptyPath, isRefused: true},
+		"empty mount point":         {progress: formatProgress(emptyPath, true), location: emptyPath + "/", isRefused: true},
+		"below a mount point":       {progress: formatProgress(absentPath, true), location: absentPath, isRefused: true},
+		"below a symbolic link":     {progress: formatProgress(absentPath, true), location: filepath.Join(linkPath, "archive"), history: archiveBucket, isRefused: true},
+		"damaged progress file":     {progress: "{", location: emptyPath, history: archiveBucket, isRefused: true},
+		"accepted loss":             {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsLoss: true},
+		"accepted empty archive":    {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsEmpty: true},
+		"stop before first upload":  {progress: formatProgress(emptyPath, false), location: emptyPath, history: archiveBucket, isRefused: true},
+		"moved mount point":         {progress: formatProgress(absentPath, true), location: emptyPath, isRefused: true},
+		"moved below a mount point": {progress: formatProgress(emptyPath, true), location: absentPath, isRefused: true},
+		"no progress file":          {location: emptyPath, isRefused: true},
+		"backup as history":         {progress: formatProgress(absentPath, true), location: emptyPath, history: backupBucket, isRefused: true},
+		"archive as history":        {progress: formatProgress(emptyPath, true), location: absentPath, history: archiveBucket},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := source.writeLoggingSurvivor(0, loggedWrite{2, "value"})
-			require.NoError(t, os.WriteFile(filepath.Join(directory, datadir.ArchiveProgressFileName), []byte(test.progress), 0o600))
-			r := recovery{RecoverOptions: RecoverOptions{Genesis: source.genesis, Directories: []string{directory}, AcceptLoss: test.acceptsLoss}}
+			if test.progress != "" {
+				require.NoError(t, os.WriteFile(filepath.Join(directory, datadir.ArchiveProgressFileName), []byte(test.progress), 0o600))
+			}
+			r := recovery{RecoverOptions: RecoverOptions{Genesis: source.genesis, Directories: []string{directory}, AcceptLoss: test.acceptsLoss, AcceptEmptyArchive: test.acceptsEmpty}}
+			if test.history != nil {
+				r.HistoryBuckets = []objectstore.Bucket{test.history}
+			}
 			r.parent = &parentState{
 				archiveBucket: openTestBucket(t, test.location), archiveLocation: test.location, isArchiveAbsent: objectstore.IsPathAbsent(test.location),
 			}

@@ -40,6 +40,8 @@ func init() {
 		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
 	register("unmounted-archive-is-new", "admin/backup/recover.go", "if isUsed {", "if isUsed && false {",
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
+	register("moved-archive-is-new", "admin/backup/recover.go", "isArchive || err != nil {", "isArchive || err == nil {",
+		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
 	register("archive-outage-is-absence", "admin/backup/recover.go", "r.parent.isArchiveAbsent", "errors.Is(err, os.ErrNotExist)",
 		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
 	register("dangling-link-lists-nothing", "storage/objectstore/directory.go", " && hasReachableAncestor(filepath.Join(b.path, name))", "",
