@@ -90,12 +90,19 @@ func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesi
 	}
 	stored, err := archive.New(bucket, ledgerID).ReadGenesis(ctx)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil, newUsageError("--archive: %s holds nothing of ledger %.64q", location, ledgerID)
-	} else if err != nil {
+		if objects, listErr := bucket.ListObjects(ctx, ledgerID, "", 1); listErr != nil {
+			return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, listErr)
+		} else if len(objects) == 0 {
+			return nil, newUsageError("--archive: %s holds nothing of ledger %.64q", location, ledgerID)
+		}
+	}
+	// The description is an unauthenticated copy of trust.json, which genesis replaces.
+	isLost := errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, archive.ErrDamaged) || errors.Is(err, objectstore.ErrUnreadable)
+	if err != nil && (genesis == nil || !isLost) {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
 	source := archive.NewWithAncestors(bucket, cmp.Or(genesis, stored)).NewAuditSource(ctx, location.String())
-	source.RejectsForeignFiles = true
+	source.RejectsForeignFiles, source.Genesis = true, genesis
 	return source, nil
 }
 
