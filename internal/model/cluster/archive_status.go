@@ -9,7 +9,7 @@ type ArchiveStatus struct {
 	// PrunedVersion is the last version without a local copy, or 0.
 	PrunedVersion   ledger.Version `json:"pruned_version"`
 	SnapshotVersion ledger.Version `json:"snapshot_version"`
-	// RestorableVersion ends the archived records, those of the open chunk included. It is 0 while earlier ones are missing.
+	// RestorableVersion ends the transactions that are archived with their signature. It is 0 while earlier records are missing, or it is unknown.
 	RestorableVersion ledger.Version `json:"restorable_version"`
 	// LagSeconds is how long the oldest record that the archive lacks has been committed. Behind is set if that exceeds max_lag.
 	LagSeconds float64 `json:"lag_seconds"`

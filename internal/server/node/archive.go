@@ -168,7 +168,7 @@ func (s *archiveService) getStatus() *cluster.ArchiveStatus {
 	status := &cluster.ArchiveStatus{
 		ArchivedVersion:   local.ArchivedVersion,
 		SnapshotVersion:   local.SnapshotVersion,
-		RestorableVersion: local.RestorableVersion,
+		RestorableVersion: local.CoveredVersion,
 		LagSeconds:        local.Lag.Round(time.Millisecond).Seconds(),
 		Behind:            local.Lag > s.node.config.Archive.MaxLag,
 		Unreachable:       local.IsUnreachable,
@@ -202,7 +202,7 @@ func (s *archiveService) listCollectors() []prometheus.Collector {
 	addGauge("snapshot_timestamp_seconds", "Creation time of the newest archived snapshot, or 0.", func(*cluster.ArchiveStatus) float64 {
 		return float64(max(s.archiver.GetStatus().SnapshotTime.Unix(), 0))
 	})
-	addGauge("restorable_version", "Last version that a restore finds in the archive.", func(s *cluster.ArchiveStatus) float64 { return float64(s.RestorableVersion) })
+	addGauge("restorable_version", "Version through which a restore of the archive keeps every transaction.", func(s *cluster.ArchiveStatus) float64 { return float64(s.RestorableVersion) })
 	addGauge("lag_seconds", "Time since the commit of the oldest record that the archive lacks.", func(s *cluster.ArchiveStatus) float64 { return s.LagSeconds })
 	addGauge("max_lag_seconds", "The setting max_lag.", func(*cluster.ArchiveStatus) float64 { return s.node.config.Archive.MaxLag.Seconds() })
 	addGauge("bulk_rate_limit", "Cost of bulk writes per second that the archive's backlog allows.", func(*cluster.ArchiveStatus) float64 { return s.archiver.GetBulkRate() })

@@ -154,7 +154,7 @@ func (r indexedReplica) PrepareLocation() error {
 	if r.node.archive == nil {
 		return durable.CreateDirectoryIfMissing(r.node.fileSystem, r.node.getDataPath(datadir.DeletionsDirectoryName), 0o750)
 	}
-	if r.node.archive.getStatus().RestorableVersion == 0 {
+	if r.node.archive.archiver.GetStatus().RestorableVersion == 0 {
 		return errors.New("the archive is not known to hold this ledger's records")
 	}
 	return nil

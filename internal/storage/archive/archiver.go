@@ -115,7 +115,9 @@ type Status struct {
 	ArchivedVersion ledger.Version
 	// RestorableVersion ends the archived chunks and increments. It is 0 while the archive lacks earlier records.
 	RestorableVersion ledger.Version
-	// Lag is how long the oldest record after those has been committed.
+	// CoveredVersion is at most RestorableVersion. An archived checkpoint signs every transaction through it.
+	CoveredVersion ledger.Version
+	// Lag is how long the oldest record after RestorableVersion has been committed.
 	Lag time.Duration
 	// IsUnreachable is set once the location has been unreadable for longer than Options.MaxLag.
 	IsUnreachable bool
@@ -204,6 +206,7 @@ func (a *Archiver) GetStatus() Status {
 	}
 	if !a.lacksRecordsLocked() && !a.hasUnlistedLoss && len(a.listAlarmsLocked(alarmSnapshotRequired)) == 0 {
 		status.RestorableVersion = a.limitToAlarmsLocked(alarmConflict, a.lag.getArchivedVersion())
+		status.CoveredVersion = min(status.RestorableVersion, a.lag.getCoveredVersion())
 	}
 	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
 		status.Failure = fmt.Sprintf("%s: %v", tasks[0], a.failures[tasks[0]])

@@ -26,6 +26,8 @@ func (s *session) sampleLag(context.Context) (hasMore bool, err error) {
 // checkpointRecord locates the record of the checkpoint whose tree ends at signedVersion.
 type checkpointRecord struct {
 	signedVersion, recordVersion ledger.Version
+	// coveredVersion is at most recordVersion, and precedes the first transaction after signedVersion.
+	coveredVersion ledger.Version
 }
 
 // findCheckpointRecord returns the version of the newest checkpoint's record, or 0 if there is none.
@@ -37,6 +39,7 @@ func (s *session) findCheckpointRecord() (ledger.Version, error) {
 	var record ledger.Record
 	var frame, frames []byte
 	var err error
+	coveredVersion := signed
 	for version := max(signed+1, s.Chunks.GetFirstLocalVersion()); signed != 0 && version <= s.Chunks.GetLastID().Version; version++ {
 		if len(frames) == 0 {
 			frames, err = s.Chunks.ReadFrames(version, checkpointSearchBytes)
@@ -50,11 +53,16 @@ func (s *session) findCheckpointRecord() (ledger.Version, error) {
 		if err != nil {
 			return 0, err
 		}
+		if version == coveredVersion+1 && record.Kind != ledger.KindTransaction {
+			coveredVersion = version
+		}
 		if record.Kind != ledger.KindCheckpoint {
 			continue
 		}
 		if checkpoint, _ := s.options.Genesis.ParseNote(record.Payload); checkpoint.Version >= signed {
-			s.checkpointRecord.Store(&checkpointRecord{signed, version})
+			found := checkpointRecord{signed, version, coveredVersion}
+			s.lag.addCheckpoint(found)
+			s.checkpointRecord.Store(&found)
 			return version, nil
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ type lagMeter struct {
 	appendedBytes int64
 	// advances holds the recent increases of archivedVersion.
 	advances []lagSample
+	// checkpoints ascend. Those before the newest archived one are dropped.
+	checkpoints []checkpointRecord
 }
 
 // lagSample describes the records after the previous sample, through version.
@@ -111,6 +114,37 @@ func (m *lagMeter) getArchivedVersion() ledger.Version {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.archivedVersion
+}
+
+// addCheckpoint records a committed checkpoint, and ignores it unless it is the newest.
+func (m *lagMeter) addCheckpoint(added checkpointRecord) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if count := len(m.checkpoints); count > 0 && added.recordVersion <= m.checkpoints[count-1].recordVersion {
+		return
+	}
+	m.checkpoints = m.checkpoints[max(m.countArchivedCheckpointsLocked()-1, 0):]
+	if len(m.checkpoints) == maxLagSampleCount {
+		for index := range maxLagSampleCount / 2 {
+			m.checkpoints[index] = m.checkpoints[2*index]
+		}
+		m.checkpoints = m.checkpoints[:maxLagSampleCount/2]
+	}
+	m.checkpoints = append(m.checkpoints, added)
+}
+
+func (m *lagMeter) countArchivedCheckpointsLocked() int {
+	return sort.Search(len(m.checkpoints), func(index int) bool { return m.checkpoints[index].recordVersion > m.archivedVersion })
+}
+
+// getCoveredVersion returns that of the newest recorded checkpoint that is archived, or 0.
+func (m *lagMeter) getCoveredVersion() ledger.Version {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if count := m.countArchivedCheckpointsLocked(); count > 0 {
+		return m.checkpoints[count-1].coveredVersion
+	}
+	return 0
 }
 
 func (m *lagMeter) measureBacklog(now time.Time) backlog {

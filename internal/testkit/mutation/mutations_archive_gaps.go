@@ -27,6 +27,8 @@ func init() {
 		replaceText("storage/archive/audit_increments.go", "} else if next == 0 {", "} else if true {"))
 	register("audit-passes-gap-in-increments", "storage/archive", resumeTest, "an audit ignores the gap",
 		replaceText("storage/archive/audit_increments.go", " && from < tail.resumeVersion", " && false"))
+	register("unsigned-tail-is-restorable", "storage/archive", "TestCoveredVersionExcludesUnsignedTransactions", "an unsigned transaction is covered",
+		replaceText("storage/archive/archiver.go", "a.lag.getCoveredVersion()", "a.lag.getArchivedVersion()"))
 	register("other-description-is-replaced", "storage/archive", "TestDescriptionOfAnotherLedgerOrFormatIsKept", "the location is used",
 		replaceText("storage/archive/location_check.go", "end.matchedVersion < s.options.Genesis.GetID().Version", "false"))
 	register("lost-root-counts-as-equal", "storage/archive", "TestAcceptedLossAddsNothingToAnotherHistory", "another history is extended",
