@@ -47,7 +47,8 @@ func (m *backupModel) restoreDuringBackup() {
 		return
 	}
 	m.writeKeys()
-	backUpWithRestores(m.ctx, m.t, m.cluster, m.location, m.random.IntN(2) == 0, backup.RestoreOptions{Target: backup.Target{AcceptMissingHistory: m.mayLackHistory()}}, m.backedUp.getLastVersion())
+	hasDamagedChunk := len(m.listDamagedChunkEnds(m.history.getLastVersion())) > 0
+	backUpWithRestores(m.ctx, m.t, m.cluster, m.location, m.random.IntN(2) == 0, backup.RestoreOptions{Target: backup.Target{AcceptMissingHistory: hasDamagedChunk}}, m.backedUp.getLastVersion())
 	m.backedUp = slices.Clone(m.history)
 	m.requireRestorable(m.history)
 }

@@ -81,12 +81,16 @@ type backupModel struct {
 	backedUp modelHistory
 	// isArchiveDamaged is set once pruned records may be unavailable.
 	isArchiveDamaged bool
-	// damagedHistory is a ledger's directory in a location, from damage to its chunks until a backup without --skip-history.
-	damagedHistory string
+	// intactChunks holds the content that the chunks of each location had before any damage, by path.
+	intactChunks map[string][]byte
 	// highestTerm is that of any ledger so far, also an abandoned one.
 	highestTerm ledger.Term
 	// hasExtendedSteps adds repeated restores, restores during a backup and --skip-history, which change the sequence of a seed.
 	hasExtendedSteps bool
+}
+
+func newBackupModel(t *testing.T, seed uint64) *backupModel {
+	return &backupModel{t: t, ctx: newContext(t), random: rand.New(rand.NewPCG(seed, 0)), location: t.TempDir(), intactChunks: map[string][]byte{}}
 }
 
 // After any backup that succeeded, or with an archive that has no alarm, a restore gives the model's state.
@@ -96,7 +100,8 @@ func TestBackupModel(t *testing.T) {
 		for suffix, hasExtendedSteps := range map[string]bool{"": false, "-extended": true} {
 			t.Run(fmt.Sprint(seed)+suffix, func(t *testing.T) {
 				t.Parallel()
-				m := &backupModel{t: t, ctx: newContext(t), random: rand.New(rand.NewPCG(seed, 0)), location: t.TempDir(), hasExtendedSteps: hasExtendedSteps}
+				m := newBackupModel(t, seed)
+				m.hasExtendedSteps = hasExtendedSteps
 				if seed%2 == 0 {
 					m.archiveLocation = t.TempDir()
 				}
@@ -179,20 +184,12 @@ func (m *backupModel) getLedgerDirectory() string {
 	return filepath.Join(m.location, m.loadGenesis().LedgerID)
 }
 
-func (m *backupModel) mayLackHistory() bool {
-	return m.damagedHistory == m.getLedgerDirectory()
+func (m *backupModel) tryDryRun(arguments ...string) (backup.NewLedger, error) {
+	return m.tryExactDryRun(m.addConsentFlag(arguments)...)
 }
 
-// addConsentFlag lets a restore give up earlier records only while the damage of the location is unrepaired.
-func (m *backupModel) addConsentFlag(arguments []string) []string {
-	if m.mayLackHistory() && arguments[0] == "restore" && arguments[1] == m.location && !slices.Contains(arguments, "--skip-history") {
-		return append(arguments, "--accept-missing-history")
-	}
-	return arguments
-}
-
-func (m *backupModel) tryDryRun(arguments ...string) (kept backup.NewLedger, _ error) {
-	output, err := m.tryCommand(m.ctx, listDryRunArguments(m.t, m.cluster, append(m.addConsentFlag(arguments), "--json")...)...)
+func (m *backupModel) tryExactDryRun(arguments ...string) (kept backup.NewLedger, _ error) {
+	output, err := m.tryCommand(m.ctx, listDryRunArguments(m.t, m.cluster, append(slices.Clone(arguments), "--json")...)...)
 	if err == nil {
 		require.NoError(m.t, json.Unmarshal(output, &kept))
 	}
@@ -237,7 +234,7 @@ func (m *backupModel) backUp() {
 		return
 	}
 	if m.backedUp = slices.Clone(m.history); !slices.Contains(arguments, "--skip-history") {
-		m.damagedHistory = ""
+		require.Empty(m.t, m.listDamagedChunkEnds(m.history.getLastVersion()), "a full backup left damaged chunks")
 	}
 	m.requireRestorable(m.history)
 	if !slices.Contains(arguments, "--skip-history") {
@@ -265,11 +262,9 @@ func (m *backupModel) damageBackup() {
 	paths := slices.DeleteFunc(listFiles(m.t, m.getLedgerDirectory()), func(path string) bool {
 		return strings.Contains(path, "/runs/") || strings.Contains(path, "/damaged/")
 	})
-	damagedPaths := m.damageFiles(paths, 1+m.random.IntN(4))
+	m.recordIntactChunks(paths)
+	m.damageFiles(paths, 1+m.random.IntN(4))
 	_ = m.tryLastBackup()
-	if slices.ContainsFunc(damagedPaths, func(path string) bool { return strings.HasSuffix(path, ".chunk") }) {
-		m.damagedHistory = m.getLedgerDirectory()
-	}
 	if m.random.IntN(2) == 0 {
 		m.writeKeys()
 	}
@@ -283,7 +278,7 @@ func (m *backupModel) loadGenesis() *ledger.Genesis {
 }
 
 // damageFiles selects a directory first, so that the rare kinds of files are damaged too.
-func (m *backupModel) damageFiles(paths []string, count int) (damagedPaths []string) {
+func (m *backupModel) damageFiles(paths []string, count int) {
 	var directories []string
 	for _, path := range paths {
 		directories = append(directories, filepath.Dir(path))
@@ -295,9 +290,7 @@ func (m *backupModel) damageFiles(paths []string, count int) (damagedPaths []str
 		path, kind := siblings[m.random.IntN(len(siblings))], damageKinds[m.random.IntN(len(damageKinds))]
 		m.t.Logf("%s %s", kind, path)
 		damageFile(m.t, kind, path, siblings[m.random.IntN(len(siblings))], m.random.Float64())
-		damagedPaths = append(damagedPaths, path)
 	}
-	return damagedPaths
 }
 
 func (m *backupModel) interruptBackup() {
@@ -457,7 +450,8 @@ func (m *backupModel) recoverCluster() {
 	order := m.random.Perm(len(m.cluster.Nodes))
 	first, second := m.cluster.Nodes[order[0]], m.cluster.Nodes[order[1]]
 	isTorn := hasTornLog(m.t, first) || hasTornLog(m.t, second)
-	damagedPaths := m.damageFiles(listFiles(m.t, first.DataDirectory), m.random.IntN(6))
+	intactLog := readLogFiles(m.t, first)
+	m.damageFiles(listFiles(m.t, first.DataDirectory), m.random.IntN(6))
 	command := append([]string{"recover"}, slices.Sorted(slices.Values([]string{first.DataDirectory, second.DataDirectory}))...)
 	if m.loadGenesis().GetFirstAvailableVersion() == 1 {
 		m.damageFiles(listFiles(m.t, second.GetSnapshotDirectory()), m.random.IntN(3))
@@ -465,18 +459,14 @@ func (m *backupModel) recoverCluster() {
 		// Without the first records, only a store is sure to have the state.
 		command = append(command, "--accept-unsigned-state")
 	}
-	// recover refuses a location without any object, which a new cluster's archive may still be.
-	if m.archiveLocation != "" && len(listFiles(m.t, m.archiveLocation)) > 0 {
-		command = append(command, "--history", m.archiveLocation)
-	}
+	command = m.addArchiveFlags(command)
 	// One intact log of three cannot show that it has the lost end of another. replaceCluster still requires every write.
 	if isTorn {
+		_, err := m.tryExactDryRun(command...)
+		require.ErrorContains(m.t, err, "may have had later entries")
 		command = append(command, "--accept-loss")
-	} else if slices.ContainsFunc(damagedPaths, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "wal" }) {
-		if _, err := m.tryDryRun(slices.Clone(command)...); err != nil {
-			require.ErrorContains(m.t, err, "survivor "+first.DataDirectory+" may have had later entries")
-			command = append(command, "--accept-loss")
-		}
+	} else {
+		command = m.addLossFlag(command, first, intactLog.predictRefusal(readLogFiles(m.t, first)))
 	}
 	m.replaceCluster(command)
 }

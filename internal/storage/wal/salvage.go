@@ -228,9 +228,12 @@ func (s *salvager) scanSegment(source *segment) error {
 	if len(s.groups) > 0 {
 		nextSequence = s.groups[len(s.groups)-1].sequence + 1
 	}
+	// The next group of this segment would have overwritten the end marker of the last one.
+	endsWithMarker := false
 	for offset := int64(0); offset < int64(len(content)); offset += blockBytes {
 		header, isValid := decodeGroupHeader(content[offset:])
 		if isValid {
+			endsWithMarker = endsWithMarker || offset > 0 && header.salt == ^source.salt && header.sequence+1 == nextSequence
 			s.endMarkers.addHeader(header, blockAddress{source.salt, offset})
 		}
 		if !isValid || header.salt != source.salt {
@@ -238,11 +241,12 @@ func (s *salvager) scanSegment(source *segment) error {
 			salt, sequence := binary.LittleEndian.Uint64(content[offset:]), Sequence(binary.LittleEndian.Uint64(content[offset+8:]))
 			if !isValid && (salt == source.salt || nextSequence != 0 && sequence == nextSequence) {
 				s.reportDamage("%s has a damaged header at offset %d", formatSegmentName(source.number), offset)
-				lostOffset = max(lostOffset, offset)
+				lostOffset, endsWithMarker = max(lostOffset, offset), false
 			}
 			nextSequence = 0
 			continue
 		}
+		endsWithMarker = false
 		encoded := content[offset+groupHeaderBytes:]
 		encoded = encoded[:min(header.payloadBytes, uint64(len(encoded)))]
 		end := offset + alignToBlock(groupHeaderBytes+int64(len(encoded)))
@@ -261,7 +265,7 @@ func (s *salvager) scanSegment(source *segment) error {
 			lostOffset = -1
 		}
 	}
-	s.mayHideGroups = s.mayHideGroups || lostOffset >= 0
+	s.mayHideGroups = s.mayHideGroups || lostOffset >= 0 && (!endsWithMarker || !s.hasManifest)
 	return nil
 }
 
