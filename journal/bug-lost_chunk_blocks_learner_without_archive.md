@@ -16,4 +16,4 @@ It now also copies a well-formed file that no peer can authenticate as a whole. 
 
 **Tests.** `catchup/TestNewReplicaWithoutAnArchiveSkipsTheChunksThatNoPeerHas`, `catchup/TestChunkIsNotSkippedWhileASilentPeerIsAwaited`, and the mutations `stored-ledger/lost-chunk-not-skipped` and `stored-ledger/chunk-of-silent-peer-skipped`.
 
-**Cost.** New optional fields in the answer of `/catchup/v1/holding`. A voter that still has a store does not skip, because the root at its flush point may need the lost chunk. If its ledger ends before that chunk, it must be wiped.
+**Cost.** One new optional field in the answer of `/catchup/v1/holding`. A voter that still has a store does not skip, because the root at its flush point may need the lost chunk. If its ledger ends before that chunk, it must be wiped.

@@ -9,7 +9,7 @@ import time
 import harness
 
 
-def check_replacement():
+def start_cluster_with_lost_chunks():
     cluster = harness.start_cluster(3, "--insecure", "--chunk-size=64KiB", "--snapshot-interval=50")
     transaction_ids = []
     for batch_number in range(40):
@@ -24,6 +24,11 @@ def check_replacement():
             paths[5].unlink()
             paths[13].unlink()
     cluster.start_all_nodes()
+    return cluster, transaction_ids
+
+
+def check_replacement():
+    cluster, transaction_ids = start_cluster_with_lost_chunks()
     cluster.run_client("member", "replace", 3, "--cluster-dir", cluster.config_directory, *cluster.reserve_address_flags(4))
     cluster.start_nodes(4)
     result = cluster.run_client("member", "list", "--wait=30s", check=False)
@@ -36,4 +41,5 @@ def check_replacement():
     return answered_ids[1] <= answered_ids[4], f"nodes 1 and 4 return {len(answered_ids[1])} and {len(answered_ids[4])} of 40 histories"
 
 
-harness.run_case(check_replacement, "node 4 replaces node 3 within 30 s, and has the records that node 1 has")
+if __name__ == "__main__":
+    harness.run_case(check_replacement, "node 4 replaces node 3 within 30 s, and has the records that node 1 has")
