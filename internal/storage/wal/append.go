@@ -10,8 +10,8 @@ import (
 // maxRetainedBufferBytes keeps one large group from pinning its buffer.
 const maxRetainedBufferBytes = 4 << 20
 
-// Append persists updates atomically, with one write and one fdatasync, or two when it starts a segment. Invalid
-// updates are refused without effect. After an I/O error every write fails.
+// Append persists updates atomically, with one write and one fdatasync, or two when it starts a segment. In an empty log
+// it also replaces the manifest. Invalid updates are refused without effect. After an I/O error every write fails.
 func (l *Log) Append(updates []Update) (Sequence, error) {
 	defer l.options.Timer.FinishStep(stage.StepWALSync, l.options.Timer.StartStep())
 	group, payload, err := encodeGroup(l.groupBuffer, updates)
@@ -50,7 +50,6 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 	}
 
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if target != l.segments[l.activeIndex] {
 		l.activeIndex++
 	}
@@ -59,6 +58,15 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 	l.state = state
 	l.index.addGroup(payload.records, target, offset)
 	l.index.evictEntries(l.options.CacheBytes)
+	l.mutex.Unlock()
+	if target == active && offset == 0 {
+		// An empty log has no end marker, so only the manifest's sequence number reveals the erasure of all groups.
+		l.maintenanceMutex.Lock()
+		defer l.maintenanceMutex.Unlock()
+		if err := l.commitManifest(nil, nil); err != nil {
+			return 0, fmt.Errorf("record the first group of the write-ahead log: %w", err)
+		}
+	}
 	return state.sequence, nil
 }
 

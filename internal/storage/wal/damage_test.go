@@ -191,8 +191,7 @@ func TestGroupInsideAValueIsNotReplayed(t *testing.T) {
 
 	fs, name := vfs.NewCrashableMem(), formatSegmentName(1)
 	log, _ := openLog(t, newTestOptions(fs))
-	_, err = log.Append(updates)
-	require.NoError(t, err)
+	appendInterruptedUpdate(t, log, updates[0])
 	require.NoError(t, log.Close())
 	require.Equal(t, foreignGroup, readFile(t, fs, name)[blockBytes:2*blockBytes])
 

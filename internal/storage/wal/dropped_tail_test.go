@@ -48,7 +48,7 @@ func readManifestSequence(t *testing.T, log *Log) Sequence {
 func TestDamagedHeaderIsReportedWithoutAnEndMarker(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	log, _ := openLog(t, newTestOptions(fs))
-	appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2, 200)}})
+	appendInterruptedUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2, 200)}})
 	active, earlier := log.segments[log.activeIndex], cloneSyncedState(fs)
 	name := formatSegmentName(active.number)
 	removeEndMarker(t, earlier, log)

@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 func TestErasedLastGroupIsReported(t *testing.T) {
@@ -15,8 +17,7 @@ func TestErasedLastGroupIsReported(t *testing.T) {
 	log, _ := openLog(t, options)
 	for index := range uint64(8) {
 		require.NoError(t, log.PrepareSpare())
-		_, err := log.Append([]Update{{Entries: []*raftpb.Entry{newEntry(2, 2+index, 200)}}})
-		require.NoError(t, err)
+		appendInterruptedUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2+index, 200)}})
 		_, recovery := recoverContents(t, cloneSyncedState(fs))
 		require.False(t, recovery.HasDroppedTail, "an intact log")
 
@@ -126,6 +127,34 @@ func TestZerosFromThePaddingOfAnyGroupAreReported(t *testing.T) {
 	active := log.segments[0]
 	for offset := int64(blockBytes / 2); offset < active.usedBytes; offset += blockBytes {
 		requireZerosAreReported(t, fs, log, offset, active.sizeBytes-offset)
+	}
+}
+
+func TestErasureOfAllGroupsIsReported(t *testing.T) {
+	for name, emptyLog := range map[string]func(*Log) error{
+		"shrink": func(log *Log) error { return log.Shrink(2) },
+		"reset": func(log *Log) error {
+			_, err := log.Reset(cluster.LogPosition{Term: 2, Index: 2})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, isReopened := range []bool{false, true} {
+				fs := vfs.NewCrashableMem()
+				log, _ := openLog(t, newTestOptions(fs))
+				appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 2, 200)}, Metadata: []byte("started")})
+				require.NoError(t, emptyLog(log))
+				if isReopened {
+					var recovery Recovery
+					fs = cloneSyncedState(fs)
+					log, recovery = openLog(t, newTestOptions(fs))
+					require.NoError(t, recovery.Damage)
+					require.False(t, recovery.HasDroppedTail, "an empty log")
+				}
+				appendUpdate(t, log, Update{Entries: []*raftpb.Entry{newEntry(2, 3, 200)}})
+				requireZerosAreReported(t, fs, log, 0, log.segments[0].sizeBytes)
+			}
+		})
 	}
 }
 

@@ -45,6 +45,15 @@ func appendUpdate(t testing.TB, log *Log, update Update) {
 	}
 }
 
+// appendInterruptedUpdate leaves the files of a crash after the write of the group, which the caller can then tear.
+func appendInterruptedUpdate(t testing.TB, log *Log, update Update) {
+	t.Helper()
+	previousManifest := readFile(t, log.options.FS, manifestName)
+	_, err := log.Append([]Update{update})
+	require.NoError(t, err)
+	writeFile(t, log.options.FS, manifestName, previousManifest)
+}
+
 // entryReader is the part of raft.Storage that Log implements.
 type entryReader interface {
 	Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)

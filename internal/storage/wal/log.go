@@ -6,8 +6,10 @@
 // segment changes its salt, which invalidates its contents without a write.
 //
 // Invariants:
-//   - A segment is in the durable manifest before Append writes to it, so Append
-//     never updates the manifest and a missing segment is always detected.
+//   - A segment is in the durable manifest before Append writes to it, so a
+//     missing segment is always detected.
+//   - The manifest covers the first group before its Append returns, so a log
+//     whose groups are all erased differs from an empty one.
 //   - A group is written only after its predecessor is synced, so a group header
 //     proves that every lower sequence number was durable.
 //   - Append never writes to a block that holds a synced group.
@@ -126,7 +128,7 @@ type Log struct {
 	// groupBuffer is reused by Append.
 	groupBuffer []byte
 
-	// maintenanceMutex excludes Shrink during Trim and PrepareSpare.
+	// maintenanceMutex orders the manifests of Shrink, Trim, PrepareSpare and Append.
 	maintenanceMutex sync.Mutex
 
 	// backlogMutex keeps Trim and Shrink from requesting fileMutex during

@@ -102,8 +102,7 @@ func (m *modelTest) reopenLog() {
 func (m *modelTest) writeTornGroup() {
 	log, _ := openLog(m.t, newTestOptions(m.fs))
 	_, lastIndex := getBounds(m.t, log)
-	_, err := log.Append([]Update{{Entries: []*raftpb.Entry{newEntry(m.term+1, lastIndex+1, 2*blockBytes)}}})
-	require.NoError(m.t, err)
+	appendInterruptedUpdate(m.t, log, Update{Entries: []*raftpb.Entry{newEntry(m.term+1, lastIndex+1, 2*blockBytes)}})
 	active := log.segments[log.activeIndex]
 	require.NoError(m.t, log.Close())
 	flipByte(m.t, m.fs, formatSegmentName(active.number), active.usedBytes-blockBytes*(1+m.random.Int64N(3)))
