@@ -98,18 +98,22 @@ func (s *session) deferArchivedChunks(ctx context.Context) error {
 }
 
 func (s *session) fetchChunkHeader(ctx context.Context, open func(context.Context) (io.ReadCloser, error)) (ledger.ChunkHeader, error) {
-	stream, err := open(ctx)
-	if err != nil {
-		return ledger.ChunkHeader{}, newPeerError("%v", err)
-	}
-	defer stream.Close()
-	encoding, err := io.ReadAll(io.LimitReader(peerStream{ReadCloser: stream}, int64(ledger.MaxChunkHeaderBytes)))
-	if err != nil {
-		return ledger.ChunkHeader{}, err
-	}
-	start, ledgerID, err := ledger.ParseChunkHeader(encoding)
+	start, ledgerID, err := receiveChunkHeader(ctx, open)
 	if err == nil && ledgerID != s.Store.Genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID {
 		err = fmt.Errorf("%w: ledger ID is %s", ledger.ErrForeignLedger, ledgerID)
 	}
 	return start, attributeInvalidData(err)
+}
+
+func receiveChunkHeader(ctx context.Context, open func(context.Context) (io.ReadCloser, error)) (start ledger.ChunkHeader, ledgerID string, _ error) {
+	stream, err := open(ctx)
+	if err != nil {
+		return start, ledgerID, newPeerError("%v", err)
+	}
+	defer stream.Close()
+	encoding, err := io.ReadAll(io.LimitReader(peerStream{ReadCloser: stream}, int64(ledger.MaxChunkHeaderBytes)))
+	if err != nil {
+		return start, ledgerID, err
+	}
+	return ledger.ParseChunkHeader(encoding)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,15 +148,7 @@ func Run(ctx context.Context, options Options) (err error) {
 // HasSource reports whether a peer's store is at requiredIndex or later, so that
 // a replica is not closed for a Run that cannot succeed.
 func HasSource(ctx context.Context, peers []Peer, nodeID ledger.NodeID, requiredIndex cluster.LogIndex) bool {
-	return slices.ContainsFunc(peers, func(peer Peer) bool {
-		probe := session{receiver: &receiver{Options: Options{NodeID: nodeID}}, peer: peer}
-		inventory, err := probe.getInventory(ctx)
-		if err != nil {
-			return false
-		}
-		probe.releaseLease(ctx)
-		return inventory.GetDurableIndex() >= requiredIndex
-	})
+	return ReplacementCheck{nodeID, peers, requiredIndex}.hasPeer(ctx, func(Peer, Inventory) bool { return true })
 }
 
 func (r *receiver) openStore() (err error) {

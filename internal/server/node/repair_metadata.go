@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
@@ -92,6 +93,26 @@ func (s *supervisor) checkChunkCopies(ctx context.Context, names []ledger.ChunkN
 	return nil
 }
 
+// checkSnapshotCopies permits the loss of the deltas and bases at or below the entries of damaged that may be intact.
+func (s *supervisor) checkSnapshotCopies(ctx context.Context, damaged map[string]error) error {
+	var names []string
+	for path, damage := range damaged {
+		relativePath, _ := filepath.Rel(s.getDataPath(datadir.SnapshotsDirectoryName), path)
+		name, _, _ := strings.Cut(relativePath, string(filepath.Separator))
+		if (name == "." || snapshot.IsBaseOrDeltaName(name)) && !iofault.IsCorruptionError(damage) {
+			names = append(names, name)
+		}
+	}
+	// The tables of a base differ between replicas, so one unreadable table requires the whole base.
+	if len(names) == 0 || s.newReplacementCheck().HasSnapshotFiles(ctx, func(fileName string) bool {
+		name, _, _ := strings.Cut(fileName, "/")
+		return slices.Contains(names, ".") || slices.Contains(names, name)
+	}) {
+		return nil
+	}
+	return fmt.Errorf("no peer has verified its copies of %d unreadable entries, such as %q", len(names), names[0])
+}
+
 // waitUntilMetadataAnswers returns once each entry of directory is readable, corrupt or a sealed chunk, or ctx ends.
 func (s *supervisor) waitUntilMetadataAnswers(ctx context.Context, directory string) {
 	s.setUnavailableReason("waiting until a file is readable: an inode or the listing of %s fails; if that lasts, replace the disk", directory)
@@ -122,9 +143,9 @@ func (s *supervisor) handleDamagedMetadata(ctx context.Context, cause error, pat
 		if !s.waitForReplacementSource(ctx, path, kind, needsSource) {
 			return
 		}
-		if err := s.checkChunkCopies(ctx, unreadableChunks); err != nil {
-			// The replica reopens, because a peer with the same fault may need its other chunks.
-			s.logger.Warn("keeping a directory with unreadable chunks", "directory", directory, "error", err)
+		if err := errors.Join(s.checkChunkCopies(ctx, unreadableChunks), s.checkSnapshotCopies(ctx, damaged)); err != nil {
+			// The replica reopens, because a peer with the same fault may need its other files.
+			s.logger.Warn("keeping a directory with unreadable files", "directory", directory, "error", err)
 			return
 		}
 		s.logger.Error("replacing a directory with damaged metadata", "directory", directory, "damaged_entry_count", len(damaged))

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -99,6 +100,14 @@ func TestUnreadableSnapshotInodeOfTheOnlyVoterBecomesAMissingFile(t *testing.T) 
 	s, unreadablePath, _ := newSupervisorWithFailingInode(t, "snapshots/1.manifest", syscall.EIO)
 	require.NoError(t, handleFailureWithTimeout(t, s, &fs.PathError{Op: "unlinkat", Path: unreadablePath, Err: syscall.EIO}))
 	require.NoFileExists(t, unreadablePath)
+}
+
+func TestUnreadableDeltaOrBaseStaysWithoutAVerifiedCopy(t *testing.T) {
+	for _, name := range []string{snapshot.FormatDeltaName(7), snapshot.FormatBaseName(7) + "/MANIFEST"} {
+		s, unreadablePath, _ := newSupervisorWithFailingInode(t, "snapshots/"+name, syscall.EIO)
+		require.NoError(t, handleFailureWithTimeout(t, s, &fs.PathError{Op: "stat", Path: unreadablePath, Err: syscall.EIO}))
+		require.FileExists(t, unreadablePath, "a transient error discards a snapshot file")
+	}
 }
 
 func TestCorruptInodeOfAnyEntryDoesNotEndTheProcess(t *testing.T) {

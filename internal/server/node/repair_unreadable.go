@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -112,7 +113,7 @@ func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind st
 			s.setUnavailableReason("waiting until a file is readable: the inode of %s is unreadable; repair the file system or replace the disk", s.getDataPath(name))
 			continue
 		}
-		hasSource := time.Since(startedAt) >= unreadableTimeout && (!needsSource || s.hasReplacementSource(ctx, kind))
+		hasSource := time.Since(startedAt) >= unreadableTimeout && (!needsSource || s.hasReplacementSource(ctx, kind) && s.hasChunkSource(ctx, path))
 		if isUnreadable := iofault.IsUnreadable(s.fileSystem, path); !isUnreadable || hasSource {
 			return isUnreadable
 		}
@@ -124,7 +125,7 @@ func (s *supervisor) waitForReplacementSource(ctx context.Context, path, kind st
 // outside the WAL, a peer's store at readRequiredIndex suffices, because the WAL holds the rest.
 func (s *supervisor) hasReplacementSource(ctx context.Context, kind string) bool {
 	if (kind == kindStore || kind == kindSnapshot) && s.prefersLocalRebuild() {
-		return true // The rebuild verifies its source before it changes a file, and the store has all that the snapshot files hold.
+		return true // The rebuild verifies its source before it changes a file, and checkSnapshotCopies protects the deltas and bases.
 	}
 	if slices.ContainsFunc(s.listMemberStatuses(), func(member cluster.MemberStatus) bool {
 		return member.ID != s.config.NodeID && member.Connected && s.fetchMemberReadiness(ctx, member.ID, peerStallTimeout)
@@ -136,6 +137,18 @@ func (s *supervisor) hasReplacementSource(ctx context.Context, kind string) bool
 	}
 	requiredIndex, err := s.readRequiredIndex()
 	return err == nil && catchup.HasSource(ctx, s.listPeers(0), s.config.NodeID, requiredIndex)
+}
+
+// hasChunkSource is true unless path is a chunk of the ledger whose records no peer can supply.
+func (s *supervisor) hasChunkSource(ctx context.Context, path string) bool {
+	name, _ := ledger.ParseChunkName(filepath.Base(path))
+	return name.FirstVersion == 0 || s.getTopLevelName(path) != datadir.LedgerDirectoryName || s.newReplacementCheck().HasChunkRecords(ctx, name.FirstVersion)
+}
+
+// newReplacementCheck uses the bound that is readable, since other damage must not prevent the repair.
+func (s *supervisor) newReplacementCheck() catchup.ReplacementCheck {
+	requiredIndex, _ := s.readRequiredIndex()
+	return catchup.ReplacementCheck{NodeID: s.config.NodeID, Peers: s.listPeers(0), RequiredIndex: requiredIndex}
 }
 
 // readRequiredIndex returns a log index after which the WAL holds all that the store may hold.

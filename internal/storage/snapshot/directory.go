@@ -50,6 +50,13 @@ func FormatManifestName(version ledger.Version) string {
 	return fmt.Sprintf("%0*d%s", numberDigits, version, manifestSuffix)
 }
 
+// IsBaseOrDeltaName is false for the manifests, which those determine, and for temporary and expired files.
+func IsBaseOrDeltaName(name string) bool {
+	_, isBase := parseName(name, basePrefix, "")
+	_, isDelta := parseName(name, "", DeltaSuffix)
+	return isBase || isDelta
+}
+
 func parseName(name, prefix, suffix string) (number uint64, ok bool) {
 	digits, hasPrefix := strings.CutPrefix(name, prefix)
 	digits, hasSuffix := strings.CutSuffix(digits, suffix)
