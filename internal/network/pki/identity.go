@@ -49,6 +49,8 @@ type Identity struct {
 	current   atomic.Pointer[material]
 	// peerChains maps a ledger.NodeID to the verified []*x509.Certificate of the last dial.
 	peerChains sync.Map
+	// dialedAuthorities has the getAuthorityKey of every chain that has been in peerChains.
+	dialedAuthorities sync.Map
 
 	reloadMutex sync.Mutex
 	reloadedAt  time.Time

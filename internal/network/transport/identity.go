@@ -107,7 +107,7 @@ func (t *Transport) checkSenderCertificate(request *http.Request, senderID ledge
 	if err := t.options.Identity.CheckNodeName(request.TLS.PeerCertificates[0], senderID); err != nil {
 		return fmt.Errorf("request is from node %d, but its %w", senderID, err)
 	}
-	return nil
+	return t.checkSenderAuthority(request, senderID)
 }
 
 // refuseRequest logs cause and sends it to the other side, which logs it too.
@@ -126,7 +126,11 @@ func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Requ
 		t.options.Logger.Log(request.Context(), level, "refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
 	})
 	writer.Header().Set("Connection", "close")
-	http.Error(writer, cause.Error(), refusalStatus)
+	status := refusalStatus
+	if errors.Is(cause, errUnusedAuthority) {
+		status = http.StatusForbidden
+	}
+	http.Error(writer, cause.Error(), status)
 }
 
 // checkResponseIdentity returns ErrIdentityMismatch, with the server's reason,
@@ -136,7 +140,7 @@ func checkResponseIdentity(response *http.Response) error {
 		return fmt.Errorf("%w: the server answered with HTTP status %d and is not a ledgerkv peer port",
 			ErrIdentityMismatch, response.StatusCode)
 	}
-	if response.StatusCode != refusalStatus {
+	if response.StatusCode != refusalStatus && response.StatusCode != http.StatusForbidden {
 		return nil
 	}
 	if response.Header.Get(removedHeader) != "" {

@@ -19,6 +19,8 @@ func init() {
 			replaceText("network/pki/tls.go", "_ = socket.Close()", "_ = socket")),
 		newMutation("trust/finalized-with-a-client-authority", "./tests", "TestUpgradeIsNotFinalizedWhileAClientAuthorityCanIssueMembers", "An error is expected",
 			replaceText("server/service/members.go", "len(status.UnusedAuthorities) > 0", "false")),
+		newMutation("trust/client-authority-issues-a-member", "./internal/network/transport", "TestClusterVersion1RefusesAnAuthorityThatNoMemberUses", "An error is expected",
+			replaceText("network/transport/identity.go", "return t.checkSenderAuthority(request, senderID)", "return nil")),
 		newMutation("trust/ready-after-expiry", "./tests", "TestNodeWithAnExpiredCertificateIsNotReady", "the node is ready with an expired certificate",
 			replaceText("server/node/security.go", "!time.Now().After(s.identity.GetExpiry())", "true")),
 		newMutation("trust/exposed-signing-key", "./tests", "TestInsecureNodeRefusesAnExposedSigningKey", "does not contain",
