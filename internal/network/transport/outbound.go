@@ -39,6 +39,7 @@ type outboundStream struct {
 	// queuedBytes includes the messages being written.
 	queuedBytes int
 	flushing    bool
+	congestion  congestionMeter
 
 	sentBytes         atomic.Uint64
 	acknowledgedBytes atomic.Uint64
@@ -84,6 +85,7 @@ func (s *outboundStream) enqueueMessage(message splitMessage) bool {
 	if accepted {
 		s.queue = append(s.queue, message)
 		s.queuedBytes += sizeBytes
+		s.congestion.recordFrame(frameHeaderBytes+message.getSizeBytes(), s.acknowledgedBytes.Load())
 	}
 	s.mutex.Unlock()
 	if accepted {

@@ -52,6 +52,8 @@ type Forwarder struct {
 	// No submission expires or is overdue before scanDueAt, so a node that waits
 	// for a slow commit sleeps. See journal/34-fleet.md.
 	scannedAt, scanDueAt time.Time
+	// No answer is overdue before resendsDeferredUntil.
+	resendsDeferredUntil time.Time
 
 	// addedRequests have arrived since the last send, and are due at sendAt.
 	addedRequests int
@@ -98,6 +100,11 @@ func (f *Forwarder) AddSubmission(submission *Submission) {
 // ResubmitAll makes the next SendRequests include every unanswered request.
 func (f *Forwarder) ResubmitAll() {
 	f.firstUnsent, f.sendAt = f.arrivalOrder.Front(), time.Time{}
+}
+
+// DeferResends notes that sent requests are still in transit at now, so that their answers are not overdue.
+func (f *Forwarder) DeferResends(now time.Time) {
+	f.resendsDeferredUntil = now.Add(initialResendInterval)
 }
 
 // SendRequests passes the unsent requests to send, one message per call.
@@ -212,6 +219,9 @@ func (f *Forwarder) scanSubmissions(now time.Time) {
 		f.scheduleScanBy(submission.deadline)
 		if submission.resendAt.IsZero() {
 			continue
+		}
+		if submission.resendAt.Before(f.resendsDeferredUntil) {
+			submission.resendAt = f.resendsDeferredUntil
 		}
 		if now.After(submission.resendAt) {
 			submission.resendInterval *= 2

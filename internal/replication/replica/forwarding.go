@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"time"
+
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 )
+
+// congestionPollInterval is how often a node checks a congested stream that it waits for.
+const congestionPollInterval = 50 * time.Millisecond
 
 func (r *Replica) resubmitHeldRequests() {
 	r.forwarder.ResubmitAll()
@@ -51,6 +56,12 @@ func (r *Replica) advanceForwarder() {
 		r.sequencer.CancelSubmissions(r.nodeID, abandoned)
 	case r.supportsClusterVersion2(leaderID):
 		r.sendToLeader(forward.EncodeCancellation(abandoned))
+	}
+	// In the forwarder, a request has one copy and ends at its deadline. In a stream's queue, neither holds.
+	if r.forwarder.GetHeldCount() > 0 && r.options.IsCongested(r.getNextHop(r.routing.route.RelayID, leaderID)) {
+		r.forwarder.DeferResends(r.now)
+		r.wakeBy(r.now.Add(congestionPollInterval))
+		return
 	}
 	r.forwarder.SendRequests(r.now, func(requests []forward.Request) {
 		if leaderID == r.nodeID {

@@ -63,7 +63,9 @@ type Options struct {
 	Network consensus.Network
 	// GetPeerBuild returns the zero Build for a peer that is not connected.
 	GetPeerBuild func(ledger.NodeID) cluster.Build
-	Build        cluster.Build
+	// IsCongested reports whether the data stream to a peer has a lasting queue.
+	IsCongested func(ledger.NodeID) bool
+	Build       cluster.Build
 	// MinVersion must be the one that Network passes to the peers.
 	MinVersion cluster.MinClusterVersion
 	Scheduler  stage.Scheduler

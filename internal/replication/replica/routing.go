@@ -72,10 +72,18 @@ func (r *Replica) sendToEntryNode(entryID ledger.NodeID, message []byte) {
 
 // sendThrough sends directly if relayID is 0.
 func (r *Replica) sendThrough(relayID, destinationID ledger.NodeID, message []byte) {
-	if relayID != 0 && r.supportsClusterVersion2(relayID) {
-		destinationID, message = relayID, forward.Relay{OriginID: r.nodeID, DestinationID: destinationID, Message: message}.Encode()
+	nextHopID := r.getNextHop(relayID, destinationID)
+	if nextHopID == relayID {
+		message = forward.Relay{OriginID: r.nodeID, DestinationID: destinationID, Message: message}.Encode()
 	}
-	r.options.Network.Send(destinationID, cluster.DataStream, message)
+	r.options.Network.Send(nextHopID, cluster.DataStream, message)
+}
+
+func (r *Replica) getNextHop(relayID, destinationID ledger.NodeID) ledger.NodeID {
+	if relayID != 0 && r.supportsClusterVersion2(relayID) {
+		return relayID
+	}
+	return destinationID
 }
 
 func (r *Replica) supportsClusterVersion2(peerID ledger.NodeID) bool {
@@ -90,6 +98,10 @@ func (r *Replica) decodeRelay(peerID ledger.NodeID, message []byte) (stage.Event
 	}
 	if relay.DestinationID != r.nodeID {
 		return stage.NewEvent(func() {
+			// The origin cannot see this queue, and sends dropped requests again.
+			if cluster.MessageKind(relay.Message[0]) == cluster.RequestsMessage && r.options.IsCongested(relay.DestinationID) {
+				return
+			}
 			if relay.OriginID == peerID && r.supportsClusterVersion2(relay.DestinationID) {
 				r.options.Network.Send(relay.DestinationID, cluster.DataStream, message)
 			}

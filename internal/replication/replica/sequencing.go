@@ -43,7 +43,7 @@ func (r *Replica) advanceSequencer() {
 	r.sequencer.SetStoreBehind(r.applier.pendingFlushes >= maxPendingFlushes)
 	// The time is unknown only after a long silence of the majority, and the next heartbeat ends that.
 	majorityTime, isTimeKnown := r.consensus.GetMajorityTime()
-	dueAt, err := r.sequencer.Advance(r.now, majorityTime, r.applied.Log.Index, isTimeKnown && !r.observed.Transferring)
+	dueAt, err := r.sequencer.Advance(r.now, majorityTime, r.applied.Log.Index, isTimeKnown && !r.checkMajorityCongestion() && !r.observed.Transferring)
 	r.wakeBy(dueAt)
 	r.sendReplies()
 	if err != nil {
@@ -51,6 +51,30 @@ func (r *Replica) advanceSequencer() {
 		r.rollBack()
 		r.requestResubmission()
 	}
+}
+
+// checkMajorityCongestion reports whether a commit needs a follower whose stream is congested.
+// Requests then stay in the sequencer's queue, which drops those that time out.
+func (r *Replica) checkMajorityCongestion() bool {
+	voterCount, congestedCount, usableCount := 0, 0, 0
+	for _, member := range r.verifier.GetMembership().Nodes {
+		if member.IsLearner {
+			continue
+		}
+		switch voterCount++; {
+		case member.ID == r.nodeID:
+			usableCount++
+		case r.options.IsCongested(member.ID):
+			congestedCount++
+		case r.options.GetPeerBuild(member.ID).MaxClusterVersion != 0:
+			usableCount++
+		}
+	}
+	if congestedCount == 0 || usableCount >= cluster.GetMajority(voterCount) {
+		return false
+	}
+	r.wakeBy(r.now.Add(congestionPollInterval))
+	return true
 }
 
 // reportRequestProgress lets the detector find a leader for which requests wait in vain.

@@ -90,6 +90,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		GetAddresses:      n.members.getConfiguredAddresses,
 		Network:           n.transport,
 		GetPeerBuild:      n.transport.GetPeerBuild,
+		IsCongested:       n.transport.IsCongested,
 		Build:             cluster.OwnBuild,
 		MinVersion:        n.directory.identity,
 		Random:            rand.New(rand.NewChaCha8(seed)),

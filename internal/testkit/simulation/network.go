@@ -69,6 +69,13 @@ func (c *Cluster) LimitLinkRate(bytesPerSecond int, nodes ...*Node) {
 	c.network.slowNodes, c.network.linkBytesPerSecond = nodes, bytesPerSecond
 }
 
+// isCongested approximates transport.Transport.IsCongested for the streams of LimitLinkRate.
+func (p *process) isCongested(peerID ledger.NodeID) bool {
+	const congestionDelay = 750 * time.Millisecond
+	c := p.node.cluster
+	return len(c.network.slowNodes) > 0 && c.network.deliveryAt[streamKey{p.node.ID, peerID, cluster.DataStream}]-c.timeline.now >= congestionDelay
+}
+
 func (n *network) sendMessage(message *Message) {
 	c := n.cluster
 	_, _ = c.traceHash.Write(message.payload)

@@ -126,6 +126,7 @@ func (p *process) getReplicaOptions() replica.Options {
 		GetAddresses: getAddresses,
 		Network:      p,
 		GetPeerBuild: p.getPeerBuild,
+		IsCongested:  p.isCongested,
 		Build:        n.getBuild(),
 		MinVersion:   p,
 		Scheduler:    p,

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 func TestOnlyALeaderWithSaturatedLinksIsReplaced(t *testing.T) {
@@ -115,6 +116,47 @@ func TestProbesDoNotRepeatTheBacklogOnASlowLink(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, len(copyCounts), writeCount)
 	require.Equal(t, 1, slices.Max(slices.Collect(maps.Values(copyCounts))), "the most copies of an entry")
+	commitWrites(leader, 1)
+	c.CheckInvariants()
+}
+
+func TestForwardedRequestsDoNotAccumulateOnCongestedLinks(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	c.RunFor(time.Second)
+	leader, entryNode := c.Nodes[0], c.Nodes[1]
+	c.LimitLinkRate(100_000, leader)
+	// The load is three times the rate of a link. The third node may relay it.
+	for index := range 300 {
+		entryNode.SubmitWithOptions(SubmitOptions{Timeout: 1500 * time.Millisecond}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 15_000))))
+		c.RunFor(50 * time.Millisecond)
+		for _, node := range c.Nodes[1:] {
+			queueDelay := c.network.deliveryAt[streamKey{node.ID, leader.ID, cluster.DataStream}] - c.timeline.now
+			require.Less(t, queueDelay, 10*time.Second, "the queue from %s to the leader", node)
+		}
+	}
+	c.LimitLinkRate(0)
+	c.RunFor(10 * time.Second) // The queued messages arrive.
+	commitWrites(c.WaitUntilReady(c.Nodes...), 1)
+	c.CheckInvariants()
+}
+
+func TestProposalsDoNotAccumulateOnCongestedLinks(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	c.RunFor(time.Second)
+	leader := c.Nodes[0]
+	c.Nodes[3].KillProcess()
+	c.Nodes[4].KillProcess()
+	c.LimitLinkRate(100_000, c.Nodes[1])
+	// The load is three times the rate of the link.
+	for index := range 200 {
+		leader.SubmitWithOptions(SubmitOptions{Timeout: time.Second}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 15_000))))
+		c.RunFor(50 * time.Millisecond)
+	}
+	queueDelay := c.network.deliveryAt[streamKey{leader.ID, c.Nodes[1].ID, cluster.DataStream}] - c.timeline.now
+	require.Less(t, queueDelay, 10*time.Second, "the queue from the leader")
+	c.RunFor(queueDelay)
 	commitWrites(leader, 1)
 	c.CheckInvariants()
 }
