@@ -7,7 +7,7 @@
 | `recover` picks the higher term, or drops a log without its manifest | Fixed earlier: `TestRecoverNeverChoosesBetweenConflictingLogs` and `TestRecoverReadsALogBeyondItsDamage` |
 | The claim of a killed uploader delays a required snapshot | By reading, `isUploader` ignores the claim of a member that is not live, and shortens its wait for a required snapshot |
 | Takeover timers restart with the process | Open, and not reproduced. The first live member has no timer for chunks and attestations, so a stall needs that member to be live and unable to upload while every other one restarts within its delay |
-| `TestS3ArchiveThatHangs` failed once | The cause is still unknown |
+| `TestS3ArchiveThatHangs` failed once | [The scrubber had filled the reader's cache](leads-transport-and-test-timing.md) |
 
 ## A job of 0.1.0 after the finalize step
 
