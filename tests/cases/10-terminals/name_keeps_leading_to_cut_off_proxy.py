@@ -78,18 +78,18 @@ def start_haproxy(cluster, address, client_ports):
     return directory / "haproxy.log"
 
 
-def configure_network():
+def configure_network(addresses):
     with socket.socket() as control:
         fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
     hosts_path = create_directory("hosts") / "hosts"
-    addresses = PROXY_ADDRESSES[::-1] if os.environ.get("CASE_CONTROL") == "1" else PROXY_ADDRESSES
     hosts_path.write_text("127.0.0.1 localhost\n" + "".join(f"{address} ledger.example\n" for address in addresses))
     subprocess.run(["mount", "--bind", hosts_path, "/etc/hosts"], check=True)
 
 
-def check_calls():
+def start_partitioned_sites(addresses):
+    """Returns the cluster and the URL of a name with addresses. The site of PROXY_ADDRESSES[0] is cut off."""
     require_setup(os.environ.get("CASE_NAMESPACES") and shutil.which("haproxy"), "root, and haproxy in PATH", None)
-    configure_network()
+    configure_network(addresses)
     cluster, links, port = Cluster(3, "--tls-host=ledger.example"), SiteLinks(), reserve_port()
     for node_id in cluster.node_ids:
         remote_ids = [peer_id for peer_id in cluster.node_ids if (peer_id == 1) != (node_id == 1)]
@@ -105,7 +105,16 @@ def check_calls():
     has_no_node = wait_until(lambda: "'connections' has no server available" in log_path.read_text(), 15)
     require_setup(has_no_node, "the first proxy has no ready node", log_path.read_text()[-400:])
     cluster.require_ready(2, 3)
+    return cluster, endpoint
 
+
+def enter_namespaces():
+    if not os.environ.get("CASE_NAMESPACES") and os.geteuid() == 0:
+        os.execvpe("unshare", ["unshare", "--mount", "--net", sys.executable, "-B", *sys.argv], {**os.environ, "CASE_NAMESPACES": "1"})
+
+
+def check_calls():
+    cluster, endpoint = start_partitioned_sites(PROXY_ADDRESSES[::-1] if os.environ.get("CASE_CONTROL") == "1" else PROXY_ADDRESSES)
     failures = []
     credentials = dataclasses.replace(load_credentials(cluster.config_directory / "admin"), endpoints=[endpoint], members_file=None)
     try:
@@ -119,6 +128,6 @@ def check_calls():
     return not failures, f"{len(failures)} of 3 calls fail: {failures}"
 
 
-if not os.environ.get("CASE_NAMESPACES") and os.geteuid() == 0:
-    os.execvpe("unshare", ["unshare", "--mount", "--net", sys.executable, "-B", *sys.argv], {**os.environ, "CASE_NAMESPACES": "1"})
-run_case(check_calls, "every call succeeds")
+if __name__ == "__main__":
+    enter_namespaces()
+    run_case(check_calls, "every call succeeds")
