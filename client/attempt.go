@@ -128,6 +128,9 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	if link != nil && link.probeTarget != "" && result.statusCode >= http.StatusInternalServerError {
 		a.endpoint.avoidsProbePath.Store(link.probeTarget == probePath)
 	}
+	if r.isPrincipalQuery && (result.statusCode >= http.StatusInternalServerError || result.statusCode == http.StatusBadRequest) {
+		a.endpoint.avoidsWhoamiPath.Store(!link.usesFallbackQuery)
+	}
 	var failure *Error
 	switch {
 	case err != nil:

@@ -38,6 +38,8 @@ type request struct {
 	matching      requestMatching
 	// asksForMembers requests the members from an endpoint that takes no part in discovery.
 	asksForMembers bool
+	// isPrincipalQuery lets an attempt send the result of newFallbackPrincipalQuery instead.
+	isPrincipalQuery bool
 	// isUnrepeatable ends the call with the first attempt that may have been submitted.
 	isUnrepeatable bool
 	// isDivisible ends the call with the first attempt that the link may have failed to carry.
@@ -73,6 +75,8 @@ type connection struct {
 	rotationCount uint64
 	// probeTarget is the path of the latest request if that is a probe, and otherwise empty.
 	probeTarget string
+	// usesFallbackQuery is set if the latest request was replaced because of endpoint.avoidsWhoamiPath.
+	usesFallbackQuery bool
 	// buffer holds the request while it is written, then the first bytes of the response.
 	buffer []byte
 }
@@ -127,6 +131,9 @@ func (c *connection) close() {
 }
 
 func (c *connection) writeRequest(r *request) error {
+	if c.usesFallbackQuery = r.isPrincipalQuery && c.endpoint.avoidsWhoamiPath.Load(); c.usesFallbackQuery {
+		r = newFallbackPrincipalQuery(*r)
+	}
 	method := "GET"
 	if r.contentType != "" {
 		method = "POST"

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"regexp"
 	"time"
 )
 
@@ -14,7 +16,12 @@ const (
 	headerFindRequest     = "Ledger-Find-Request"
 	// anyPrincipal as headerPrincipal lets a relaying node answer whoamiPath.
 	anyPrincipal = "*"
+	// invalidPrincipal is the name of no principal.
+	invalidPrincipal = "?"
 )
+
+// actualPrincipalPattern matches a node's answer to a headerPrincipal of another principal.
+var actualPrincipalPattern = regexp.MustCompile(`the credential belongs to principal "([!#-~]+)"`)
 
 // requestMatching asks a node to look for attempts that an earlier process may have made in another scope.
 type requestMatching struct {
@@ -57,19 +64,41 @@ func (c *Client) executeTransactions(ctx context.Context, r request) callResult 
 	return c.executeChange(ctx, r)
 }
 
-// bindPrincipal makes every later request name the current principal, if a later handshake may present another's certificate.
+// bindPrincipal makes every later request name the current principal. An admin can
+// assign any credential to another principal, and a later handshake can present another certificate.
 func (c *Client) bindPrincipal(ctx context.Context, deadline time.Time) *Error {
-	if !c.options.reloadsCertificate() || c.principalName.Load() != nil {
+	if !c.options.hasCredential() || c.principalName.Load() != nil {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+	query := request{target: whoamiPath, principalName: anyPrincipal, isPrincipalQuery: true, class: classLinearizableRead, deadline: deadline}
 	var own Principal
-	if failure := c.fetchJSON(ctx, request{target: whoamiPath, principalName: anyPrincipal, class: classLinearizableRead}, &own); failure != nil {
-		return failure
+	result := c.executeRequest(ctx, query)
+	if result.failure == nil {
+		result.failure = decodeBody(result.body, &own)
+	}
+	if failure := result.failure; failure != nil && result.endpoint != nil && !failure.Code.isRetryable() && failure.Code != ErrUnauthenticated && failure.Code != ErrInvalidRequest {
+		// A proxy has refused whoamiPath.
+		result.failure = cmp.Or(c.executeRequest(ctx, *newFallbackPrincipalQuery(query)).failure, failure)
+	}
+	if failure := result.failure; failure != nil {
+		if failure.Code == ErrInvalidRequest {
+			return nil // This node ignores headerPrincipal. The next write asks again.
+		}
+		match := actualPrincipalPattern.FindStringSubmatch(failure.Message)
+		if failure.Code != ErrUnauthenticated || match == nil {
+			failure.Outcome = "" // It describes the query.
+			return failure
+		}
+		own.Name = match[1]
 	}
 	c.principalName.CompareAndSwap(nil, &own.Name)
 	return nil
+}
+
+// newFallbackPrincipalQuery returns a write without a body, which is routed wherever writes are. A node refuses it with actualPrincipalPattern.
+func newFallbackPrincipalQuery(query request) *request {
+	query.target, query.contentType, query.principalName, query.isPrincipalQuery = fallbackProbePath, contentTypeJSON, invalidPrincipal, false
+	return &query
 }
 
 // fetchWritingPrincipal returns the principal of this client's later writes.

@@ -11,7 +11,18 @@ from ._dial import dial_endpoint
 from ._errors import LedgerError, is_retryable
 from ._http import Connection
 from ._steps import Steps, Wait, wait_for_sockets
-from ._transport import FALLBACK_PROBE_REQUEST, PROBE_REQUEST, STREAM_PATH, Request, Transport, decode_stream_failure, describe_io_error, describe_response
+from ._transport import (
+    FALLBACK_PRINCIPAL_QUERY,
+    FALLBACK_PROBE_REQUEST,
+    PRINCIPAL_QUERY,
+    PROBE_REQUEST,
+    STREAM_PATH,
+    Request,
+    Transport,
+    decode_stream_failure,
+    describe_io_error,
+    describe_response,
+)
 
 
 class Attempt:
@@ -58,6 +69,9 @@ class Attempt:
         is_probe = request is PROBE_REQUEST
         if is_probe and endpoint.uses_fallback_probe:
             request = FALLBACK_PROBE_REQUEST
+        is_principal_query = request is PRINCIPAL_QUERY
+        if is_principal_query and endpoint.uses_fallback_query:
+            request = FALLBACK_PRINCIPAL_QUERY
         balancer.count_attempts(endpoint, 1)
         connection, is_reusable = balancer.take_connection(endpoint), False
         try:
@@ -69,6 +83,8 @@ class Attempt:
             head = yield from connection.send_request(transport.encode_request(endpoint, request))
             if is_probe and head.status >= 500:
                 endpoint.uses_fallback_probe = request is PROBE_REQUEST
+            if is_principal_query and (head.status >= 500 or head.status == 400):
+                endpoint.uses_fallback_query = request is PRINCIPAL_QUERY
             if head.status == 421:
                 endpoint.address_index = connection.address_index + 1
             transport.record_response(endpoint, head)

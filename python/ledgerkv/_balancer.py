@@ -46,6 +46,8 @@ class Endpoint:
         self.has_failed = False
         # It changes when a probe gets a 5xx status, as from a proxy that does not route its path.
         self.uses_fallback_probe = False
+        # The same for the query of the principal. Status 400, from an earlier release, changes it too.
+        self.uses_fallback_query = False
         self.address_index = 0
         self.tls_session: tuple[ssl.SSLContext, ssl.SSLSession | None] | None = None
         # Guarded by the lock of the balancer.

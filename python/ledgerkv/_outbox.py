@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ._background import CLOSE_POLL_SECONDS
@@ -21,7 +21,7 @@ from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
 from ._request_ids import generate_client_id, get_ledger_tag
-from ._writes import EncodedWrite, commit_in_order
+from ._writes import EncodedWrite, bind_principal, commit_in_order
 
 MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
@@ -280,7 +280,9 @@ class Outbox:
     def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:
         """Returns the durable batch record that contains entries[0]."""
         if self._principal is None:
-            winner = Call(self._transport, WHOAMI_REQUEST, deadline, self._closed).execute_request()
+            bind_principal(self._transport, deadline, self._closed)
+            request = replace(WHOAMI_REQUEST, header_lines=self._transport.principal_header or "")
+            winner = Call(self._transport, request, deadline, self._closed).execute_request()
             self._principal = decode_json(winner.body, lambda body: str(body["name"]))
             self._backlog_sequence = self.get_status().last_sequence
         if self._transport.ledger_id is None:

@@ -39,6 +39,10 @@ STREAM_PATH = "/v1/transactions/stream"
 PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
 # Its path is routed wherever writes are. A node answers it with 405, its ledger and its time.
 FALLBACK_PROBE_REQUEST = Request("/v1/transactions", LatencyClass.LOCAL_READ)
+# The header lets a relaying node answer.
+PRINCIPAL_QUERY = Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ, header_lines="Ledger-Principal: *\r\n")
+# It is routed wherever writes are. No principal has that name, so a node answers with 401 and the actual name.
+FALLBACK_PRINCIPAL_QUERY = Request("/v1/transactions", LatencyClass.LINEARIZABLE_READ, b"", header_lines="Ledger-Principal: ?\r\n")
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:
@@ -97,6 +101,8 @@ class Transport:
         # None until the credentials or a response name the ledger, and then constant.
         self.ledger_id = credentials.ledger_id
         self.has_asked_for_ledger_id = False
+        # The Ledger-Principal line of every write. With a possible credential, it is None until bind_principal sets it, and then constant.
+        self.principal_header: str | None = None if credentials.token or "https" in schemes and credentials.tls_context else ""
         # Set once every node is known to decode an addition.
         self.supports_additions = False
         self.discovery: MemberDiscovery | None = None
@@ -128,9 +134,16 @@ class Transport:
         if self.discovery:
             self.discovery.wait_for_save()
 
+    def record_principal(self, name: str) -> None:
+        with self._lock:
+            if self.principal_header is None:
+                self.principal_header = f"Ledger-Principal: {name}\r\n" if name else ""
+
     def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
         head = f"{'GET' if request.body is None else 'POST'} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
         head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n{request.header_lines}"
+        if request.is_write and self.principal_header:
+            head += self.principal_header
         if self.discovery:
             head += f"Ledger-Members: {endpoint.members_tag}\r\n"
         if request.body is not None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import itertools
+import re
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -15,10 +16,12 @@ from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable
 from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
-from ._transport import PROBE_REQUEST, STREAM_PATH, Request, Transport
+from ._transport import FALLBACK_PRINCIPAL_QUERY, PRINCIPAL_QUERY, PROBE_REQUEST, STREAM_PATH, Request, Transport
 
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
+# Matches a node's answer to a Ledger-Principal header of another principal.
+_ACTUAL_PRINCIPAL_PATTERN = re.compile(r'the credential belongs to principal "([!#-~]+)"')
 
 
 class EncodedWrite:
@@ -36,9 +39,38 @@ def _create_request(target: str, body: bytes, content_type: str, header_lines: s
 
 
 def _execute_write(transport: Transport, request: Request, deadline: float, canceled: threading.Event | None) -> Attempt:
-    """Fixes the ledger before the first attempt, since a request ID executes once in each ledger."""
+    """Fixes the principal and the ledger before the first attempt, since a request ID executes once for each pair."""
+    try:
+        bind_principal(transport, deadline, canceled)
+    except LedgerError as failure:
+        failure.outcome = "not_submitted"
+        raise
     probe_cluster(transport, deadline, canceled)
     return Call(transport, request, deadline, canceled).execute_request()
+
+
+def _fetch_principal_name(transport: Transport, deadline: float, canceled: threading.Event | None) -> str:
+    """Raises the answer to FALLBACK_PRINCIPAL_QUERY as a LedgerError."""
+    try:
+        winner = Call(transport, PRINCIPAL_QUERY, deadline, canceled).execute_request()
+        return decode_json(winner.body, lambda body: str(body.get("name", "")))
+    except LedgerError as failure:
+        if not is_retryable(failure) and failure.code not in ("closed", "unauthenticated", "invalid_request"):
+            Call(transport, FALLBACK_PRINCIPAL_QUERY, deadline, canceled).execute_request()  # A proxy has refused the first path.
+        raise
+
+
+def bind_principal(transport: Transport, deadline: float, canceled: threading.Event | None) -> None:
+    """Makes every later write name the current principal. An admin can assign any credential to another principal."""
+    if transport.principal_header is not None:
+        return
+    try:
+        transport.record_principal(_fetch_principal_name(transport, deadline, canceled))
+    except LedgerError as failure:
+        if failure.code == "unauthenticated" and (match := _ACTUAL_PRINCIPAL_PATTERN.search(failure.message)):
+            transport.record_principal(match[1])
+        elif failure.code != "invalid_request":  # That node ignores the header. The next write asks again.
+            raise
 
 
 def probe_cluster(transport: Transport, deadline: float, canceled: threading.Event | None = None, needs_date: bool = False) -> None:
@@ -101,6 +133,7 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
         request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", header_lines), is_divisible=True)
         call = Call(transport, request, deadline, canceled)
         try:
+            bind_principal(transport, deadline, canceled)
             probe_cluster(transport, deadline, canceled)
             winner = call.execute_request()
         except LedgerError as failure:
