@@ -24,6 +24,8 @@ type attempt struct {
 	startTime time.Time
 	// connection is nil before the attempt connects and after it completes.
 	connection *connection
+	// rotationCount is that of the endpoint's dialer before the dial, also if that fails.
+	rotationCount uint64
 	// sent is set once any byte of the request may have left this process.
 	sent bool
 	// cancel interrupts an attempt that runs on its own goroutine.
@@ -85,16 +87,12 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, r *request) {
 	if a.progress != nil {
 		a.progress.timeout.Store(timeout)
 	}
-	rotationCount := a.endpoint.dialer.rotationCount.Load()
+	a.rotationCount = a.endpoint.dialer.rotationCount.Load()
 	result, err := c.exchangeMessages(ctx, a, r, deadline)
-	if a.connection != nil {
-		rotationCount = a.connection.rotationCount
-	}
 	switch {
 	case err != nil && a.progress != nil && a.progress.isRedundant.Load():
 		err = errRedundantResponse
 	case err != nil && (ctx.Err() != nil || a.connection == nil && !time.Now().Before(deadline)):
-		a.endpoint.dialer.rotateAddresses(rotationCount)
 		err = fmt.Errorf("%w after %v", errNoResponse, time.Since(a.startTime).Round(time.Millisecond))
 	}
 	c.completeAttempt(a, r, result, err)
@@ -141,8 +139,11 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	}
 	needsOtherNode := result.statusCode == http.StatusMisdirectedRequest ||
 		failure != nil && failure.Code.isRetryable() && failure.Code != ErrOverloaded && !a.endpoint.isSingleNode()
-	if needsOtherNode {
-		a.endpoint.dialer.rotateAddresses(link.rotationCount)
+	if link != nil {
+		a.rotationCount = link.rotationCount
+	}
+	if needsOtherNode || isAddressFailure(link, err) {
+		a.endpoint.dialer.rotateAddresses(a.rotationCount)
 	}
 	// A new connection can present another certificate, or reach another node.
 	if result.keepAlive && result.statusCode != http.StatusUnauthorized && !needsOtherNode {
@@ -174,6 +175,13 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	default:
 		a.latency, a.failure = now.Sub(a.startTime), c.retryWithCurrentCertificate(link, failure)
 	}
+}
+
+// isAddressFailure reports whether err counts against the IP address of link, which is nil if the dial failed.
+// A healthy server closes idle connections, so a reused connection counts only if it timed out.
+func isAddressFailure(link *connection, err error) bool {
+	isReused := link != nil && !link.lastUsed.IsZero()
+	return err != nil && !errors.Is(err, errRedundantResponse) && (!isReused || errors.Is(err, errNoResponse))
 }
 
 func newConnectionError(source *endpoint, err error) *Error {

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// rotatingDialer starts at another IP address of a host after each timeout. A paused node
-// accepts connections, so net.Dialer would select it for as long as the resolver lists it first.
+// rotatingDialer starts at another IP address of a host after each failed attempt. A paused node, or a proxy without
+// a node, accepts connections, so net.Dialer would select it for as long as the resolver lists it first.
 type rotatingDialer struct {
 	lookupHost    func(ctx context.Context, host string) ([]string, error)
 	rotationCount atomic.Uint64
@@ -49,6 +49,7 @@ func (d *rotatingDialer) dialAddress(ctx context.Context, address string) (socke
 		if socket, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port)); err == nil || ctx.Err() != nil {
 			break
 		}
+		d.failedAddress.Store(&ipAddress)
 	}
 	return socket, err
 }

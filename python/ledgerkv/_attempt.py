@@ -57,9 +57,13 @@ class Attempt:
     def advance_exchange(self) -> None:
         self.wait = next(self._steps, None)
 
+    def rotate_addresses(self) -> None:
+        if self._connection:
+            self.endpoint.record_failed_address(self._connection.peer_address)
+
     def cancel_exchange(self) -> None:
-        if self.wait and self._connection and not self._connection.received_bytes:  # A paused node accepts connections.
-            self.endpoint.address_index = self._connection.address_index + 1
+        if self.wait and (self.has_timed_out or not self.get_received_bytes()):  # A paused node accepts connections.
+            self.rotate_addresses()
         self._steps.close()
         elapsed_seconds = time.monotonic() - self.start_time
         self.wait, self.failure = None, LedgerError("unavailable", f"{self.endpoint.url}: no response after {elapsed_seconds:.3f} s")
@@ -73,11 +77,12 @@ class Attempt:
         if is_principal_query and endpoint.uses_fallback_query:
             request = FALLBACK_PRINCIPAL_QUERY
         balancer.count_attempts(endpoint, 1)
-        connection, is_reusable = balancer.take_connection(endpoint), False
+        connection, is_reused, is_reusable = balancer.take_connection(endpoint), False, False
         try:
             while connection and not transport.is_trusted(connection):
                 connection.socket.close()
                 connection = balancer.take_connection(endpoint)
+            is_reused = connection is not None
             connection = connection or (yield from dial_endpoint(endpoint, transport.get_tls_context()))
             self._connection = connection
             head = yield from connection.send_request(transport.encode_request(endpoint, request))
@@ -86,7 +91,7 @@ class Attempt:
             if is_principal_query and (head.status >= 500 or head.status == 400):
                 endpoint.uses_fallback_query = request is PRINCIPAL_QUERY
             if head.status == 421:
-                endpoint.address_index = connection.address_index + 1
+                self.rotate_addresses()
             transport.record_response(endpoint, head)
             self.body = yield from connection.read_body()
             # TLS 1.3 sends the ticket after the handshake.
@@ -99,11 +104,14 @@ class Attempt:
             elif request.target == STREAM_PATH:
                 self.failure, self.has_stream_response = decode_stream_failure(self.body), True
             if self.failure and is_retryable(self.failure) and self.failure.code != "overloaded" and not transport.is_single_node(endpoint):
-                endpoint.address_index, is_reusable = connection.address_index + 1, False
+                self.rotate_addresses()
+                is_reusable = False
         except LedgerError as failure:
             self.failure = failure
         except OSError as error:
             self.failure = describe_io_error(endpoint, error)
+            if not is_reused:  # A healthy server closes idle connections.
+                self.rotate_addresses()
             while broken := balancer.take_connection(endpoint):  # A restart of the node has broken them too.
                 broken.socket.close()
         finally:

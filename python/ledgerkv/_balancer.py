@@ -48,13 +48,20 @@ class Endpoint:
         self.uses_fallback_probe = False
         # The same for the query of the principal. Status 400, from an earlier release, changes it too.
         self.uses_fallback_query = False
-        self.address_index = 0
+        # The IP address and port of the latest dial, and those after which the next dial starts.
+        self.last_address: tuple[str, int] | None = None
+        self.failed_address: tuple[str, int] | None = None
         self.tls_session: tuple[ssl.SSLContext, ssl.SSLSession | None] | None = None
         # Guarded by the lock of the balancer.
         self.attempt_count = 0
         self.failure_count = 0
         self.penalized_until = 0.0
         self.is_draining = False
+
+    def record_failed_address(self, address: tuple[str, int] | None) -> None:
+        """Ignores an earlier connection to an address that the dials have already left."""
+        if self.failed_address is None or address == self.last_address:
+            self.failed_address = address
 
     def is_loopback(self) -> bool:
         try:

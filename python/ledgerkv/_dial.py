@@ -88,16 +88,18 @@ def dial_endpoint(endpoint: Endpoint, tls_context: ssl.SSLContext | None) -> Ste
     """Tries each address of the host, beginning after the last one that failed or timed out."""
     addresses = yield from _resolve_host(endpoint)
     failure = OSError(f"host {endpoint.host} has no address")
-    first_index = endpoint.address_index
-    for index in range(first_index, first_index + len(addresses)):
-        endpoint.address_index = index + 1
+    if failed_address := endpoint.failed_address:  # The order of the resolver can change with each query.
+        addresses = sorted(addresses, key=lambda address: (address[4][:2] <= failed_address, address[4][:2]))
+    for address in addresses:
+        endpoint.last_address = peer_address = address[4][:2]
         try:
-            connection = yield from _connect_address(endpoint, addresses[index % len(addresses)], tls_context if endpoint.scheme == "https" else None)
-        except ssl.SSLCertVerificationError:
-            raise
-        except OSError as error:
+            connection = yield from _connect_address(endpoint, address, tls_context if endpoint.scheme == "https" else None)
+        except BaseException as error:  # A timeout raises GeneratorExit.
+            endpoint.record_failed_address(peer_address)
+            if isinstance(error, ssl.SSLCertVerificationError) or not isinstance(error, OSError):
+                raise
             failure = error
         else:
-            endpoint.address_index = connection.address_index = index
+            connection.peer_address = peer_address
             return connection
     raise failure

@@ -56,8 +56,7 @@ class Connection:
         self.certificate_expiry_time = certificate_expiry_time
         self.socket = link
         self.response_count = 0
-        # The position of the peer among the addresses of the endpoint's host.
-        self.address_index = 0
+        self.peer_address: tuple[str, int] | None = None
         # The part of the response to the latest request that has arrived.
         self.received_bytes = 0
         self._buffer = bytearray()

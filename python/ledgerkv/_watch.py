@@ -90,10 +90,6 @@ class _WatchAttempt(Attempt):
         except OSError as error:
             raise describe_io_error(self.endpoint, error) from error
 
-    def rotate_addresses(self) -> None:
-        if self._connection:
-            self.endpoint.address_index = self._connection.address_index + 1
-
     def _exchange_messages(self, transport: Transport, request: Request) -> Steps[None]:
         try:
             self._connection = connection = yield from dial_endpoint(self.endpoint, transport.get_tls_context())

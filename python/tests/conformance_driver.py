@@ -4,6 +4,7 @@ import base64
 import dataclasses
 import itertools
 import json
+import socket
 import sys
 import threading
 from collections.abc import Callable, Iterable
@@ -139,7 +140,21 @@ class Driver:
                 raise ValueError(f"unknown operation {operation!r}")
 
 
+def install_mock_resolver(configuration: dict[str, Any]) -> None:
+    addresses, query_counter = configuration.get("host_addresses", []), itertools.count()
+
+    def resolve_host(host: str, port: int, type: int, flags: int = 0) -> list[Any]:
+        if flags & socket.AI_NUMERICHOST:
+            raise socket.gaierror(f"host {host} is not numeric")
+        first_index = next(query_counter) % len(addresses) if configuration.get("rotates_addresses") else 0
+        return [(socket.AF_INET, type, 0, "", (address, port)) for address in addresses[first_index:] + addresses[:first_index]]
+
+    if addresses:
+        setattr(socket, "getaddrinfo", resolve_host)
+
+
 if __name__ == "__main__":
+    install_mock_resolver(json.loads(sys.argv[-1]))
     with create_client(json.loads(sys.argv[-1])) as connection:
         driver = Driver(connection)
         for command_line in sys.stdin.buffer:

@@ -14,6 +14,9 @@ type Configuration struct {
 	TimeoutSeconds           float64  `json:"timeout_seconds"`
 	AttemptTimeoutSeconds    float64  `json:"attempt_timeout_seconds"`
 	DiscoveryIntervalSeconds float64  `json:"discovery_interval_seconds"`
+	// HostAddresses, unless empty, are the IPv4 addresses of every host name. With RotatesAddresses, each answer starts at the next one.
+	HostAddresses    []string `json:"host_addresses,omitempty"`
+	RotatesAddresses bool     `json:"rotates_addresses,omitempty"`
 }
 
 // Operation selects a call of the client.

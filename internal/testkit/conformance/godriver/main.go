@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"strings"
 	"sync"
@@ -53,6 +54,9 @@ func createClient(text string) (*client.Client, error) {
 	}
 	if configuration.Endpoints != nil {
 		options.Endpoints = configuration.Endpoints
+	}
+	if len(configuration.HostAddresses) > 0 {
+		net.DefaultResolver = newMockResolver(configuration)
 	}
 	convertSeconds := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	options.PreferredEndpoint, options.DiscoveryInterval = configuration.PreferredEndpoint, convertSeconds(configuration.DiscoveryIntervalSeconds)
