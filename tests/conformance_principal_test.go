@@ -98,3 +98,31 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestConformanceOfATokenOnARelayingNodeOfAnEarlierRelease(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		var isUpgraded atomic.Bool
+		principalHeaders := make(chan string, 100)
+		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.ContentLength > 0:
+				principalHeaders <- request.Header.Get("Ledger-Principal")
+				fmt.Fprint(writer, mockCommitBody)
+			case request.Method == http.MethodPost:
+				http.Error(writer, `{"error":{"code":"invalid_request","message":"mock"},"outcome":"refused"}`, http.StatusBadRequest)
+			case request.URL.Path == "/v1/whoami" && !isUpgraded.Load():
+				writeUnavailableResponse(writer, request, 1)
+			default:
+				fmt.Fprint(writer, `{"name":"gate"}`)
+			}
+		})
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte("token"), 0o600))
+		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: directory, Endpoints: []string{endpoint}, AttemptTimeoutSeconds: 3600})
+		d.putValue("key", nil)
+		require.Empty(t, <-principalHeaders)
+		isUpgraded.Store(true)
+		d.putValue("key", nil)
+		require.Equal(t, "gate", <-principalHeaders, "header Ledger-Principal after the upgrade")
+	})
+}

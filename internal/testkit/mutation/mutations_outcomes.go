@@ -49,6 +49,10 @@ func init() {
 		"internal/server/service/principal_search.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
 		"client/call.go", "r.principalName = *name", "")
+	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
+		"client/request_scope.go", "!c.options.hasCredential()", "!c.options.reloadsCertificate()")
+	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",
+		"client/attempt.go", "(!isReused || errors.Is(err, errNoResponse))", "(isReused || errors.Is(err, errNoResponse))")
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",
 		"client/members.go", ", isUnrepeatable: id == 0", "")
 	register("first-write-has-no-ledger", "./client", "TestFirstWriteWaitsForTheLedgerID", "count of requests for the ledger ID",

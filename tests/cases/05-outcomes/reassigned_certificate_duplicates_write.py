@@ -85,4 +85,5 @@ def check_counters():
     return all(value == "1" for _, value in results.values()), "; ".join(f"{key} is {value} after {outcome}" for key, (outcome, value) in results.items())
 
 
-run_case(check_counters, "every counter is 1")
+if __name__ == "__main__":
+    run_case(check_counters, "every counter is 1")
