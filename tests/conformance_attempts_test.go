@@ -129,6 +129,10 @@ func TestConformanceBehindAProxyThatRoutesOnlyWrites(t *testing.T) {
 					return
 				}
 				assert.Equal(t, mockLedgerID, request.Header.Get("Ledger-Id"))
+				if request.Header.Get("Authorization") != "" && request.Header.Get("Ledger-Principal") != "gate" {
+					http.Error(writer, `{"error":{"code":"unauthenticated","message":"the credential belongs to principal \"gate\""},"outcome":"not_submitted"}`, http.StatusUnauthorized)
+					return
+				}
 				bodies <- readRequestBody(request)
 				fmt.Fprint(writer, mockCommitBody)
 			})
