@@ -106,8 +106,8 @@ func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) e
 
 // RepairChunk replaces the sealed chunks in the version range of damage that
 // fail verification, and the damaged ones that authenticate them. chunks
-// may be in use. It returns ErrNoSource if no peer has an authentic copy.
-func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, peers []Peer, throttle pacing.Throttle) error {
+// may be in use. It returns ErrNoSource if no source has an authentic copy.
+func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, sources ChunkSources, throttle pacing.Throttle) error {
 	damaged, _ := ledger.ParseChunkName(damage.FileName)
 	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
 		first = max(first, chunks.GetFirstLocalVersion())
@@ -115,7 +115,7 @@ func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunksto
 			// The chunk was pruned, or reopening the ledger removed it from the end.
 			return nil
 		}
-		err := verifyOrReplaceChunk(ctx, chunks, first, peers, throttle)
+		err := verifyOrReplaceChunk(ctx, chunks, first, sources, throttle)
 		if first < chunks.GetFirstLocalVersion() {
 			continue
 		}
@@ -129,7 +129,7 @@ func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunksto
 	return nil
 }
 
-func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle pacing.Throttle) error {
+func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
 	for copyCount := 0; ; {
 		err := chunks.VerifyChunk(first, func(int) error { return ctx.Err() })
 		if err == nil && copyCount > 0 && first > chunks.GetFirstLocalVersion() {
@@ -141,10 +141,10 @@ func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first l
 		case !isDamaged:
 			return err
 		case damage.FirstVersion != first:
-			err = RepairChunk(ctx, chunks, damage, peers, throttle)
+			err = RepairChunk(ctx, chunks, damage, sources, throttle)
 		case copyCount < maxCopyCount:
 			copyCount++
-			err = replaceChunk(ctx, chunks, first, peers, throttle)
+			err = replaceChunk(ctx, chunks, first, sources, throttle)
 		}
 		if err != nil {
 			return err
@@ -152,9 +152,9 @@ func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first l
 	}
 }
 
-func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle pacing.Throttle) error {
-	return tryPeers(ctx, peers, func(peer Peer) error {
-		stream, err := peer.OpenChunk(ctx, first)
+func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
+	return sources.trySources(ctx, first, func(source ChunkSource) error {
+		stream, err := source.OpenChunk(ctx, first)
 		if err != nil {
 			return newPeerError("%v", err)
 		}

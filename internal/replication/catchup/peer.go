@@ -42,8 +42,7 @@ type Peer interface {
 	OpenSnapshotFile(ctx context.Context, receiverID ledger.NodeID, name string, offset int64) (io.ReadCloser, error)
 	// OpenFrames streams the frames of versions first through last.
 	OpenFrames(ctx context.Context, first, last ledger.Version) (io.ReadCloser, error)
-	// OpenChunk streams the sealed chunk that starts at first.
-	OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCloser, error)
+	ChunkSource
 }
 
 // peerError is a failure that another peer may not have. It does not unwrap:
@@ -74,7 +73,7 @@ func attributeInvalidData(err error, otherCauses ...error) error {
 }
 
 // tryPeers calls attempt with each peer until one call ends without a peerError.
-func tryPeers(ctx context.Context, peers []Peer, attempt func(Peer) error) error {
+func tryPeers[P ChunkSource](ctx context.Context, peers []P, attempt func(P) error) error {
 	var reasons []string
 	for _, peer := range peers {
 		err := attempt(peer)
@@ -84,7 +83,7 @@ func tryPeers(ctx context.Context, peers []Peer, attempt func(Peer) error) error
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if named, isNamed := peer.(fmt.Stringer); isNamed {
+		if named, isNamed := any(peer).(fmt.Stringer); isNamed {
 			err = fmt.Errorf("%s: %w", named, err)
 		}
 		reasons = append(reasons, err.Error())
@@ -100,7 +99,7 @@ type peerStream struct {
 
 func (s peerStream) Read(buffer []byte) (int, error) {
 	count, err := s.ReadCloser.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && err != io.EOF { // A wrapped io.EOF is a broken connection.
 		return count, newPeerError("receive: %v", err)
 	}
 	if s.throttle != nil && count > 0 {

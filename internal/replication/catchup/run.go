@@ -47,6 +47,8 @@ type Options struct {
 	RequiredIndex cluster.LogIndex
 	// HasArchive lets the ledger defer the chunks that a peer has found in the archive.
 	HasArchive bool
+	// Archive, unless nil, supplies a damaged chunk of which no peer has a file.
+	Archive ChunkSource
 	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
 	// chunks to CopyDeferredChunk, if that many peers have not deferred them.
 	MinChunkHolderCount int
@@ -173,7 +175,7 @@ func (r *receiver) closeStore() error {
 
 func (r *receiver) repairChunk(ctx context.Context, damage *chunkstore.DamageError) error {
 	r.startStep("replacing chunk %s", damage.FileName)
-	return RepairChunk(ctx, r.chunks, damage, r.Peers, r.recordReceivedBytes)
+	return RepairChunk(ctx, r.chunks, damage, ChunkSources{Peers: r.Peers, Archive: r.Archive}, r.recordReceivedBytes)
 }
 
 func (r *receiver) startStep(format string, arguments ...any) {

@@ -344,7 +344,7 @@ func TestRepairChunkReplacesDamagedAndMissingNeighbours(t *testing.T) {
 	name, _ := ledger.ParseChunkName(node.options.FS.PathBase(paths[3]))
 	damage, _ := errors.AsType[*chunkstore.DamageError](node.chunks.VerifyChunk(name.FirstVersion, nil))
 	truncating := newInterceptingPeer(peer, func(_ string, stream io.Reader) io.Reader { return io.LimitReader(stream, 2000) })
-	require.ErrorIs(t, RepairChunk(t.Context(), node.chunks, damage, []Peer{truncating}, nil), ErrNoSource)
+	require.ErrorIs(t, RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Peers: []Peer{truncating}}, nil), ErrNoSource)
 	node.closeFiles()
 
 	options := node.getOptions(truncating, peer)

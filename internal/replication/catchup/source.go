@@ -233,10 +233,13 @@ func (s *Source) openLeasedFile(receiverID ledger.NodeID, name string, offset in
 	}{io.NewSectionReader(file, offset, math.MaxInt64-offset), file}, nil
 }
 
-// OpenChunk implements Peer.
+// OpenChunk implements Peer. It reads a pruned chunk from the archive.
 func (s *Source) OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCloser, error) {
 	if err := s.checkCopied(first); err != nil {
 		return nil, err
+	}
+	if first < s.chunks.GetFirstLocalVersion() {
+		return s.chunks.OpenChunkFile(first)
 	}
 	return openChunkStream(ctx, s.chunks, first)
 }

@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -151,6 +152,14 @@ func (s *archiveService) newReader(ctx context.Context, current *instance) *arch
 	stopWatching := context.AfterFunc(s.stopping, cancel)
 	context.AfterFunc(ctx, func() { stopWatching() })
 	return s.archiver.NewReader(ctx, s.describeReplica(current))
+}
+
+// getChunkSource returns nil without an [archive] section.
+func (s *archiveService) getChunkSource() catchup.ChunkSource {
+	if s == nil {
+		return nil
+	}
+	return s.archiver
 }
 
 // archiveLedger archives and prunes, unless the store is damaged.

@@ -158,6 +158,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
 		Silences:            &s.catchUpSilences,
 		HasArchive:          s.archive != nil,
+		Archive:             s.archive.getChunkSource(),
 		StoreDamaged:        s.repairs.needsRebuild(),
 		Throttle:            newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
 		WaitForPeer:         newSourceWait(ctx),

@@ -116,7 +116,8 @@ func (n *Node) listDamagedChunks() (damaged []*chunkstore.DamageError) {
 }
 
 func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, throttle pacing.Throttle) (isRepaired bool) {
-	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, m.listPeers(m.current.getStatus().LeaderID), throttle)
+	sources := catchup.ChunkSources{Peers: m.listPeers(m.current.getStatus().LeaderID), Archive: m.archive.getChunkSource()}
+	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, sources, throttle)
 	if ctx.Err() != nil {
 		return false
 	}
@@ -127,7 +128,7 @@ func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageE
 	case err != nil:
 		m.current.stopWithError(err)
 	default:
-		m.logger.Info("replaced a chunk from a peer", "file", damage.FileName)
+		m.logger.Info("replaced a chunk from a peer or the archive", "file", damage.FileName)
 		m.repairs.chunkMutex.Lock()
 		defer m.repairs.chunkMutex.Unlock()
 		delete(m.repairs.damagedChunks, damage.FirstVersion)

@@ -40,6 +40,14 @@ func init() {
 		catchupPackage, "TestNewReplicaWithoutAnArchiveSkipsTheChunksThatNoPeerHas", "no peer can supply")
 	register("chunk-of-silent-peer-skipped", "replication/catchup/lost_chunks.go", "member.isAwaited, ", "",
 		catchupPackage, "TestChunkIsNotSkippedWhileASilentPeerIsAwaited", "the silent peer may have the chunk")
+	register("repair-source-refuses-pruned-chunk", "replication/catchup/source.go", "first < s.chunks.GetFirstLocalVersion()", "false",
+		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "a peer serves a pruned chunk")
+	register("repair-source-order-ignored", "replication/catchup/chunk_sources.go", "holding.FirstVersion > first", "false",
+		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "although a peer has the file")
+	register("repair-source-omits-archive", "replication/catchup/chunk_sources.go", "[]ChunkSource{s.Archive}", "[]ChunkSource{}",
+		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "the only voter reads its archive")
+	register("repair-source-digest-ignored", "storage/archive/repair_source.go", "s.actual.GetDigest(), s.expected", "s.expected, s.expected",
+		"./internal/storage/archive", "TestArchiverSuppliesOnlyAttestedChunksForARepair", "differs from the attestation")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > c.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
 	register("peers-not-asked", "server/node/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",

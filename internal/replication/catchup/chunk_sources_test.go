@@ -1,0 +1,64 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// failingArchive counts its streams, each of which ends as a broken connection does.
+type failingArchive struct{ openCount int }
+
+func (a *failingArchive) OpenChunk(context.Context, ledger.Version) (io.ReadCloser, error) {
+	a.openCount++
+	return io.NopCloser(iotest.ErrReader(fmt.Errorf("read object: %w", io.EOF))), nil
+}
+
+func TestRepairUsesAnySourceThatHasTheChunk(t *testing.T) {
+	h := generateSmallHistory(t, 12, 30)
+	source, pruned := h.newNode(t, 30), h.newNode(t, 30)
+	holder, prunedPeer := source.openSource(), pruned.openSource()
+	require.NoError(t, pruned.chunks.Prune(pruned.chunks.ListSealedChunks()[6].FirstVersion))
+	peerArchiveReadCount := 0
+	peerArchive := rangePeer{holder, func() error {
+		peerArchiveReadCount++
+		return nil
+	}}
+	pruned.chunks.SetArchive(NewPeerChunks(t.Context(), func() []Peer { return []Peer{peerArchive} }))
+	repairNode := func(archive ChunkSource, peers ...Peer) error {
+		node := h.newNode(t, 30)
+		paths := node.listFiles("ledger", ".chunk")
+		require.NoError(t, errors.Join(node.options.FS.Remove(paths[1]), node.options.FS.Remove(paths[2])))
+		node.flipByte(paths[4], 1000)
+		node.openFiles()
+		defer node.closeFiles()
+		for _, name := range node.chunks.ListSealedChunks() {
+			if damage, isDamaged := errors.AsType[*chunkstore.DamageError](node.chunks.VerifyChunk(name.FirstVersion, nil)); isDamaged {
+				if err := RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Peers: peers, Archive: archive}, nil); err != nil {
+					return err
+				}
+			}
+		}
+		require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"))
+		return nil
+	}
+
+	failing := &failingArchive{}
+	require.NoError(t, repairNode(failing, prunedPeer, holder))
+	earlierRelease := struct{ Peer }{holder}
+	require.NoError(t, repairNode(failing, prunedPeer, earlierRelease))
+	require.Zero(t, failing.openCount+peerArchiveReadCount, "an archive is read although a peer has the file")
+
+	require.NoError(t, repairNode(holder), "the only voter reads its archive")
+	require.NoError(t, repairNode(nil, prunedPeer), "a peer serves a pruned chunk")
+	require.NoError(t, repairNode(failing, prunedPeer), "a peer can read the archive")
+	require.ErrorIs(t, repairNode(failing), ErrNoSource, "a failure of the archive is no local error")
+}

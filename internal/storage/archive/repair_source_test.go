@@ -1,0 +1,38 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestArchiverSuppliesOnlyAttestedChunksForARepair(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(5)
+	node := c.nodes[0]
+	name := node.Chunks.ListSealedChunks()[1]
+	readChunk := func(first ledger.Version) ([]byte, error) {
+		stream, err := node.OpenChunk(t.Context(), first)
+		if err != nil {
+			return nil, err
+		}
+		defer stream.Close()
+		return io.ReadAll(stream)
+	}
+	_, err := readChunk(name.FirstVersion)
+	require.Error(t, err)
+	require.Empty(t, node.GetStatus().Alarms, "the chunk is not archived yet")
+
+	require.NoError(t, node.runUntilIdle(node.archiveChunks))
+	content, err := readChunk(name.FirstVersion)
+	require.NoError(t, err)
+	require.NoError(t, node.Chunks.ReplaceChunk(name.FirstVersion, bytes.NewReader(content)))
+
+	c.flipByte(c.getChunkPath(name), 2000)
+	_, err = readChunk(name.FirstVersion)
+	require.ErrorIs(t, err, ErrDamaged, "the content differs from the attestation")
+}
