@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -90,14 +91,69 @@ func findVerifiedCopies(ctx context.Context, peers []Peer, first ledger.Version)
 	return verifiedPeers, last, nil
 }
 
-// appendChunk reads ranges, because a peer serves those without authenticating them.
 func (r *receiver) appendChunk(ctx context.Context, peers []Peer, first ledger.Version) error {
 	return tryPeers(ctx, peers, func(peer Peer) error {
-		_, content, err := NewPeerChunks(ctx, func() []Peer { return []Peer{peer} }).OpenChunk(first)
+		_, stream, err := openUnauthenticatedChunk(ctx, peer, first, r.recordReceivedBytes)
 		if err != nil {
-			return newPeerError("%v", err)
+			return err
 		}
-		stream := io.NopCloser(bufio.NewReaderSize(content, transferBytes))
-		return attributeInvalidData(r.chunks.AppendSealedChunk(first, peerStream{stream, r.recordReceivedBytes}))
+		return attributeInvalidData(r.chunks.AppendSealedChunk(first, stream))
 	})
+}
+
+// CopyDeferredChunkBeforeGap follows a failed CopyDeferredChunk of a node without an archive. It skips the newest deferred
+// chunks of which no peer has a file, and copies the next one, even if a missing file prevents its authentication.
+// It returns ErrNoSource while any peer does not answer, because the end of the copy makes the node ready.
+func CopyDeferredChunkBeforeGap(ctx context.Context, chunks *chunkstore.Store, firstAvailable ledger.Version, peers []Peer, throttle pacing.Throttle) error {
+	for last := chunks.GetLastDeferredVersion(); last >= firstAvailable; {
+		holders, missingStart, err := findFileHolders(ctx, peers, last)
+		if err != nil {
+			return err
+		} else if len(holders) == 0 {
+			last = missingStart - 1
+			continue
+		}
+		return tryPeers(ctx, holders, func(peer Peer) error {
+			name, stream, err := openUnauthenticatedChunk(ctx, peer, last, throttle)
+			if err != nil {
+				return err
+			} else if name.LastVersion != last {
+				return newPeerError("received chunk %s, expected last version %d", name, last)
+			}
+			err = chunks.PrependChunkBeforeGap(name, stream)
+			if _, isLocalDamage := errors.AsType[*chunkstore.DamageError](err); isLocalDamage {
+				return err
+			}
+			return attributeInvalidData(err, chunkstore.ErrInvalidCopy)
+		})
+	}
+	return chunks.MarkDeferredChunksMissing()
+}
+
+// findFileHolders returns the peers that may have a file with version, intact or not. If there is none, no peer has a file from missingStart through version.
+func findFileHolders(ctx context.Context, peers []Peer, version ledger.Version) (holders []Peer, missingStart ledger.Version, _ error) {
+	for _, peer := range peers {
+		switch holding, queryErr := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: version, Last: version}}); {
+		case queryErr != nil:
+			return nil, 0, fmt.Errorf("%w: a peer may have version %d: %s", ErrNoSource, version, queryErr.Error())
+		case holding.FirstVersion > version && holding.IsDeferred:
+		case holding.MissingStartVersion != 0 && holding.MissingStartVersion <= version:
+			missingStart = max(missingStart, holding.MissingStartVersion)
+		default:
+			holders = append(holders, peer)
+		}
+	}
+	if len(holders) == 0 && missingStart == 0 {
+		return nil, 0, fmt.Errorf("%w: every peer has deferred version %d", ErrNoSource, version)
+	}
+	return holders, missingStart, nil
+}
+
+// openUnauthenticatedChunk reads ranges, because a peer serves those without authenticating them.
+func openUnauthenticatedChunk(ctx context.Context, peer Peer, version ledger.Version, throttle pacing.Throttle) (ledger.ChunkName, io.Reader, error) {
+	name, content, err := NewPeerChunks(ctx, func() []Peer { return []Peer{peer} }).OpenChunk(version)
+	if err != nil {
+		return name, nil, newPeerError("%v", err)
+	}
+	return name, peerStream{io.NopCloser(bufio.NewReaderSize(content, transferBytes)), throttle}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -134,7 +135,7 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 		case chunks.GetLastDeferredVersion() < copier.firstHeldVersion:
 			timing.SleepContext(ctx, pollInterval)
 		default:
-			err = catchup.CopyDeferredChunk(ctx, chunks, peers, throttle)
+			err = m.copyDeferredChunk(ctx, peers, throttle)
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -149,6 +150,24 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 		}
 	}
 	m.logger.Info("copied the old chunks", "first_version", chunks.GetFirstLocalVersion())
+}
+
+// copyDeferredChunk passes the chunks that every node has lost. With an archive, mayOmitRest decides that instead.
+func (m *maintainer) copyDeferredChunk(ctx context.Context, peers []catchup.Peer, throttle pacing.Throttle) error {
+	chunks := m.current.replica.GetChunks()
+	err := catchup.CopyDeferredChunk(ctx, chunks, peers, throttle)
+	needsMissingChunk := errors.Is(err, fs.ErrNotExist) && m.reportDamage(err)
+	if m.archive != nil || !errors.Is(err, catchup.ErrNoSource) && !needsMissingChunk {
+		return err
+	}
+	// peers may lack a member that was added since.
+	gapErr := catchup.CopyDeferredChunkBeforeGap(ctx, chunks, m.config.Genesis.GetFirstAvailableVersion(), m.listPeers(m.current.getStatus().LeaderID), throttle)
+	if gapErr == nil {
+		m.reportMissingChunks(ctx)
+	} else if errors.Is(gapErr, catchup.ErrNoSource) {
+		return err
+	}
+	return gapErr
 }
 
 // waitForDetachedCopies delays the end of a replacement's copy, which lets the leader remove the replaced node.

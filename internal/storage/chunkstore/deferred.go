@@ -102,9 +102,30 @@ func (s *Store) GetLastDeferredVersion() ledger.Version {
 // PrependChunk authenticates and installs the chunk that ends at GetLastDeferredVersion.
 // A rejected copy changes nothing, and its error wraps ErrInvalidCopy.
 func (s *Store) PrependChunk(name ledger.ChunkName, source io.Reader) error {
+	return s.prependChunk(name, source, false)
+}
+
+// PrependChunkBeforeGap is PrependChunk for a chunk that precedes lost ones. Any deferred versions after it become a run of missing
+// files. If a missing file prevents its authentication, a well-formed copy is installed, as in ReplaceChunk; each read authenticates its own block.
+func (s *Store) PrependChunkBeforeGap(name ledger.ChunkName, source io.Reader) error {
+	return s.prependChunk(name, source, true)
+}
+
+// MarkDeferredChunksMissing ends the deferral, and makes the deferred versions a run of missing files.
+func (s *Store) MarkDeferredChunksMissing() error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
-	if last := s.GetLastDeferredVersion(); name.LastVersion != last || name.FirstVersion > last || name.FirstVersion < s.genesis.GetFirstAvailableVersion() {
+	if s.GetLastDeferredVersion() == 0 {
+		return nil
+	}
+	return s.prependRange(s.genesis.GetFirstChunkHeader(), s.GetLastDeferredVersion())
+}
+
+func (s *Store) prependChunk(name ledger.ChunkName, source io.Reader, allowsGap bool) error {
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	if last := s.GetLastDeferredVersion(); name.LastVersion > last || name.LastVersion < last && !allowsGap ||
+		name.FirstVersion > name.LastVersion || name.FirstVersion < s.genesis.GetFirstAvailableVersion() {
 		return fmt.Errorf("%w: chunk %s does not end the deferred versions, which end at %d", ErrInvalidCopy, name, last)
 	}
 	path, err := s.writeSiblingFile(stagingSuffix, name.String(), io.LimitReader(source, s.getMaxChunkBytes(name.FirstVersion)))
@@ -112,21 +133,31 @@ func (s *Store) PrependChunk(name ledger.ChunkName, source io.Reader) error {
 		return err
 	}
 	start, err := s.authenticateStagedChunk(path, name)
-	if err != nil {
+	needsLostChunk := allowsGap && (errors.Is(err, ErrArchiveUnavailable) || getMissingVersion(err) != 0)
+	if err != nil && !needsLostChunk {
 		return errors.Join(fmt.Errorf("verify copy of chunk %s: %w", name, err), s.fs.Remove(path))
 	}
 	if err := errors.Join(s.renameFile(path, s.getChunkPath(name)), durable.SyncDirectory(s.fs, s.directory)); err != nil {
 		return err
 	}
 	s.summaries.Remove(name)
-	if name.FirstVersion == s.genesis.GetFirstAvailableVersion() {
+	return s.prependRange(start, name.LastVersion)
+}
+
+// prependRange lists the versions from start through last as one range, and any later deferred ones as another. The caller holds repairMutex.
+func (s *Store) prependRange(start ledger.ChunkHeader, last ledger.Version) (err error) {
+	firsts := []ledger.Version{start.GetFirstVersion()}
+	if last < s.GetLastDeferredVersion() {
+		firsts = append(firsts, last+1)
+	}
+	if start.GetFirstVersion() == s.genesis.GetFirstAvailableVersion() {
 		err = s.removeStartMarkers()
 		defer s.isIncomplete.Store(false)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setStart(start)
-	s.sealedFirsts = slices.Insert(s.sealedFirsts, 0, name.FirstVersion)
+	s.sealedFirsts = slices.Insert(s.sealedFirsts, 0, firsts...)
 	return err
 }
 

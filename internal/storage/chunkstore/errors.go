@@ -79,3 +79,11 @@ func ignoreDamage(err error) error {
 	}
 	return err
 }
+
+// getMissingVersion returns the first version of the missing file that err reports, or 0.
+func getMissingVersion(err error) ledger.Version {
+	if damage, isDamaged := errors.AsType[*DamageError](err); isDamaged && errors.Is(damage.Err, fs.ErrNotExist) {
+		return damage.FirstVersion
+	}
+	return 0
+}

@@ -31,6 +31,8 @@ type Holding struct {
 	ReadBytes           int64          `json:"read_bytes"`
 	// ChunkEndVersion ends the last sealed chunk or run of missing files that was examined, or is 0.
 	ChunkEndVersion ledger.Version `json:"chunk_end_version,omitempty"`
+	// MissingStartVersion starts the last run of missing files that was examined, or is 0.
+	MissingStartVersion ledger.Version `json:"missing_start_version,omitempty"`
 	// Detached lists the versions of the detached chunks, which no peer can copy. An unsealed one is listed by its first version.
 	Detached []VersionRange `json:"detached,omitempty"`
 }
@@ -87,6 +89,9 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 		case next < first:
 			held.Last = first - 1 // It was pruned meanwhile.
 		case isDamage(err):
+			if getMissingVersion(err) == name.FirstVersion {
+				holding.MissingStartVersion = name.FirstVersion
+			}
 			reportDamage(err)
 		case err != nil:
 			return Holding{}, err

@@ -48,6 +48,12 @@ func init() {
 		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "the only voter reads its archive")
 	register("repair-source-digest-ignored", "storage/archive/repair_source.go", "s.actual.GetDigest(), s.expected", "s.expected, s.expected",
 		"./internal/storage/archive", "TestArchiverSuppliesOnlyAttestedChunksForARepair", "differs from the attestation")
+	register("deferred-gap-not-skipped", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "false",
+		catchupPackage, "TestDeferredCopySkipsTheChunksThatNoPeerHas", "no peer can supply")
+	register("deferred-gap-for-damaged-file", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "true",
+		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "still authenticates earlier records")
+	register("deferred-gap-despite-silent-peer", "replication/catchup/lost_chunks.go", "case queryErr != nil:", "case queryErr != nil: case false:",
+		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "the silent peer may have the chunk")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > c.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
 	register("peers-not-asked", "server/node/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",

@@ -9,7 +9,7 @@ import time
 import harness
 
 
-def start_cluster_with_lost_chunks():
+def start_cluster_with_lost_chunks(destroy_chunk=os.unlink):
     cluster = harness.start_cluster(3, "--insecure", "--chunk-size=64KiB", "--snapshot-interval=50")
     transaction_ids = []
     for batch_number in range(40):
@@ -21,8 +21,8 @@ def start_cluster_with_lost_chunks():
     if not os.environ.get("CASE_CONTROL"):
         for node_id in cluster.node_ids:
             paths = sorted((cluster.get_data_directory(node_id) / "ledger").glob("*.chunk"))
-            paths[5].unlink()
-            paths[13].unlink()
+            destroy_chunk(paths[5])
+            destroy_chunk(paths[13])
     cluster.start_all_nodes()
     return cluster, transaction_ids
 

@@ -22,4 +22,5 @@ def check_rebuild():
     return is_complete, f"node 3 lacks {len(expected_names - list_chunk_names(cluster, 3))} chunks, and has the alarms {cluster.get_status(3).get('alarms')}"
 
 
-harness.run_case(check_rebuild, "node 3 has its peers' chunks within 30 s, and is ready")
+if __name__ == "__main__":
+    harness.run_case(check_rebuild, "node 3 has its peers' chunks within 30 s, and is ready")
