@@ -28,7 +28,9 @@ type chunkCopy struct {
 	// location names the copy in messages. If isFile is set, it is a path.
 	location string
 	isFile   bool
-	open     func() (content *io.SectionReader, release func(), err error)
+	// isUntrusted subjects the frames to ledgerCopies.checkUntrustedFrame.
+	isUntrusted bool
+	open        func() (content *io.SectionReader, release func(), err error)
 }
 
 // ledgerCopies reads a ledger from copies that may each be damaged. A record has
@@ -42,6 +44,8 @@ type ledgerCopies struct {
 	logs   []frameFinder
 	// prefersLogs takes a record from a log that has the same ID, even if a chunk has a valid frame.
 	prefersLogs bool
+	// checkUntrustedFrame, unless nil, precedes the use of a frame from an untrusted copy. Its error counts as damage of that copy.
+	checkUntrustedFrame func(frame []byte) error
 }
 
 // frameVisitor receives a frame that is valid during the call, and the state after it.
@@ -167,7 +171,7 @@ func newGapError(version ledger.Version) error {
 // readChunk visits the frames of the chunk that starts with header, at most through
 // version last. visit may be nil. Damage is no error, but a failed request is.
 func (l *ledgerCopies) readChunk(ctx context.Context, header *ledger.ChunkHeader, last ledger.Version, visit frameVisitor) (chunkEnd, error) {
-	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs, prefersLogs: l.prefersLogs}
+	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs, prefersLogs: l.prefersLogs, checkUntrustedFrame: l.checkUntrustedFrame}
 	for _, candidate := range l.listCopies(header.GetFirstVersion()) {
 		merger.cursors = append(merger.cursors, &copyCursor{chunkCopy: candidate, genesis: l.genesis, release: func() {}})
 	}
@@ -210,7 +214,8 @@ type chunkMerger struct {
 	frame                 []byte
 	isSealed, prefersLogs bool
 	// logFailure is the first failed read of a log. It ends the merge.
-	logFailure error
+	logFailure          error
+	checkUntrustedFrame func(frame []byte) error
 }
 
 func (m *chunkMerger) readLoggedFrame(findFrame frameFinder, version ledger.Version) []byte {
@@ -245,6 +250,9 @@ func (m *chunkMerger) addNextFrame() bool {
 
 func (m *chunkMerger) addCopiedFrame(cursor *copyCursor) bool {
 	frame, err := cursor.readFrame(m.builder, m.frame)
+	if err == nil && cursor.isUntrusted && m.checkUntrustedFrame != nil {
+		err = m.checkUntrustedFrame(frame)
+	}
 	if err == nil {
 		frame = m.selectFrame(frame)
 		err = m.builder.AddFrame(frame)

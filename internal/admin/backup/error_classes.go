@@ -24,7 +24,7 @@ func isDamage(err error) bool {
 
 // isChunkLost reports whether err describes the stored chunk, and not a failure that another attempt may not have.
 func isChunkLost(err error) bool {
-	return isDamage(err) || isVerdict(err, errChunkMissing, errRecordsUnreadable, errOtherHistory, ledger.ErrUnsupportedFormat, objectstore.ErrUnreadable)
+	return isDamage(err) || isVerdict(err, errChunkMissing, errRecordsUnreadable, errOtherHistory, errRecordUnconfirmed, ledger.ErrUnsupportedFormat, objectstore.ErrUnreadable)
 }
 
 // isVerdict reports whether err wraps one of causes, and no outage.

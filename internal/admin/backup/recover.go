@@ -33,6 +33,8 @@ type RecoverOptions struct {
 	Directories []string
 	// AcceptLoss keeps the records before damage that hides later ones.
 	AcceptLoss bool
+	// IncludeUnsigned allows the records of a location that no checkpoint covers and no survivor has.
+	IncludeUnsigned bool
 	// AcceptEmptyArchive confirms that the new cluster's archive is new if it has no object of the ledger.
 	AcceptEmptyArchive bool
 	// PreferredDirectory is the one of Directories whose log is kept if the logs conflict, or is empty.
@@ -67,6 +69,10 @@ type recovery struct {
 	copies *ledgerCopies
 	// baseSnapshot is the stored snapshot from which the state is being built, or zero.
 	baseSnapshot archive.Snapshot
+	// signedVersion is that of the newest verified checkpoint, or 0. Its record need not be kept.
+	signedVersion ledger.Version
+	// omitsUnconfirmed is set once the locations supply no record after signedVersion.
+	omitsUnconfirmed bool
 	// isTruncated is set if AcceptLoss took effect.
 	isTruncated bool
 	result      RecoverResult
@@ -202,7 +208,14 @@ func (r *recovery) preferCopiesOf(preferredIndex int) {
 		r.copies.logs = append(r.copies.logs, survivor.newFrameFinder(survivor.findLastSharedVersion(r.candidates[0])))
 	}
 	for _, stored := range r.stored {
-		r.copies.addCopies(stored.copies...)
+		untrusted := slices.Clone(stored.copies)
+		for index := range untrusted {
+			untrusted[index].isUntrusted = true
+		}
+		r.copies.addCopies(untrusted...)
+	}
+	if r.omitsUnconfirmed {
+		r.copies.checkUntrustedFrame = r.rejectUnsignedFrame
 	}
 	// A chunk may have stayed detached because it differs from the archived one, so it is the last choice.
 	for _, survivor := range r.candidates {
@@ -219,31 +232,40 @@ func (r *recovery) findGenesisFrame(version ledger.Version) ([]byte, error) {
 	return record.AppendFrame(nil), nil
 }
 
-// loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
-func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
+// loadReadableState ends before a gap that precedes other records only with AcceptLoss.
+func (r *recovery) loadReadableState(ctx context.Context, directory string) (*mergedLedger, error) {
 	merged, err := r.loadThrough(ctx, directory, math.MaxUint64)
 	if merged == nil || errors.Is(err, errSourcesDiverge) || isOutage(err) {
-		return err
+		return nil, err
 	}
-	var loss error
 	for _, gap := range slices.Backward(merged.gaps) {
 		switch {
 		case err != nil && !r.AcceptLoss:
-			return fmt.Errorf("%w\n%s", err, describeRemedies(gap.lastVersion))
+			return nil, fmt.Errorf("%w\n%s", err, describeRemedies(gap.lastVersion))
 		case err != nil:
 			if merged, err = r.loadThrough(ctx, directory, gap.lastVersion); merged == nil || isOutage(err) {
-				return err
+				return nil, err
 			}
-			loss = gap.cause
+			merged.loss = gap.cause
 		case gap.lastVersion == merged.lastID.Version:
-			loss = gap.cause
+			merged.loss = gap.cause
 		default:
 			r.parent.addWarning("the state is complete, but the old ledger has a gap: %v", gap.cause)
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nname another survivor, or the archive or a backup with --history", err)
+		return nil, fmt.Errorf("%w\nname another survivor, or the archive or a backup with --history", err)
 	}
+	return merged, nil
+}
+
+// loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
+func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
+	merged, err := r.loadConfirmedState(ctx, directory)
+	if err != nil {
+		return err
+	}
+	loss := merged.loss
 	if expectedID := selectLaterID(r.candidates[0].LastID, r.result.CommittedID); expectedID.IsAfter(merged.lastID) {
 		loss = fmt.Errorf("%w; the survivors reached %s", cmp.Or(loss, newGapError(merged.lastID.Version+1)), expectedID)
 	}
@@ -254,13 +276,14 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	if err := kept.checkRecords(ctx, r.copies, merged.getEnd()); err != nil {
 		return err
 	}
-	voterIDs, err := r.getVoterIDs()
+	voterSets, err := r.listVoterSets()
 	if err != nil {
 		return err
 	}
-	// A state without a checkpoint has signed version 0.
-	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
-	loss = cmp.Or(loss, checkFirstTermSigned(r.Genesis, signed.Version), r.findLogLoss(voterIDs))
+	loss = cmp.Or(loss, checkFirstTermSigned(r.Genesis, r.signedVersion))
+	for _, voterIDs := range voterSets {
+		loss = cmp.Or(loss, r.findLogLoss(voterIDs))
+	}
 	for _, stored := range r.stored {
 		tailLoss := findTailLoss(ctx, stored, merged.lastID.Version)
 		if isOutage(tailLoss) {
@@ -277,7 +300,7 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 			if err := r.parent.examineDamagedIncrements(ctx, stored, merged.lastID.Version); err != nil {
 				return err
 			}
-			discarded := &replay{RestoreOptions: RestoreOptions{Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: filepath.Join(directory, scratchName, "parent")}
+			discarded := &replay{RestoreOptions: RestoreOptions{Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: getStateDirectory(directory)}
 			discarded.keptVersion, discarded.result.LastVersion = merged.lastID.Version, merged.lastID.Version
 			if err := discarded.examineLaterSnapshot(ctx, stored.snapshotVersions); err != nil {
 				return err
@@ -303,6 +326,11 @@ func findTailLoss(ctx context.Context, stored *storedLedger, version ledger.Vers
 	return errors.Join(fmt.Errorf("%w: %w", errRecordsUnreadable, stored.tailDamage), err)
 }
 
+// getStateDirectory returns where the parent's state is built.
+func getStateDirectory(directory string) string {
+	return filepath.Join(directory, scratchName, "parent")
+}
+
 func describeRemedies(last ledger.Version) string {
 	return fmt.Sprintf("name another survivor, or the archive or a backup with --history; --accept-loss keeps at most the records through version %d", last)
 }
@@ -324,7 +352,7 @@ func (r *recovery) loadThrough(ctx context.Context, directory string, last ledge
 			return nil, fmt.Errorf("no survivor has a readable record of ledger %s", r.Genesis.LedgerID)
 		}
 		if err = previousErr; previous == nil || merged.root != previous.root || len(merged.gaps) != len(previous.gaps) {
-			err = r.loadState(ctx, merged, filepath.Join(directory, scratchName, "parent"))
+			err = r.loadState(ctx, merged, getStateDirectory(directory))
 		}
 		if err == nil || errors.Is(err, errSourcesDiverge) || isOutage(err) {
 			break

@@ -66,22 +66,23 @@ func (r *recovery) findLogLoss(voterIDs []ledger.NodeID) (loss error) {
 	return loss
 }
 
-// getVoterIDs returns the voters of the recovered state.
-func (r *recovery) getVoterIDs() ([]ledger.NodeID, error) {
+// listVoterSets returns each set of voters whose majority may have committed the last writes. A node uses the
+// previous voters until it learns that the handover is committed, so they count until the new ones have signed a checkpoint.
+func (r *recovery) listVoterSets() ([][]ledger.NodeID, error) {
 	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
 	if err != nil {
 		return nil, err
 	}
-	return verifier.GetMembership().GetVoterIDs(), nil
+	return [][]ledger.NodeID{verifier.GetSigningMembership(r.getAuthenticatedVersion()).GetVoterIDs(), verifier.GetMembership().GetVoterIDs()}, nil
 }
 
 // assessLoss compares every survivor with the recovered state.
 func (r *recovery) assessLoss() error {
-	voterIDs, err := r.getVoterIDs()
+	voterSets, err := r.listVoterSets()
 	if err != nil {
 		return err
 	}
-	r.result.MissingIDs = slices.Clone(voterIDs)
+	r.result.MissingIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(voterSets...))))
 	for _, survivor := range r.result.Survivors {
 		if survivor.Damage == "" {
 			r.result.MissingIDs = slices.DeleteFunc(r.result.MissingIDs, func(id ledger.NodeID) bool { return id == survivor.NodeID })
@@ -91,8 +92,12 @@ func (r *recovery) assessLoss() error {
 		}
 		r.result.MayLoseWrites = r.result.MayLoseWrites || survivor.Conflict != nil
 	}
+	isMajorityMissing := func(voterIDs []ledger.NodeID) bool {
+		missingIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool { return !slices.Contains(r.result.MissingIDs, id) })
+		return len(missingIDs) >= cluster.GetMajority(len(voterIDs))
+	}
 	// Otherwise a survivor has every committed entry, and so has the log that would win an election.
-	if len(r.result.MissingIDs) >= cluster.GetMajority(len(voterIDs)) {
+	if slices.ContainsFunc(voterSets, isMajorityMissing) {
 		r.result.MayLoseWrites = true
 		return r.checkConflictsDecided()
 	}
@@ -102,11 +107,9 @@ func (r *recovery) assessLoss() error {
 // checkConflictsDecided fails if a record that is not kept may have committed. A log with a higher
 // term does not rule that out: its leader may have lost the next election to a holder of the record.
 func (r *recovery) checkConflictsDecided() error {
-	// The kept records include those of the locations. Without a checkpoint, the version is 0.
-	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
 	for _, survivor := range r.candidates {
 		first := survivor.Conflict
-		if first == nil || first.Version <= signed.Version || r.contradictsPreferredLog(survivor) {
+		if first == nil || first.Version <= r.signedVersion || r.contradictsPreferredLog(survivor) {
 			continue
 		}
 		// Every committed record precedes a committed entry of a later term, and each version commits once.

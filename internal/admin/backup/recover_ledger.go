@@ -30,6 +30,8 @@ type mergedLedger struct {
 	root      ledger.Hash
 	// gaps is in ascending order. The last one may follow lastID.
 	gaps []ledgerGap
+	// loss is why the records after lastID are omitted, or nil.
+	loss error
 }
 
 // mergeLedger writes the chunks from the one that starts at first, at most through version last.

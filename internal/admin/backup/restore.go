@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -115,7 +114,7 @@ func restoreNewestState(ctx context.Context, options RestoreOptions, stored *sto
 		parent.buckets, parent.locations = []objectstore.Bucket{options.Bucket}, []*storedLedger{stored}
 		hasUnusableSnapshot := false
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
-			attempt := &replay{RestoreOptions: options, source: stored.archive, stored: stored, parent: parent, directory: filepath.Join(directory, scratchName, "parent")}
+			attempt := &replay{RestoreOptions: options, source: stored.archive, stored: stored, parent: parent, directory: getStateDirectory(directory)}
 			attempt.result.SnapshotVersion, attempt.records.verifier, result = version, verifier, &attempt.result
 			attempt.completedVerifier, attempt.hasUnusableSnapshot = completedVerifier, hasUnusableSnapshot
 			switch err := attempt.loadState(ctx); {

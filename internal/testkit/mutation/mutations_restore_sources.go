@@ -17,6 +17,13 @@ func init() {
 		backupPackage, "TestFirstTermExceedsEveryTermDespiteTheClock", "share terms")
 	register("head-not-confirmed", "storage/objectstore/s3.go", "if !errors.Is(err, ErrNotFound) {\n\t\treturn sizeBytes, err", "if true {\n\t\treturn sizeBytes, err",
 		"./internal/storage/objectstore", "TestS3MissingBucketIsNoMissingObject", "Not equal")
+	const unsignedTest = "TestRecoverNeedsConsentForUnsignedRecordsOfALocation"
+	register("location-is-trusted", "admin/backup/recover.go", "isUntrusted = true", "isUntrusted = false",
+		backupPackage, unsignedTest, "An error is expected")
+	register("unsigned-tail-is-merged", "admin/backup/recover.go", "if r.omitsUnconfirmed {", "if false {",
+		backupPackage, unsignedTest, "Not equal")
+	register("previous-voters-ignored", "admin/backup/recover_conflicts.go", "GetSigningMembership(r.getAuthenticatedVersion())", "GetMembership()",
+		backupPackage, "TestRecoverCountsThePreviousVotersUntilAChangeIsSettled", "the previous voter is missing")
 	register("log-end-not-checked", "admin/backup/recover_conflicts.go", "survivor.hasUnknownLogEnd ||", "false ||",
 		backupPackage, "TestRecoverReadsALogBeyondItsDamage", "An error is expected")
 	const lostEndTest = "TestLaggingLogDoesNotReplaceALostLogEnd"
