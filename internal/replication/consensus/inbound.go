@@ -42,6 +42,10 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		if !n.election.mayCampaign() {
 			return nil
 		}
+		if term == n.state.Term {
+			// This message may overtake the heartbeat of TransferLeadership.
+			n.detector.RaiseCommitLatency(report.CommitLatency)
+		}
 		n.election.deferCampaign()
 	case raftpb.MsgReadIndex:
 		// Raft lets a sole voter answer a learner before it has committed in its term.
@@ -70,6 +74,9 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	n.clock.recordReading(peerID, envelope)
 	if n.state.Role == cluster.RoleLeader {
 		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints, isLedgerIncomplete: envelope.isLedgerIncomplete}
+		if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+			n.leadership.appendTimers.recordAcknowledgement(peerID, cluster.LogIndex(message.GetIndex()), n.now)
+		}
 	} else if n.state.LeaderID == peerID {
 		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
 		n.replicatedIndex, n.applied.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex

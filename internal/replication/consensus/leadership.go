@@ -22,6 +22,7 @@ type leadership struct {
 
 	heartbeatAt  time.Time
 	followers    map[ledger.NodeID]followerContact
+	appendTimers appendTimers
 	backlogPacer backlogPacer
 	succession   succession
 	// pacedFollowers is not a map, so that the order of messages is deterministic.
@@ -45,19 +46,23 @@ type followerContact struct {
 
 func newLeadership(n *Node) leadership {
 	l := leadership{
-		node:        n,
-		electedAt:   n.now,
-		startedAt:   n.now,
-		heartbeatAt: n.now.Add(detector.MinHeartbeatInterval),
-		followers:   map[ledger.NodeID]followerContact{},
-		succession:  succession{node: n, slowness: n.detector.NewSlownessMonitor()},
+		node:         n,
+		electedAt:    n.now,
+		startedAt:    n.now,
+		heartbeatAt:  n.now.Add(detector.MinHeartbeatInterval),
+		followers:    map[ledger.NodeID]followerContact{},
+		appendTimers: appendTimers{},
+		succession:   succession{node: n, slowness: n.detector.NewSlownessMonitor()},
 	}
 	// A new leader's own progress ends before the entry that it has just appended.
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if ledger.NodeID(id) == n.options.NodeID {
 			l.firstIndex = cluster.LogIndex(progress.Match) + 1
+		} else {
+			l.appendTimers[ledger.NodeID(id)] = &appendTimer{}
 		}
 	})
+	l.appendTimers.recordProposal(l.firstIndex, n.now)
 	l.succession.saturation = n.detector.NewSaturationMonitor(l.firstIndex)
 	return l
 }
@@ -70,6 +75,7 @@ func (l *leadership) recordProposal(payloadBytes int) {
 	if duration := detector.GetTransmissionTime(payloadBytes); duration > 0 {
 		l.transmissionTime, l.largeProposalIndex = max(l.transmissionTime, duration), n.disk.lastPosition.Index
 	}
+	l.appendTimers.recordProposal(n.disk.lastPosition.Index, n.now)
 	n.detector.RecordProposal(payloadBytes)
 	l.succession.saturation.RecordProposal(n.disk.lastPosition.Index, payloadBytes)
 	l.backlogPacer.recordProposal(payloadBytes)

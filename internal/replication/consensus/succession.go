@@ -157,6 +157,15 @@ func (n *Node) TransferLeadership(successorID ledger.NodeID) bool {
 	if successorID == 0 || successorID == n.options.NodeID {
 		return false
 	}
+	// The commit latency is that of the nearest majority. Its multiples would end the transfer and the election too early.
+	latency := n.leadership.appendTimers.getLatency(successorID)
+	isDistant := latency > max(n.detector.GetCommitLatency(), minRoundTimeout/2)
+	if isDistant {
+		n.detector.RaiseCommitLatency(latency)
+	}
 	n.leadership.succession.startTransfer(successorID, "request")
+	if isDistant {
+		n.leadership.sendHeartbeat()
+	}
 	return true
 }

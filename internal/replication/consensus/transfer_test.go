@@ -24,3 +24,32 @@ func TestIdleLeaderWakesToAbortFailedTransfer(t *testing.T) {
 	leader.CheckTimers()
 	require.False(t, leader.GetState().Transferring)
 }
+
+func TestTransferToDistantVoterTakesOneTerm(t *testing.T) {
+	t.Parallel()
+	const roundTripTime = 200 * time.Millisecond
+	c := startCluster(t, 3)
+	term := c.members[1].node.GetState().Term
+	delayedMessages := map[time.Time][]testMessage{}
+	c.isDelivered = func(message testMessage) bool {
+		if arrivalTime := c.now.Add(roundTripTime / 2); !message.isBetween(1, 2) {
+			delayedMessages[arrivalTime] = append(delayedMessages[arrivalTime], message)
+		}
+		return message.isBetween(1, 2)
+	}
+	runWithDelays := func() {
+		for deadline := c.now.Add(simulatedTimeout); c.now.Before(deadline); c.runTick() {
+			for _, message := range delayedMessages[c.now] {
+				c.members[message.recipientID].receiveMessage(message)
+			}
+		}
+	}
+	runWithDelays()
+	_, err := c.members[1].node.Propose(term, []byte("entry"))
+	require.NoError(t, err)
+	runWithDelays()
+	require.True(t, c.members[1].node.TransferLeadership(3))
+	runWithDelays()
+	require.EqualValues(t, 3, c.getLeaderID())
+	require.Equal(t, term+1, c.members[3].node.GetState().Term)
+}

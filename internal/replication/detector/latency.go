@@ -60,6 +60,11 @@ func (d *Detector) RecordCommitLatency(latency time.Duration) {
 	d.latencyHistory.lastSample = latency
 }
 
+// RaiseCommitLatency takes the latency that is expected of the next leader. A leader's messages report it to the followers.
+func (d *Detector) RaiseCommitLatency(latency time.Duration) {
+	d.commitLatency = max(d.commitLatency, min(latency, maxLatencySample))
+}
+
 // GetCommitLatency returns the mean that the current or last leader measured, or the estimate after terms without a commit.
 func (d *Detector) GetCommitLatency() time.Duration {
 	return d.commitLatency
