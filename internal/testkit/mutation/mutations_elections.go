@@ -31,6 +31,8 @@ func init() {
 			replaceText(stall, "now.Add(LeaderlessTimeout + getElectionCost(d.commitLatency))", "now")),
 		newSimulationMutation("elections/stalled-leader-never-transfers", stalls+"reads_stall_and_a_follower_is_down", "no write commits",
 			replaceText("replication/consensus/succession.go", "s.startTransfer(s.successorID, string(stall))", "")),
+		newElectionUnitMutation("elections/successor-latency-is-ignored", "./internal/replication/consensus", "TestTransferToDistantVoterTakesOneTerm", "Not equal",
+			replaceText("replication/consensus/succession.go", "n.detector.RaiseCommitLatency(latency)", "")),
 		newSimulationMutation("elections/held-writes-are-ignored", stalls+"requests_are_lost", "no write commits",
 			replaceText(stall, "if d.isAnyWriteHeld() {", "if false {")),
 		newSimulationMutation("elections/hung-read-is-ignored", "TestLeaderIsReplacedIfOneReadHangsWhileOtherWritesCommit", "still waits for its read",
