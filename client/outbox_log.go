@@ -102,9 +102,6 @@ func (l *outboxLog) recoverFile() (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_RDWR, 0); err != nil {
 		return err
 	}
-	if err := l.applyStagedContent(); err != nil {
-		return err
-	}
 	l.sizeBytes, l.pendingOffset = 0, 0
 	lines := newLineScanner(l.file)
 	offset := int64(0)
@@ -282,7 +279,7 @@ func (l *outboxLog) readPendingEntries(thresholdBytes int64) (entries []outboxRe
 	return entries, err
 }
 
-// compactFile ignores a failure that precedes the rename, because the log is then unchanged. On a full disk it overwrites a log without entries in place.
+// compactFile ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged.
 func (l *outboxLog) compactFile(entries []outboxRecord) error {
 	l.releaseReserve()
 	previous, err := l.file.Stat()
@@ -290,32 +287,14 @@ func (l *outboxLog) compactFile(entries []outboxRecord) error {
 		err = l.rewriteFile(entries)
 	}
 	if current, statErr := os.Stat(l.path); statErr == nil && os.SameFile(previous, current) {
-		if len(entries) > 0 || !isDiskFull(err) {
-			return nil
-		}
-		if content, err := l.encodeState(nil); err != nil || !l.stageContent(content) {
-			return err
-		}
-		err = l.recoverFile()
+		return nil
 	}
 	return l.recordFailure(err)
 }
 
 // rewriteFile replaces the file with one that has the state and the pending entries.
-func (l *outboxLog) rewriteFile(entries []outboxRecord) error {
-	content, err := l.encodeState(entries)
-	if err != nil {
-		return err
-	}
-	if err := replaceFile(l.path, l.path+".tmp", content, 0o600); err != nil {
-		return err
-	}
-	return l.recoverFile()
-}
-
-// encodeState returns the content of a compacted log.
 // The header has no reference of a pending entry, since the status must not name one that is lost without a result.
-func (l *outboxLog) encodeState(entries []outboxRecord) (content []byte, err error) {
+func (l *outboxLog) rewriteFile(entries []outboxRecord) (err error) {
 	records := append([]outboxRecord{{Type: recordHeader, FormatVersion: outboxFormatVersion, Sequence: l.acknowledgedSequence, Reference: l.acknowledgedReference, Identity: l.lastIdentity}}, entries...)
 	if l.batch.Type == recordBatch {
 		records = append(records, l.batch)
@@ -323,13 +302,17 @@ func (l *outboxLog) encodeState(entries []outboxRecord) (content []byte, err err
 	if l.abandonedSequence > l.acknowledgedSequence {
 		records = append(records, outboxRecord{Type: recordAbandonment, Sequence: l.abandonedSequence, Reference: entries[0].Reference})
 	}
+	var content []byte
 	for _, record := range records {
 		record.UnsyncedBytes = 0
 		if content, err = record.appendLine(content); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return content, nil
+	if err := replaceFile(l.path, l.path+".tmp", content, 0o600); err != nil {
+		return err
+	}
+	return l.recoverFile()
 }
 
 func (l *outboxLog) closeFiles() (err error) {

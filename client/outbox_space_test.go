@@ -95,46 +95,30 @@ func TestOutboxSendsAfterACompactionAndAFullDisk(t *testing.T) {
 	acknowledgeEntries(t, outbox, 1)
 }
 
-// compactWithoutRename compacts a sent backlog while no new file can be written, and closes the outbox.
-// Writes fail after permittedWriteCount. It returns the content of the marker's file before each write.
-func compactWithoutRename(t *testing.T, c *Client, directory string, permittedWriteCount int) (markers [][]byte) {
+func TestAppendOnAFullDiskPreservesTheLog(t *testing.T) {
 	if _, err := os.Stat("/dev/full"); err != nil {
 		t.Skip("needs /dev/full")
 	}
-	outbox := openTestOutbox(t, c, directory)
-	appendTestEntries(t, outbox, newTestEntry("scan", minCompactedBytes))
+	c, _ := newOutboxClient(t)
+	outbox := openTestOutbox(t, c, t.TempDir())
+	appendTestEntries(t, outbox, newTestEntry("sent", 1))
 	acknowledgeEntries(t, outbox, 1)
 	require.NoError(t, os.Symlink("/dev/full", outbox.log.path+".tmp"))
+	// As on a full ext4 volume, only the allocated blocks of a file are writable.
+	const blockBytes = 4096
 	outbox.log.writeAt = func(file *os.File, content []byte, offset int64) (int, error) {
-		marker, err := os.ReadFile(outbox.log.syncMarker.Name())
+		info, err := file.Stat()
 		require.NoError(t, err)
-		if markers = append(markers, marker); len(markers) > permittedWriteCount {
+		if offset+int64(len(content)) > (info.Size()+blockBytes-1)/blockBytes*blockBytes {
 			return 0, syscall.ENOSPC
 		}
 		return file.WriteAt(content, offset)
 	}
-	if _, _, err := outbox.readPendingResults(); len(markers) <= permittedWriteCount {
-		require.NoError(t, err)
-		require.Less(t, measureUsedBytes(t, directory), int64(baseReserveBytes), "size after the compaction")
-	}
-	require.NoError(t, outbox.Close())
-	return markers
-}
-
-func TestSentBacklogIsCompactedWithoutARename(t *testing.T) {
-	c, _ := newOutboxClient(t)
-	for permittedWriteCount, isComplete := 0, false; !isComplete; permittedWriteCount++ {
-		directory := t.TempDir()
-		markers := compactWithoutRename(t, c, directory, permittedWriteCount)
-		isComplete = len(markers) <= permittedWriteCount
-		outbox := openTestOutbox(t, c, directory)
-		require.Equal(t, OutboxStatus{LastSequence: 1, LastReference: "scan"}, outbox.GetStatus())
-		appendTestEntries(t, outbox, newTestEntry("later", 1))
-		require.NoError(t, outbox.Close())
-		// A copy of an open outbox can have an older marker.
-		require.NoError(t, os.WriteFile(filepath.Join(directory, outboxSyncMarkerName), markers[len(markers)-1], 0o600))
-		require.Equal(t, OutboxStatus{LastSequence: 2, LastReference: "later", PendingCount: 1}, openTestOutbox(t, c, directory).GetStatus(), "status with an older marker")
-	}
+	_, err := outbox.Append(newTestEntry("refused", blockBytes))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	outbox.log.writeAt = (*os.File).WriteAt
+	appendTestEntries(t, outbox, newTestEntry("later", 1))
+	require.Equal(t, OutboxStatus{LastSequence: 2, LastReference: "later", PendingCount: 1}, outbox.GetStatus())
 }
 
 func TestOutboxWorksAfterAFailedCompaction(t *testing.T) {

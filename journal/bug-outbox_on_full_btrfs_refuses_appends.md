@@ -6,10 +6,7 @@ Case `outbox_on_full_btrfs_refuses_appends`. A model saw it while testing the [r
 
 **Cause.** A compaction creates and renames a file. btrfs refused the rename with 2.7 MiB free, and the creation with 2 MiB. It still overwrote and truncated files.
 
-**Fix.** If a full disk fails the compaction of a log without pending entries, the log is overwritten in place. Its new content is first synced in `outbox.synced`, from which an opening completes the step.
+**Failed attempt.** Commit f62bec87 overwrote a log without pending entries in place, after it had synced the new content in `outbox.synced`. The case passed, but the change
+[broke outboxes on a full ext4 volume](bug-full_disk_empties_outbox_log.md), and was undone.
 
-**Test.** `client/TestSentBacklogIsCompactedWithoutARename` and `test_sent_backlog_is_compacted_without_a_rename` interrupt it before each write.
-The mutations are `outbox-compaction-needs-rename` and `staged-content-replaces-later-entries`. No test cuts the power during it.
-
-**Cost.** Four more syncs on that path. If a write fails after the marker has changed, the outbox must be opened again. The files keep format 2, because the staged content is removed at the end.
-A client of 0.2.0-dev cannot complete an interrupted overwrite.
+**Status.** Open. No entry is lost, and appends resume once other space is freed.

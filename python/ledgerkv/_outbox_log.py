@@ -49,19 +49,6 @@ def decode_record(line: bytes) -> JsonObject | None:
     return dict(json.loads(body))
 
 
-def _select_staged_content(stored: bytes) -> bytes:
-    """Returns the intact content at MAX_SYNC_MARKER_BYTES if the first line of stored has its header's sequence and its size, and otherwise nothing."""
-    marker, content = decode_record(stored.partition(b"\n")[0] + b"\n") or {}, b""
-    for line in stored[MAX_SYNC_MARKER_BYTES:].splitlines(keepends=True):
-        record = decode_record(line)
-        if record is None or not content and record.get("sequence") != marker.get("sequence"):
-            break
-        content += line
-        if len(content) == marker.get("synced_bytes"):
-            return content
-    return b""
-
-
 def _sets_reference(record: JsonObject) -> bool:
     """Is false for a lost entry whose reference is unknown, and for a record that only repeats one."""
     return bool(record["type"] == "header" or record["type"] == "entry" and ("transaction" in record or record.get("reference")))
@@ -234,46 +221,15 @@ class OutboxLog:
         return entries
 
     def _compact_file(self, entries: Sequence[JsonObject]) -> None:
-        """Ignores a failure that precedes the rename, because the log is then unchanged. On a full disk it overwrites a log without entries in place."""
+        """Ignores a failure that precedes the rename, such as a full disk, because the log is then unchanged."""
         previous = os.fstat(self._descriptor)
         self._reserve.release_space()
         with self._guard_change():
             try:
                 self._rewrite_file(entries)
-            except OSError as error:
+            except OSError:
                 if not os.path.samestat(previous, self._path.stat()):
                     raise
-                # A full copy-on-write file system can refuse to create or rename a file, but still truncates one.
-                if not entries and is_disk_full(error) and self._stage_content(self._encode_state([])):
-                    self._recover_file()
-
-    def _stage_content(self, content: bytes) -> bool:
-        """Stores the log's new content in the marker's file, and returns whether the marker may now describe it. Otherwise the log remains valid."""
-        try:
-            if os.pwrite(self._marker_descriptor, content, MAX_SYNC_MARKER_BYTES) < len(content):
-                return False
-            sync_file(self._marker_descriptor)
-            os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self.acknowledged_sequence, "synced_bytes": len(content)}, 0), 0)
-        except OSError:
-            return False
-        return True
-
-    def _apply_staged_content(self) -> None:
-        """Completes an overwrite, if there is one. It can be repeated after an error or a crash."""
-        if (stored_bytes := os.fstat(self._marker_descriptor).st_size) <= MAX_SYNC_MARKER_BYTES:
-            return
-        stored = os.pread(self._marker_descriptor, min(stored_bytes, MAX_RECORD_BYTES), 0)
-        if content := _select_staged_content(stored):
-            os.pwrite(self._marker_descriptor, stored, 0)  # After a failed sync it is only in the cache.
-            sync_file(self._marker_descriptor)
-            # A log that starts with content may have later entries.
-            if os.pread(self._descriptor, len(content), 0) != content:
-                os.ftruncate(self._descriptor, 0)
-                sync_file(self._descriptor)
-            self._write_bytes(content, 0)
-            sync_file(self._descriptor)
-        with contextlib.suppress(OSError):  # Content that remains changes nothing.
-            os.ftruncate(self._marker_descriptor, MAX_SYNC_MARKER_BYTES)
 
     def _check_usable(self) -> None:
         if self._is_closed:
@@ -315,7 +271,6 @@ class OutboxLog:
         previous_descriptor, self._descriptor = self._descriptor, os.open(self._path, os.O_RDWR)
         if previous_descriptor >= 0:
             os.close(previous_descriptor)
-        self._apply_staged_content()
         offset = self._size_bytes = self._pending_offset = 0
         needs_salvage = False
         with open(self._descriptor, "rb", closefd=False) as file:
@@ -431,12 +386,7 @@ class OutboxLog:
             raise ValueError(f"type={record_type!r:.32} sequence={sequence} cannot follow entry {self.last_sequence} and acknowledgement {self.acknowledged_sequence}")
 
     def _rewrite_file(self, entries: Sequence[JsonObject]) -> None:
-        """Replaces the file with one that has the state and the pending entries."""
-        replace_file(self._path, ".tmp", self._encode_state(entries), 0o600)
-        self._recover_file()
-
-    def _encode_state(self, entries: Sequence[JsonObject]) -> bytes:
-        """Returns the content of a compacted log.
+        """Replaces the file with one that has the state and the pending entries.
 
         The header has no reference of a pending entry, since the status must not name one that is lost without a result.
         """
@@ -444,7 +394,8 @@ class OutboxLog:
         records = [header, *entries, *([self.batch] if self.batch else [])]
         if self.abandoned_sequence > self.acknowledged_sequence:
             records.append({"type": "abandonment", "sequence": self.abandoned_sequence, "reference": entries[0].get("reference", "")})
-        return b"".join(encode_record(record, 0) for record in records)
+        replace_file(self._path, ".tmp", b"".join(encode_record(record, 0) for record in records), 0o600)
+        self._recover_file()
 
 
 _open_logs: weakref.WeakSet[OutboxLog] = weakref.WeakSet()

@@ -1,12 +1,9 @@
 """Tests of an outbox on a small disk, and of its lock."""
 
-import contextlib
 import errno
-import itertools
 import os
 import tempfile
 import unittest
-from collections.abc import Callable
 from contextlib import AbstractContextManager
 from pathlib import Path
 from unittest import mock
@@ -80,34 +77,22 @@ class OutboxSpaceTest(unittest.TestCase):
             with self.limit_volume(self.measure_used_bytes()):
                 acknowledge_entry(outbox)
 
-    def test_sent_backlog_is_compacted_without_a_rename(self) -> None:
-        # A KeyboardInterrupt before each change of a file simulates a crash, until the compaction needs fewer changes.
-        for permitted_count in itertools.count():
-            directory, change_numbers = self.directory / str(permitted_count), itertools.count()
+    def test_append_on_a_full_disk_preserves_the_log(self) -> None:
+        write_at_offset, block_bytes, disk_full_error = os.pwrite, 4096, OSError(errno.ENOSPC, "no space")
 
-            def limit_changes(change: Callable[..., object]) -> Callable[..., object]:
-                def apply_change(*arguments: object) -> object:
-                    if next(change_numbers) >= permitted_count:
-                        raise KeyboardInterrupt
-                    return change(*arguments)
+        def write_allocated_blocks(descriptor: int, content: bytes, offset: int) -> int:
+            if offset + len(content) > (os.fstat(descriptor).st_size + block_bytes - 1) // block_bytes * block_bytes:
+                raise disk_full_error
+            return write_at_offset(descriptor, content, offset)
 
-                return apply_change
-
-            with Outbox(self.client, directory) as outbox:
-                outbox.append_transaction(Transaction([Put("key", bytes(1 << 20))]), reference="scan")
-                acknowledge_entry(outbox)
-                with mock.patch("os.replace", side_effect=OSError(errno.ENOSPC, "no space")), contextlib.suppress(KeyboardInterrupt):
-                    with mock.patch("os.pwrite", limit_changes(os.pwrite)), mock.patch("os.ftruncate", limit_changes(os.ftruncate)):
-                        outbox.flush_entries(print)
-            with Outbox(self.client, directory) as outbox:
-                status = outbox.get_status()
-                self.assertEqual((1, "scan", 0), (status.last_sequence, status.last_reference, status.pending_count))
-                outbox.append_transaction(Transaction([Put("key", b"later")]))
-            with Outbox(self.client, directory) as outbox:
-                self.assertEqual(1, outbox.get_status().pending_count)
-            if next(change_numbers) <= permitted_count:
-                break
-        self.assertLess((directory / "outbox.log").stat().st_size, VOLUME_BYTES)
+        with Outbox(self.client, self.directory) as outbox:
+            transaction = Transaction([Put("key", bytes(block_bytes))])
+            outbox.append_transaction(transaction)
+            acknowledge_entry(outbox)
+            with mock.patch("os.pwrite", write_allocated_blocks), mock.patch("os.replace", side_effect=disk_full_error):
+                self.assertRaisesRegex(OSError, "space", outbox.append_transaction, transaction)
+            outbox.append_transaction(transaction)
+            self.assertEqual((2, 1), (outbox.get_status().last_sequence, outbox.get_status().pending_count))
 
     def test_failed_compaction_changes_nothing(self) -> None:
         with Outbox(self.client, self.directory) as outbox:

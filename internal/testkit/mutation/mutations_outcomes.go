@@ -71,10 +71,6 @@ func init() {
 		"client/outbox_reserve.go", "entryReserveBytes = 384", "entryReserveBytes = 0")
 	register("compaction-drops-outbox-reserve", "./client", "TestOutboxSendsAfterACompactionAndAFullDisk", "no space left on device",
 		"client/outbox_log.go", "pendingCount > 0 && thresholdBytes > 0", "false")
-	register("outbox-compaction-needs-rename", "./client", "TestSentBacklogIsCompactedWithoutARename", "size after the compaction",
-		"client/outbox_log.go", "len(entries) > 0 || !isDiskFull(err)", "true")
-	register("staged-content-replaces-later-entries", "./client", "TestSentBacklogIsCompactedWithoutARename", "status with an older marker",
-		"client/outbox_overwrite.go", "!bytes.Equal(prefix, content)", "prefix != nil")
 	register("unfinished-batch-is-not-divided", "./client", "TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline", "results of the second process",
 		"client/outbox_send.go", "o.client.link.recordTimeout()", "")
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
