@@ -72,7 +72,7 @@ paths:
       description: |
         The body is JSON Lines of any total size. Lines execute in order, across elections too, and `timeout` applies to each
         group of lines. The stream continues after a `refused` line, `request_conflict`, `request_expired`
-        and `ledger_restored`. After any other
+        and `ledger_restored`. After a conflict with another principal's outbox entry, or any other
         error no further line is submitted: open a new stream from that line, with the same request IDs.
       parameters:
         - $ref: "#/components/parameters/Timeout"

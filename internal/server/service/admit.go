@@ -79,12 +79,14 @@ func (c *Call) RetainResponse(sizeBytes int) {
 }
 
 // submitAdmitted waits until the node has room for the cost of requests, and then submits them.
-func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+// It returns how many call.Matching permitted. Of the others, only the first gets a result.
+func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) int {
 	permittedCount, remainderCode := s.countPermittedRequests(call, requests)
-	for index := permittedCount; index < len(results); index++ {
-		results[index] = transaction.Result{Code: remainderCode}
+	if permittedCount < len(results) {
+		results[permittedCount] = transaction.Result{Code: remainderCode}
 	}
 	s.submitPermitted(call, requests[:permittedCount], results[:permittedCount], waitAccepted)
+	return permittedCount
 }
 
 func (s *Service) submitPermitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {

@@ -45,7 +45,7 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 	return codes
 }
 
-// countPermittedRequests applies call.Matching. It returns how many of requests may be submitted, and the result of the others.
+// countPermittedRequests applies call.Matching. It returns how many of requests may be submitted, and the result of the next one.
 func (s *Service) countPermittedRequests(call *Call, requests []transaction.Request) (int, transaction.ResultCode) {
 	// The search comes first, so that a copy which it stops claims nothing that the original has yet to send.
 	count, err := s.matchRequests(call, requests, nil)

@@ -53,9 +53,10 @@ func (g *Group) RemoveLines() {
 // of the stream's next group. The principal of call is fixed: a change of it stops the stream.
 func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answer func([]transaction.Write, transaction.Result, *Error)) *Error {
 	var results []transaction.Result
+	var isLastWithheld bool
 	if stopReason == nil {
 		s.authorizeGroup(call, group)
-		results = s.submitGroup(call, group)
+		results, isLastWithheld = s.submitGroup(call, group)
 	}
 	requests := group.requests
 	for _, failure := range group.failures {
@@ -70,7 +71,7 @@ func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answ
 			failure = stopReason
 		}
 		answer(writes, result, failure)
-		if stopReason == nil && failure != nil && stopsStream(failure) {
+		if stopReason == nil && (failure != nil && stopsStream(failure) || isLastWithheld && len(results) == 0) {
 			stopReason = errEarlierLine
 		}
 	}
@@ -121,8 +122,9 @@ func stopsStream(failure *Error) bool {
 }
 
 // submitGroup submits the valid lines before the first failure that stops the
-// stream, and returns their results.
-func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
+// stream, and returns their results. With isLastWithheld, they end at a line that call.Matching
+// did not permit. That stops the stream, since another copy of its outbox may still execute it.
+func (s *Service) submitGroup(call *Call, group *Group) (_ []transaction.Result, isLastWithheld bool) {
 	requestCount := 0
 	for _, failure := range group.failures {
 		if failure == nil {
@@ -132,9 +134,11 @@ func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 		}
 	}
 	if requestCount == 0 {
-		return nil
+		return nil, false
 	}
 	group.results = slices.Grow(group.results[:0], requestCount)[:requestCount]
-	s.submitAdmitted(call, group.requests[:requestCount], group.results, false)
-	return group.results
+	if permittedCount := s.submitAdmitted(call, group.requests[:requestCount], group.results, false); permittedCount < requestCount {
+		return group.results[:permittedCount+1], true
+	}
+	return group.results, false
 }

@@ -35,6 +35,8 @@ func init() {
 		"internal/server/service/request_claim.go", "&& !call.Matching.ClaimsIDs", "&& false")
 	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
+	register("stream-continues-after-copied-entry", "./tests", "TestConformanceOfTheOrderAfterACopiedEntry", "execution order of the entries",
+		"internal/server/service/stream.go", "\treturn stopReason\n", "\tif isLastWithheld {\n\t\treturn nil\n\t}\n\treturn stopReason\n")
 	register("backlog-is-only-claimed", "./tests", "TestConformanceOfTheSearchForABacklog", "header of a backlog",
 		"client/outbox_send.go", "entry.Sequence <= o.backlogSequence ||", "")
 	register("search-result-serves-any-principal", "./internal/server/service", "TestOpeningIsSearchedOnce", "of a second principal",
