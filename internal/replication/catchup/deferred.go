@@ -17,6 +17,7 @@ import (
 const (
 	recentStartPath = "/catchup/v1/recent-start"
 	chunkRangePath  = "/catchup/v1/chunk-range"
+	leafHashesPath  = "/catchup/v1/leaf-hashes"
 )
 
 // deferringPeer is a Peer that lets a receiver serve before it has the old chunks. Release 0.1.0 fails both calls.
@@ -25,6 +26,12 @@ type deferringPeer interface {
 	OpenRecentStart(ctx context.Context) (io.ReadCloser, error)
 	// OpenChunkRange streams a rangeHeader, and up to sizeBytes from offset in the sealed chunk that holds version.
 	OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error)
+}
+
+// hashingPeer is a Peer that serves a chunkstore.HashingArchive. Earlier releases fail the call.
+type hashingPeer interface {
+	// OpenLeafHashes streams the hash of each record of the sealed chunk that holds version.
+	OpenLeafHashes(ctx context.Context, version ledger.Version) (io.ReadCloser, error)
 }
 
 // rangeHeader is sent as little-endian integers.
@@ -60,6 +67,21 @@ func (c Client) OpenRecentStart(ctx context.Context) (io.ReadCloser, error) {
 // OpenChunkRange implements deferringPeer.
 func (c Client) OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error) {
 	return c.openStream(ctx, fmt.Sprintf("%s?version=%d&offset=%d&size=%d", chunkRangePath, version, offset, sizeBytes))
+}
+
+// OpenLeafHashes implements hashingPeer.
+func (s *Source) OpenLeafHashes(_ context.Context, version ledger.Version) (io.ReadCloser, error) {
+	hashes, err := s.chunks.ReadLeafHashes(version)
+	if err != nil {
+		return nil, err
+	}
+	encoding, err := binary.Append(nil, binary.LittleEndian, hashes)
+	return newMemoryStream(encoding), err
+}
+
+// OpenLeafHashes implements hashingPeer.
+func (c Client) OpenLeafHashes(ctx context.Context, version ledger.Version) (io.ReadCloser, error) {
+	return c.openStream(ctx, fmt.Sprintf("%s?version=%d", leafHashesPath, version))
 }
 
 // readChunkRange fills buffer from the chunk of peer that holds version. It authenticates nothing, and each error is a peerError.
@@ -160,6 +182,28 @@ func (p *PeerChunks) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Se
 	chunk := peerChunk{p, version}
 	header, err := chunk.readRange(nil, 0)
 	return header.Name, io.NewSectionReader(chunk, 0, header.SizeBytes), err
+}
+
+// FindLeafHashes implements chunkstore.HashingArchive. It asks only the peer that answered last.
+func (p *PeerChunks) FindLeafHashes(name ledger.ChunkName) []ledger.Hash {
+	peers := p.listPeers()
+	if len(peers) == 0 {
+		return nil
+	}
+	peer, isHashing := peers[int(p.firstIndex.Load())%len(peers)].(hashingPeer)
+	if !isHashing {
+		return nil
+	}
+	stream, err := peer.OpenLeafHashes(p.ctx, name.FirstVersion)
+	if err != nil {
+		return nil
+	}
+	defer stream.Close()
+	hashes := make([]ledger.Hash, name.LastVersion-name.FirstVersion+1)
+	if binary.Read(stream, binary.LittleEndian, hashes) != nil {
+		return nil
+	}
+	return hashes
 }
 
 // ReportDamage implements chunkstore.Archive.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -121,6 +123,57 @@ func TestDeferredChunksOfAnotherHistoryAreNeverReturnedOrInstalled(t *testing.T)
 	_, err = node.chunks.ReadFrames(deferredVersion, 1)
 	require.NoError(t, err, "the next read asks the other peer")
 	require.NoError(t, CopyDeferredChunk(t.Context(), node.chunks, []Peer{forged, peer}, nil))
+}
+
+// newHashForgingHandler answers each request for leaf hashes with zeros.
+func newHashForgingHandler(handler http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	mux.HandleFunc(leafHashesPath, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write(make([]byte, ledger.BlockVersions*len(ledger.Hash{})))
+	})
+	return mux
+}
+
+func TestDeferredReadTransfersOnlyTheRecordsOfItsOwnChunk(t *testing.T) {
+	h, source, local := newDeferringFixture(t)
+	handler := NewHandler(local, func(error) {})
+	earlierRelease := http.NewServeMux()
+	earlierRelease.Handle("/", handler)
+	earlierRelease.Handle(leafHashesPath, http.NotFoundHandler())
+	const version = 2
+	own, _ := source.chunks.FindSealedChunk(version)
+	expected, err := source.chunks.ReadFrames(version, 1)
+	require.NoError(t, err)
+
+	readThrough := func(handler http.Handler) (otherRangeCount int64, _ error) {
+		var count atomic.Int64
+		peer := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			parameters := query{Values: request.URL.Query()}
+			name, _ := source.chunks.FindSealedChunk(ledger.Version(parameters.parseNumber("version")))
+			if name != own && parameters.Get("offset") == strconv.Itoa(ledger.GetChunkHeaderSize(name.FirstVersion)) {
+				count.Add(1)
+			}
+			handler.ServeHTTP(writer, request)
+		}))
+		node := h.newNode(t, 0)
+		require.NoError(t, node.runDeferring(local, local))
+		node.openSource()
+		node.chunks.SetArchive(NewPeerChunks(t.Context(), func() []Peer { return []Peer{peer} }))
+		actual, err := node.chunks.ReadFrames(version, 1)
+		if err == nil {
+			require.Equal(t, expected, actual)
+		}
+		return count.Load(), err
+	}
+	otherRangeCount, err := readThrough(handler)
+	require.NoError(t, err)
+	require.Zero(t, otherRangeCount, "reads of the frames of other chunks")
+	otherRangeCount, err = readThrough(earlierRelease)
+	require.NoError(t, err)
+	require.NotZero(t, otherRangeCount)
+	_, err = readThrough(newHashForgingHandler(handler))
+	require.ErrorContains(t, err, "Merkle tree")
 }
 
 func TestSourceLearnsOfDamageInAFileThatItSentUnverified(t *testing.T) {

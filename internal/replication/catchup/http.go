@@ -96,6 +96,11 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 			return deferring.OpenChunkRange(ctx, ledger.Version(numbers[0]), int64(numbers[1]), int64(numbers[2]))
 		})
 	}
+	if hashing, isHashing := source.(hashingPeer); isHashing {
+		addRoute(leafHashesPath, []string{"version"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
+			return hashing.OpenLeafHashes(ctx, ledger.Version(numbers[0]))
+		})
+	}
 	if holder, isHolder := source.(Holder); isHolder {
 		addRoute(holdingPath, []string{"first", "last", "read_bytes"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
 			return holder.OpenHolding(ctx, HoldingQuery{chunkstore.VersionRange{First: ledger.Version(numbers[0]), Last: ledger.Version(numbers[1])}, int64(numbers[2])})

@@ -69,6 +69,13 @@ func (r *chunkReader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.S
 	return name, io.NewSectionReader(chunk, 0, chunk.content.Size()), nil
 }
 
+func (r *chunkReader) FindLeafHashes(name ledger.ChunkName) []ledger.Hash {
+	if source, isHashing := r.listSources()[0].(chunkstore.HashingArchive); isHashing {
+		return source.FindLeafHashes(name)
+	}
+	return nil
+}
+
 func (r *chunkReader) ReportDamage(name ledger.ChunkName, err error) {
 	r.listSources()[0].ReportDamage(name, err)
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -162,24 +161,6 @@ func (v *chunkView) computeSummary() (*chunkSummary, error) {
 		err = v.appendAllLeaves(&summary.end)
 	}
 	return summary, err
-}
-
-// appendAllLeaves appends the records of the chunk, which are not authenticated.
-func (v *chunkView) appendAllLeaves(tree *ledger.Tree) error {
-	start := int64(ledger.GetChunkHeaderSize(v.name.FirstVersion))
-	sizeBytes := max(v.framesEnd-start, 0)
-	reader := ledger.NewFrameReader(io.NewSectionReader(v.file, start, sizeBytes), int(min(windowBytes, sizeBytes)))
-	for tree.GetSize() < v.lastVersion {
-		frame, err := reader.ReadFrame()
-		if errors.Is(err, io.EOF) {
-			err = fmt.Errorf("%w: frames end after version %d", ledger.ErrTruncated, tree.GetSize())
-		}
-		if err != nil {
-			return v.reportError(start+reader.GetOffset(), err)
-		}
-		tree.AppendLeaf(frame[ledger.FrameHeaderBytes:])
-	}
-	return nil
 }
 
 // getStartTree returns the authentic tree before the chunk. The caller must not modify it.

@@ -227,14 +227,19 @@ func (s *Store) ReadChunkRange(version ledger.Version, offset, sizeBytes int64) 
 	if offset < 0 || sizeBytes < 0 || sizeBytes > MaxRangeBytes {
 		return ChunkRange{}, fmt.Errorf("read %d bytes of a chunk from offset %d: expected 0 to %d bytes and no negative offset", sizeBytes, offset, MaxRangeBytes)
 	}
-	if _, isSealed := s.FindSealedChunk(version); version <= s.GetLastDeferredVersion() || !isSealed && version >= s.GetFirstLocalVersion() {
-		return ChunkRange{}, fmt.Errorf("sealed chunk with version %d is %w", version, ErrNotFound)
-	}
-	view, err := s.openView(version)
+	view, err := s.openViewForPeer(version)
 	if err != nil {
 		return ChunkRange{}, err
 	}
 	defer closeReadOnly(view.file)
 	content, err := view.readSection(min(offset, view.sizeBytes), int(max(min(sizeBytes, view.sizeBytes-offset), 0)))
 	return ChunkRange{Name: view.name, SizeBytes: view.sizeBytes, Content: content}, err
+}
+
+// openViewForPeer opens the sealed chunk that holds version, unless this node would itself have to ask a peer.
+func (s *Store) openViewForPeer(version ledger.Version) (*chunkView, error) {
+	if _, isSealed := s.FindSealedChunk(version); version <= s.GetLastDeferredVersion() || !isSealed && version >= s.GetFirstLocalVersion() {
+		return nil, fmt.Errorf("sealed chunk with version %d is %w", version, ErrNotFound)
+	}
+	return s.openView(version)
 }

@@ -24,6 +24,8 @@ func init() {
 		replaceText("storage/chunkstore/deferred.go", "s.writeStart(start, true)", "s.writeStart(start, false)"))
 	register("take-a-slow-link-for-a-stall", catchup, "TestSlowResponseIsNoStall", "peer sent nothing",
 		replaceText("replication/catchup/http_client.go", "buffer[:min(len(buffer), maxTimedReadBytes)]", "buffer"))
+	register("transfer-records-for-their-hashes", catchup, "TestDeferredReadTransfersOnlyTheRecordsOfItsOwnChunk", "frames of other chunks",
+		replaceText("storage/chunkstore/leaf_hashes.go", "if hashes == nil {", "if true {"))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
 		replaceText("storage/archive/pruner.go", "p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
 	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
