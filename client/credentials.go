@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,7 +83,7 @@ func LoadCredentials(directory string) (Options, error) {
 // handshake rereads the certificate, so it can be renewed in place for the same principal.
 // A Client with these Options also follows the changes of the CA file.
 func (f CredentialFiles) LoadOptions() (Options, error) {
-	contents := map[string]string{}
+	contents, rawContents := map[string]string{}, map[string][]byte{}
 	for _, path := range []string{f.Authority, f.Endpoints, f.LedgerID, f.Token} {
 		if path == "" {
 			continue
@@ -96,34 +95,47 @@ func (f CredentialFiles) LoadOptions() (Options, error) {
 		if err != nil {
 			return Options{}, fmt.Errorf("load credentials: %w", err)
 		}
+		rawContents[path] = content
 	}
 	options := Options{Endpoints: strings.Fields(contents[f.Endpoints]), LedgerID: contents[f.LedgerID], Token: contents[f.Token], TLSConfig: &tls.Config{}, MembersFile: f.Members}
 	if f.Authority != "" {
-		options.TLSConfig.RootCAs = x509.NewCertPool()
-		if !options.TLSConfig.RootCAs.AppendCertsFromPEM([]byte(contents[f.Authority])) {
-			return Options{}, fmt.Errorf("load credentials: %s holds no PEM certificate", f.Authority)
+		roots, err := parseAuthorities(f.Authority, rawContents[f.Authority])
+		if err != nil {
+			return Options{}, fmt.Errorf("load credentials: %w", err)
 		}
-		options.authority = newAuthorityFile(f.Authority, options.TLSConfig.RootCAs)
+		options.TLSConfig.RootCAs, options.authority = roots, newAuthorityFile(f.Authority, roots)
 	}
 	if f.Certificate == "" && f.Key == "" {
 		return options, nil
 	}
-	initial, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
+	initial, err := f.loadKeyPair(os.ReadFile)
 	if err != nil {
 		return Options{}, fmt.Errorf("load client certificate %q with key %q: %w", f.Certificate, f.Key, err)
 	}
 	var lastLoaded atomic.Pointer[tls.Certificate]
 	lastLoaded.Store(&initial)
 	options.TLSConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		certificatePEM, certificateErr := rereadFile(f.Certificate)
-		keyPEM, keyErr := rereadFile(f.Key)
 		// The two files do not match while they are being replaced.
-		if current, err := tls.X509KeyPair(certificatePEM, keyPEM); errors.Join(certificateErr, keyErr, err) == nil {
+		if current, err := f.loadKeyPair(rereadFile); err == nil {
 			lastLoaded.Store(&current)
 		}
 		return lastLoaded.Load(), nil
 	}
 	return options, nil
+}
+
+func (f CredentialFiles) loadKeyPair(readFile func(string) ([]byte, error)) (tls.Certificate, error) {
+	var contents [2][]byte
+	for index, path := range []string{f.Certificate, f.Key} {
+		content, err := readFile(path)
+		if err != nil {
+			return tls.Certificate{}, err
+		}
+		if contents[index], err = textfile.NormalizePEM(content); err != nil {
+			return tls.Certificate{}, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return tls.X509KeyPair(contents[0], contents[1])
 }
 
 // rereadFile reads only a regular file, since opening a named pipe again would block.

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ const authorityCheckInterval = time.Second
 
 var errServerUntrusted = errors.New("the server's certificate has expired, or its CA was removed")
 
-// authorityFile follows a file of trusted CAs. It keeps the previous ones while the file is unreadable or holds none.
+// authorityFile follows a file of trusted CAs. It keeps the previous ones while the file is unreadable, is damaged or holds none.
 type authorityFile struct {
 	path string
 	// initialRoots identifies the TLSConfig that LoadOptions returned. A caller's own RootCAs are never replaced.
@@ -35,6 +36,18 @@ func newAuthorityFile(path string, roots *x509.CertPool) *authorityFile {
 	return file
 }
 
+func parseAuthorities(path string, content []byte) (*x509.CertPool, error) {
+	content, err := textfile.NormalizePEM(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return roots, nil
+}
+
 func (f *authorityFile) reloadFile() {
 	f.readAt.Store(new(time.Now()))
 	f.mutex.Lock()
@@ -44,7 +57,7 @@ func (f *authorityFile) reloadFile() {
 		return
 	}
 	f.content = string(content)
-	if roots := x509.NewCertPool(); roots.AppendCertsFromPEM(textfile.NormalizeText(content)) && !roots.Equal(f.roots.Load()) {
+	if roots, err := parseAuthorities(f.path, content); err == nil && !roots.Equal(f.roots.Load()) {
 		f.roots.Store(roots)
 	}
 }

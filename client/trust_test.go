@@ -166,3 +166,52 @@ func TestNodeStatusSavesTheMembers(t *testing.T) {
 	c.Close()
 	require.ElementsMatch(t, []string{server.URL, added.URL}, options.ResolveEndpoints())
 }
+
+func TestPEMFilesLoseNoBlock(t *testing.T) {
+	authority := createAuthority(t)
+	pair, err := authority.IssueClientCertificate("gate", time.Hour)
+	require.NoError(t, err)
+	directory, issuer := t.TempDir(), string(authority.EncodeCertificates())
+	var expected Options
+	for index, convertText := range []func(string) string{
+		func(text string) string { return text },
+		func(text string) string { return "\ufeff" + text },
+		func(text string) string { return "\ufeff" + strings.TrimSpace(text) },
+		func(text string) string { return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00" },
+		func(text string) string {
+			return "# " + strings.ReplaceAll(issuer, "\n", "\n# ") + "\nsubject=a\n-----\n" + text
+		},
+		strings.TrimSpace,
+		strings.NewReplacer("\n", "\r\n").Replace,
+		strings.NewReplacer("\n", " \n\n  ").Replace,
+	} {
+		chain := []byte(convertText(string(pair.Certificate)) + convertText(issuer))
+		writeCredentialFile(t, directory, AuthorityFileName, chain)
+		writeCredentialFile(t, directory, CertificateFileName, chain)
+		writeCredentialFile(t, directory, KeyFileName, []byte(convertText(string(pair.Key))))
+		certificates, err := pki.ReadCertificates(filepath.Join(directory, AuthorityFileName))
+		require.NoError(t, err, "format %d", index)
+		require.Len(t, certificates, 2, "format %d", index)
+		options, err := LoadCredentials(directory)
+		require.NoError(t, err, "format %d", index)
+		if index == 0 {
+			expected = options
+		}
+		require.True(t, expected.TLSConfig.RootCAs.Equal(options.TLSConfig.RootCAs), "format %d", index)
+		require.True(t, expected.getRoots(0).Equal(options.TLSConfig.RootCAs), "reload of format %d", index)
+		presented, err := options.TLSConfig.GetClientCertificate(nil)
+		require.NoError(t, err)
+		require.Len(t, presented.Certificate, 2, "format %d", index)
+	}
+	withoutLine := strings.Join(slices.Delete(strings.Split(issuer, "\n"), 2, 3), "\n")
+	for _, damaged := range []string{issuer[1:], issuer[:200], issuer[200:], "#" + issuer, issuer[:100] + "!" + issuer[101:], withoutLine} {
+		for _, content := range []string{damaged + issuer, issuer + damaged} {
+			writeCredentialFile(t, directory, AuthorityFileName, []byte(content))
+			_, err := LoadCredentials(directory)
+			require.ErrorContains(t, err, "is damaged")
+			_, err = pki.ReadCertificates(filepath.Join(directory, AuthorityFileName))
+			require.ErrorContains(t, err, "is damaged")
+			require.Same(t, expected.TLSConfig.RootCAs, expected.getRoots(0))
+		}
+	}
+}

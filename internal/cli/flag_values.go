@@ -19,7 +19,7 @@ var (
 	singleValueFlagNames = []string{
 		"if-value", "if-transaction-id", "min", "max", "client-id", "request-number", "min-transaction-id", "as-of", "before", "after", "from", "to",
 		"prefix", "key-prefix", "start-after", "key-column", "value-column", "file", "checkpoint", "save-checkpoint", "child",
-		"archive", "ledger-id", "ca-file", "common-name", "pin-cert",
+		"archive", "ledger-id", "ca-file", "common-name", "pin-cert", "client-ca",
 	}
 	integerFlagTypes = []string{"int", "int64", "uint", "uint64"}
 	// leadingZerosPattern matches the start of what pflag reads as an octal number.

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,8 +45,25 @@ func pinCertificate(principal *client.Principal, certificate *x509.Certificate) 
 	return client.NewCertificateCredential(certificate)
 }
 
+// checkPinnedCertificate returns an error if the principal could not authenticate with certificates[0].
+func checkPinnedCertificate(certificates []*x509.Certificate, dropsCurrent bool) error {
+	switch pinned, now := certificates[0], time.Now(); {
+	case pki.IsNodeCertificate(pinned):
+		return errors.New("is a node's, which is no credential")
+	case now.After(pinned.NotAfter):
+		return fmt.Errorf("expired at %s", pinned.NotAfter.Format(time.RFC3339))
+	case dropsCurrent && now.Before(pinned.NotBefore):
+		return fmt.Errorf("is valid only from %s, so it needs --keep-current", pinned.NotBefore.Format(time.RFC3339))
+	case slices.ContainsFunc(certificates, func(other *x509.Certificate) bool {
+		return !bytes.Equal(other.RawSubjectPublicKeyInfo, pinned.RawSubjectPublicKeyInfo) && other.CheckSignatureFrom(pinned) == nil
+	}):
+		return errors.New("is the issuer of a later one in the file, but the client's certificate must be first")
+	}
+	return nil
+}
+
 // createCredential returns the credential to register, and its secrets if it is new.
-func (f *issueFlags) createCredential(command *cobra.Command, principal *client.Principal) (credential client.Credential, secrets provision.Credentials, err error) {
+func (f *issueFlags) createCredential(command *cobra.Command, principal *client.Principal, dropsCurrent bool) (credential client.Credential, secrets provision.Credentials, err error) {
 	switch changed := command.Flags().Changed; {
 	case changed("valid-days") && !f.createsCertificate:
 		return credential, secrets, newUsageError("--valid-days applies only to --certificate; a token is valid until it is rotated or revoked")
@@ -54,6 +73,9 @@ func (f *issueFlags) createCredential(command *cobra.Command, principal *client.
 		certificates, err := pki.ReadCertificates(f.pinnedPath)
 		if err != nil {
 			return credential, secrets, err
+		}
+		if err := checkPinnedCertificate(certificates, dropsCurrent); err != nil {
+			return credential, secrets, fmt.Errorf("--pin-cert %s: certificate %.200q %w; nothing was changed", f.pinnedPath, certificates[0].Subject, err)
 		}
 		return pinCertificate(principal, certificates[0]), secrets, nil
 	case !f.createsCertificate:
@@ -93,7 +115,7 @@ func (f *issueFlags) writeDirectory(flags *clientFlags, secrets provision.Creden
 //
 // Invariant: the current credentials stay valid until the new secret is in a directory or in the output.
 func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, printer *resultPrinter, principal client.Principal, dropsCurrent bool) error {
-	credential, secrets, err := f.createCredential(command, &principal)
+	credential, secrets, err := f.createCredential(command, &principal, dropsCurrent)
 	if err != nil {
 		return err
 	}

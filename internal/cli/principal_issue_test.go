@@ -10,11 +10,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/network/pki"
 )
 
 // functionWriter is an io.Writer.
@@ -92,4 +94,41 @@ func TestSecretIsKeptUnlessEveryNodeWouldRefuseTheChange(t *testing.T) {
 		_, err := os.Stat(filepath.Join(directory, client.TokenFileName))
 		require.Equal(t, test.isKept, err == nil, "%+v", test)
 	}
+}
+
+func writePEMFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "certificate.pem")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestRotationRefusesAnUnusableCertificate(t *testing.T) {
+	authority, _, err := pki.NewAuthority("test")
+	require.NoError(t, err)
+	getCertificate := func(pair pki.KeyPair, err error) string {
+		require.NoError(t, err)
+		return string(pair.Certificate)
+	}
+	issuer, valid := string(authority.EncodeCertificates()), getCertificate(authority.IssueClientCertificate("admin", time.Hour))
+	for expectedMessage, content := range map[string]string{
+		"expired at":             "\ufeff" + getCertificate(authority.IssueClientCertificate("admin", -time.Hour)) + issuer,
+		"is a node's":            getCertificate(authority.IssueNodeCertificate("ab12", 1, nil, time.Hour)),
+		"must be first":          issuer + valid,
+		"PEM block 1 is damaged": valid[1:] + issuer,
+	} {
+		initial, listCredentials := useMockPrincipal(t, http.StatusOK, mockCommitted)
+		status, stderr := runForDiagnostics("principal", "rotate", "admin", "--pin-cert", writePEMFile(t, content))
+		require.Equal(t, []client.Credential{initial}, listCredentials(), "the credentials changed: %s", expectedMessage)
+		require.Equal(t, exitFailure, status)
+		require.Contains(t, stderr, expectedMessage)
+	}
+}
+
+func TestSecondClientAuthorityFlagIsRefused(t *testing.T) {
+	authority, _, err := pki.NewAuthority("test")
+	require.NoError(t, err)
+	content := string(authority.EncodeCertificates())
+	status, stderr := runForDiagnostics("init", "--client-ca", writePEMFile(t, content), "--client-ca", writePEMFile(t, content))
+	require.Equal(t, exitUsage, status)
+	require.Contains(t, stderr, "takes one value")
 }

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ._files import read_text_file
+from ._pem import PEM_ENCODING
 from ._trust import AuthorityFile, KeyPair, create_tls_context
 
 
@@ -32,8 +33,8 @@ def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
     names = set(os.listdir(directory))
     path = Path(directory).absolute()
 
-    def read_file(name: str) -> str | None:
-        text = read_text_file(path / name).strip() if name in names else None
+    def read_file(name: str, encoding: str = "") -> str | None:
+        text = read_text_file(path / name, encoding).strip() if name in names else None
         if text == "":
             raise ValueError(f"{path / name} is empty")
         return text
@@ -41,12 +42,12 @@ def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
     if not names & {"ca.crt", "endpoints", "token", "client.crt"}:
         raise ValueError(f"{path} has none of the files ca.crt, endpoints, token and client.crt")
     try:
-        authority_pem = read_file("ca.crt")
+        authority_pem = read_file("ca.crt", PEM_ENCODING)
         create_context: Callable[[str | None], ssl.SSLContext] = create_tls_context
         if names & {"client.crt", "client.key"}:
             create_context = KeyPair(path).create_context
         context = create_context(authority_pem)
         authority = AuthorityFile(path / "ca.crt", authority_pem, context, create_context) if authority_pem else None
-    except OSError as error:
+    except (OSError, ValueError) as error:
         raise ValueError(f"load ca.crt, client.crt and client.key of {path}: {error}") from error
     return Credentials((read_file("endpoints") or "").split(), read_file("ledger_id"), read_file("token"), context, path / "discovered.json", authority)

@@ -11,13 +11,13 @@ if sys.platform != "win32":
 MAX_TEXT_FILE_BYTES = 1 << 20
 
 
-def read_text_file(path: Path) -> str:
-    """Accepts the byte order marks and UTF-16 that Windows programs write."""
+def read_text_file(path: Path, encoding: str = "") -> str:
+    """Without an encoding, accepts the byte order marks and UTF-16 that Windows programs write."""
     with path.open("rb") as file:
         content = file.read(MAX_TEXT_FILE_BYTES + 1)
     if len(content) > MAX_TEXT_FILE_BYTES:
         raise ValueError(f"{path} exceeds the limit of {MAX_TEXT_FILE_BYTES} bytes")
-    return content.decode("utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig", "replace")
+    return content.decode(encoding or ("utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"), "replace")
 
 
 def lock_file(descriptor: int) -> None:

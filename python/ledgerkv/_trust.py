@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from ._files import read_text_file
+from ._pem import PEM_ENCODING, split_pem_blocks
 
 # The longest time for which an open connection is used without a read of ca.crt.
 CHECK_INTERVAL_SECONDS = 1.0
@@ -21,7 +22,12 @@ def create_tls_context(authority_pem: str | None = None) -> ssl.SSLContext:
     if authority_pem is None:
         context.load_default_certs()
     else:
-        context.load_verify_locations(cadata=authority_pem.encode("ascii", "ignore").decode())
+        normalized = "".join(split_pem_blocks(authority_pem, "ca.crt"))
+        if "BEGIN TRUSTED CERTIFICATE" in normalized:
+            raise ValueError('ca.crt: a PEM block has the type "TRUSTED CERTIFICATE", expected CERTIFICATE; convert it with "openssl x509"')
+        if not normalized:
+            raise ValueError("ca.crt holds no PEM certificate")
+        context.load_verify_locations(cadata=normalized)
     return context
 
 
@@ -31,11 +37,19 @@ class KeyPair:
     def __init__(self, directory: Path) -> None:
         self._paths = (directory / "client.crt", directory / "client.key")
         self._content = self._read_files()
+        self._normalized = ""
+        self._needs_normalization = False
+        for path, text in zip(self._paths, self._content):
+            # OpenSSL itself accepts CRLF and a leading UTF-8 byte order mark.
+            readable_text = "\n" + text.lstrip("\xef\xbb\xbf").replace("\r\n", "\n") + "\n"
+            for block in split_pem_blocks(text, path.name):
+                self._normalized += block
+                self._needs_normalization |= "\n" + block not in readable_text
 
     def create_context(self, authority_pem: str | None) -> ssl.SSLContext:
         """Loads one pair into a context, and never a second: OpenSSL keeps a pair for each key type, and may present either."""
         with contextlib.suppress(OSError):
-            if self._is_unchanged():
+            if not self._needs_normalization and self._is_unchanged():
                 context = create_tls_context(authority_pem)
                 context.load_cert_chain(*self._paths)
                 if self._is_unchanged():
@@ -44,7 +58,7 @@ class KeyPair:
         # The ssl module loads a key only from a file. Only this user can enter the directory.
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / "client.pem"
-            path.write_bytes(self._content)
+            path.write_bytes(self._normalized.encode())
             context.load_cert_chain(path)
         return context
 
@@ -52,8 +66,8 @@ class KeyPair:
         """Reports False for a named pipe, since opening it again would block."""
         return all(path.is_file() for path in self._paths) and self._read_files() == self._content
 
-    def _read_files(self) -> bytes:
-        return b"\n".join(path.read_bytes() for path in self._paths)
+    def _read_files(self) -> list[str]:
+        return [path.read_bytes().decode(PEM_ENCODING) for path in self._paths]
 
 
 def _get_next_expiry(context: ssl.SSLContext) -> float:
@@ -73,7 +87,7 @@ class AuthorityFile:
         self._read_time = time.monotonic()
 
     def get_context(self, max_age_seconds: float) -> ssl.SSLContext:
-        """Keeps the previous CAs while the file is unreadable or holds none."""
+        """Keeps the previous CAs while the file is unreadable, is damaged or holds none."""
         previous_pem, context, expiry_time = self._state
         if time.monotonic() - self._read_time < max_age_seconds and time.time() <= expiry_time:
             return context
@@ -81,7 +95,7 @@ class AuthorityFile:
         candidates = [previous_pem]
         with contextlib.suppress(OSError, ValueError):
             if self._path.is_file():  # Opening a named pipe again would block.
-                candidates.insert(0, read_text_file(self._path).strip() or previous_pem)
+                candidates.insert(0, read_text_file(self._path, PEM_ENCODING).strip() or previous_pem)
         for authority_pem in candidates:
             if authority_pem == previous_pem and time.time() <= expiry_time:
                 break

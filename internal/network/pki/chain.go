@@ -26,6 +26,8 @@ type verification struct {
 	err      error
 	// validUntil is zero if only a change of material can change err.
 	validUntil time.Time
+	// outsideValidity holds the presented and trusted certificates that were not valid by the local clock, if err is set.
+	outsideValidity []*x509.Certificate
 }
 
 // NewClientChain returns a Chain that requires a client certificate from a CA of ca.crt or client-ca.crt.
@@ -47,6 +49,20 @@ func (c *Chain) Check() error {
 	return c.getVerification().err
 }
 
+// MayBeTrustedAt reports whether the last Check may have failed only because the local clock
+// differed from referenceTime, which is zero if it is unknown.
+func (c *Chain) MayBeTrustedAt(referenceTime time.Time) bool {
+	last := c.last.Load()
+	return last != nil && slices.ContainsFunc(last.outsideValidity, func(certificate *x509.Certificate) bool {
+		return referenceTime.IsZero() || IsValidAt(certificate, referenceTime)
+	})
+}
+
+// IsValidAt reports whether referenceTime is in the validity period of certificate.
+func IsValidAt(certificate *x509.Certificate, referenceTime time.Time) bool {
+	return !referenceTime.Before(certificate.NotBefore) && !referenceTime.After(certificate.NotAfter)
+}
+
 func (c *Chain) getVerification() *verification {
 	if last := c.last.Load(); c.isCurrent(last) {
 		return last
@@ -57,6 +73,9 @@ func (c *Chain) getVerification() *verification {
 		result.validUntil = getExpiry(verified)
 	} else {
 		for _, certificate := range slices.Concat(c.presented, result.material.authorities, result.material.clientAuthorities) {
+			if !IsValidAt(certificate, now) {
+				result.outsideValidity = append(result.outsideValidity, certificate)
+			}
 			if start := certificate.NotBefore; start.After(now) && (result.validUntil.IsZero() || start.Before(result.validUntil)) {
 				result.validUntil = start
 			}

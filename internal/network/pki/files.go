@@ -41,7 +41,14 @@ func CheckPrivateFile(path string) error {
 }
 
 func readFile(path string) ([]byte, error) {
-	return textfile.ReadLimited(path, maxFileBytes)
+	content, err := textfile.ReadLimited(path, maxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	if content, err = textfile.NormalizePEM(content); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return content, nil
 }
 
 func readKeyPair(certificatePath, keyPath string) (pair KeyPair, err error) {

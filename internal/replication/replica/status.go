@@ -31,6 +31,8 @@ type Status struct {
 	RelayID ledger.NodeID
 	// LeaderTimeout is the silence after which this node suspects a leader.
 	LeaderTimeout time.Duration
+	// MajorityTime is that of consensus.Node.GetMajorityTime, or zero if it is unknown.
+	MajorityTime time.Time
 	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
 	ClockOffset, LedgerTimeLead time.Duration
 	Rejoin                      cluster.RejoinState
@@ -61,6 +63,9 @@ func (r *Replica) GetStatus() Status {
 		Rejoin:         r.consensus.GetRejoiner().GetRejoinState(),
 	}
 	status.ClockOffset, status.LedgerTimeLead = r.consensus.CompareClocks(r.applied.Time)
+	if majorityTime, isKnown := r.consensus.GetMajorityTime(); isKnown {
+		status.MajorityTime = majorityTime.GetTime()
+	}
 	switch {
 	case status.Role == cluster.RoleRecovering:
 		status.Detail, status.RefusesForcedRejoin = r.consensus.GetRejoiner().DescribeRecovery(), r.consensus.GetRejoiner().LacksRestoredData()

@@ -11,8 +11,9 @@ import (
 )
 
 var (
-	errCertificateExpired   = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
-	errCertificateUntrusted = service.NewError(service.CodeUnavailable, "the CA of this connection's client certificate has expired or was removed; reconnect")
+	errCertificateExpired       = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
+	errCertificateUntrusted     = service.NewError(service.CodeUnavailable, "the CA of this connection's client certificate has expired or was removed; reconnect")
+	errAuthorityTimeUnconfirmed = service.NewError(service.CodeUnavailable, "a CA is not valid at this node's time, which no majority confirms; send the same request again to any node")
 )
 
 // clientCertificate is what the client of a connection presented. Its requests use it one at a time.
@@ -57,7 +58,7 @@ func (v certificateValidity) newEndSignal() (_ <-chan struct{}, stop func()) {
 }
 
 // readCertificate sets e.call.Credentials from the connection.
-func (e *exchange) readCertificate() *service.Error {
+func (e *exchange) readCertificate(clientService *service.Service) *service.Error {
 	connection, isTLS := e.Conn().(*tlsConnection)
 	if !isTLS {
 		return errNoCredential
@@ -80,7 +81,13 @@ func (e *exchange) readCertificate() *service.Error {
 	switch leaf, now := certificate.leaf, time.Now(); {
 	case pki.IsNodeCertificate(leaf):
 		return service.NewError(service.CodeUnauthenticated, "the client certificate is a node's, which is no credential")
-	case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
+	case !pki.IsValidAt(leaf, now):
+		if majorityTime := clientService.GetMajorityTime(); majorityTime.IsZero() || pki.IsValidAt(leaf, majorityTime) {
+			// The client may have a renewed certificate for its next connection.
+			e.SetConnectionClose()
+			return service.NewError(service.CodeUnavailable, "the client certificate is valid only from %s to %s, and no majority confirms this node's time %s; send the same request again to any node",
+				leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		}
 		return service.NewError(service.CodeUnauthenticated, "the client certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
 	}
 	e.call.Credentials[0].CertificateSHA256, e.certificate.expiresAt = certificate.hash, certificate.leaf.NotAfter
@@ -89,6 +96,19 @@ func (e *exchange) readCertificate() *service.Error {
 	}
 	certificate.accepted = e.certificate
 	return nil
+}
+
+// confirmCertificateRefusal returns failure, or a retryable error if only this node's clock may have made the common name no credential.
+func (e *exchange) confirmCertificateRefusal(clientService *service.Service, failure *service.Error) *service.Error {
+	if failure == nil || failure.Code != service.CodeUnauthenticated || e.call.Credentials[0].CertificateSHA256 == "" {
+		return failure
+	}
+	if connection, isTLS := e.Conn().(*tlsConnection); isTLS && connection.certificate.chain.MayBeTrustedAt(clientService.GetMajorityTime()) {
+		// The connection caches the failed verification, also after the clock is corrected.
+		e.SetConnectionClose()
+		return errAuthorityTimeUnconfirmed
+	}
+	return failure
 }
 
 // confirmCertificate fails if the certificate has stopped being a credential since it was accepted.

@@ -3,7 +3,12 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"io"
 	"net"
 	"net/http"
@@ -80,6 +85,40 @@ func TestChangeOfClientAuthoritiesAppliesToOpenConnections(t *testing.T) {
 	require.NotEqual(t, http.StatusOK, readStatusCode(t, delayed), "a body that follows the removal of the CA")
 	for _, connection := range streams {
 		require.Contains(t, requireClosed(t, connection), "has expired or was removed")
+	}
+}
+
+// createCertificateUntil returns a certificate with the common name gate, or a CA if issuer is nil.
+func createCertificateUntil(t *testing.T, expiresAt time.Time, issuer *tls.Certificate) tls.Certificate {
+	publicKey, key, err := ed25519.GenerateKey(rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "gate"}, NotBefore: time.Now().Add(-24 * time.Hour), NotAfter: expiresAt, BasicConstraintsValid: true}
+	if issuer == nil {
+		template.Subject.CommonName, template.IsCA, issuer = "CA", true, &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
+	require.NoError(t, err)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: template}
+}
+
+func TestCertificateRefusalIsFinalOnlyAtTheMajorityTime(t *testing.T) {
+	now := time.Now()
+	for name, lifetime := range map[string]time.Duration{"expired certificate": -time.Hour, "expired CA": time.Hour} {
+		authority := createCertificateUntil(t, now.Add(-lifetime), nil)
+		for majorityTime, expectedStatus := range map[time.Time]int{now: http.StatusUnauthorized, now.Add(-2 * time.Hour): http.StatusServiceUnavailable, {}: http.StatusServiceUnavailable} {
+			f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) {
+				options.GetMajorityTime = func() time.Time { return majorityTime }
+			})
+			f.applyRecord(access.Record{Name: "gate", Credentials: []access.Credential{{CommonName: "gate"}}})
+			content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Certificate[0]})
+			require.NoError(t, os.WriteFile(filepath.Join(f.nodeDirectory, pki.ClientAuthorityFileName), content, 0o600))
+			f.listener.identity.ReloadFiles()
+			config := f.options.TLSConfig.Clone()
+			config.Certificates = []tls.Certificate{createCertificateUntil(t, now.Add(lifetime), &authority)}
+			connection := tls.Client(f.dialServer(), config)
+			sendText(t, connection, "GET /v1/whoami HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			require.Equal(t, expectedStatus, readStatusCode(t, connection), "%s, majority time %s", name, majorityTime)
+		}
 	}
 }
 

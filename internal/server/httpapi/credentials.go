@@ -16,7 +16,7 @@ var (
 
 // readCredentials sets e.call.Credentials. A token takes precedence over the
 // connection's certificate, so that a gateway can act for several principals.
-func (e *exchange) readCredentials() *service.Error {
+func (e *exchange) readCredentials(clientService *service.Service) *service.Error {
 	if headers := e.Request.Header.PeekAll(fasthttp.HeaderAuthorization); len(headers) > 0 {
 		scheme, token, _ := bytes.Cut(headers[0], []byte(" "))
 		if token = bytes.TrimSpace(token); len(headers) > 1 || !bytes.EqualFold(scheme, []byte("Bearer")) || len(token) < access.MinTokenBytes {
@@ -25,5 +25,5 @@ func (e *exchange) readCredentials() *service.Error {
 		e.call.Credentials[0] = access.Credential{TokenSHA256: access.ComputeHash(token)}
 		return nil
 	}
-	return e.readCertificate()
+	return e.readCertificate(clientService)
 }

@@ -201,8 +201,8 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 // runHandler calls the route's handler, and withholds a response that the service did not authorize.
 func (s *Server) runHandler(e *exchange) *service.Error {
 	e.call.RestartTimeout(e.query.timeout)
-	e.call.CredentialFailure = e.readCredentials()
-	failure := s.service.Authorize(e.call, e.route.operation)
+	e.call.CredentialFailure = e.readCredentials(s.service)
+	failure := e.confirmCertificateRefusal(s.service, s.service.Authorize(e.call, e.route.operation))
 	if e.call.GetPrincipal() != nil {
 		e.markAuthenticated()
 		s.advertiseMembers(e)

@@ -165,6 +165,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Logger:             n.logger,
 		Principals:         n.security.principals,
 		GetLocalPrincipals: n.security.saved.getNewestTable,
+		GetMajorityTime:    func() time.Time { return n.getReplicaStatus().MajorityTime },
 	})
 	server := httpapi.NewServer(httpapi.Options{
 		Service:          clientService,

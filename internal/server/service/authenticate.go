@@ -13,6 +13,14 @@ const maxPrincipalsAge = 5 * time.Second
 
 var errUnknownCredential = NewError(CodeUnauthenticated, "the credential belongs to no principal: it was never issued, or has been revoked or replaced")
 
+// GetMajorityTime returns a recent time of the voters' majority, or zero if this node knows none.
+func (s *Service) GetMajorityTime() time.Time {
+	if s.getMajorityTime == nil {
+		return time.Now()
+	}
+	return s.getMajorityTime()
+}
+
 // findPrincipal returns the holder of the request's credentials in this node's table, or nil.
 func (s *Service) findPrincipal(call *Call) *access.Principal {
 	table := s.principals

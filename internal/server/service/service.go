@@ -29,7 +29,9 @@ type Options struct {
 	Principals *access.Table
 	// GetLocalPrincipals, unless nil, returns the table for ScopeLocal, which may be newer than Principals after a restart.
 	GetLocalPrincipals func() *access.Table
-	Logger             *slog.Logger
+	// GetMajorityTime implements Service.GetMajorityTime. If it is nil, the local clock is used.
+	GetMajorityTime func() time.Time
+	Logger          *slog.Logger
 }
 
 // Service executes clients' requests. It is safe for concurrent use.
@@ -45,6 +47,7 @@ type Service struct {
 	clientTags         []string
 	openings           openingIndex
 	getLocalPrincipals func() *access.Table
+	getMajorityTime    func() time.Time
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]
 	// supportsAdditions is set once cluster version 2 is known to be active.
@@ -64,6 +67,7 @@ func New(options Options) *Service {
 		clientTags:          listClientTags(options.Genesis),
 		principals:          options.Principals,
 		getLocalPrincipals:  options.GetLocalPrincipals,
+		getMajorityTime:     options.GetMajorityTime,
 		logger:              options.Logger,
 		principalChangeSlot: make(chan struct{}, 1),
 	}
