@@ -57,8 +57,8 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 		history                              objectstore.Bucket
 		acceptsLoss, acceptsEmpty, isRefused bool
 	}{
-		"empty mount point":         {progress: formatProgress(emptyPath, true), location: emptyPath + "/", isRefused: true},
-		"below a mount point":       {progress: formatProgress(absentPath, true), location: absentPath, isRefused: true},
+		"empty mount point":         {progress: formatProgress(emptyPath, true), location: emptyPath + "/", history: archiveBucket, isRefused: true},
+		"below a mount point":       {progress: formatProgress(absentPath, true), location: absentPath, history: archiveBucket, isRefused: true},
 		"below a symbolic link":     {progress: formatProgress(absentPath, true), location: filepath.Join(linkPath, "archive"), history: archiveBucket, isRefused: true},
 		"damaged progress file":     {progress: "{", location: emptyPath, history: archiveBucket, isRefused: true},
 		"accepted loss":             {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsLoss: true},

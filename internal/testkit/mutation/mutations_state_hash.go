@@ -13,7 +13,7 @@ func init() {
 		store, "TestRestoreRefusesEveryAlteredRow", "in chain but got nil")
 	register("copy-ignores-contradiction", replaceText("replication/cosign/confirm.go", "len(counted.listOtherStatements(statement)) > 0", "false"),
 		cosign, "TestCopiedFilesNeedAMajorityOrNoContradiction", "in chain but got nil")
-	register("copy-accepted-beside-confirmed-voter", replaceText("replication/cosign/confirm.go", "!errors.Is(received.err, ErrReplicaClosed)", "false"),
+	register("copy-accepted-beside-confirmed-voter", replaceText("replication/cosign/confirm.go", "errUnconfirmedCopy", "errNoHash"),
 		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "Not equal")
 	register("stalled-job-stays-pending", replaceText("replication/cosign/service.go", "stallDuration >= stallTimeout &&", "false && stallDuration >= stallTimeout &&"),
 		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "deadline exceeded")
