@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -42,18 +43,29 @@ func (c ReplacementCheck) HasChunkRecords(ctx context.Context, first ledger.Vers
 	})
 }
 
-// HasSnapshotFiles reports whether a peer has verified each of its snapshot files for whose name isRequired is true.
-func (c ReplacementCheck) HasSnapshotFiles(ctx context.Context, isRequired func(name string) bool) bool {
+// HasSnapshotFiles reports whether a peer has verified its copies of the deltas and bases in names. A peer whose inventory
+// lacks one of them must verify its oldest base and all later deltas, which give each of its states.
+func (c ReplacementCheck) HasSnapshotFiles(ctx context.Context, names []string) bool {
 	return c.hasPeer(ctx, func(peer Peer, inventory Inventory) bool {
 		files := slices.Clone(inventory.BaseFiles)
 		for _, delta := range inventory.selectDeltasAfter(inventory.BaseIndex) {
 			files = append(files, delta.File)
 		}
+		lacksName := slices.ContainsFunc(names, func(name string) bool {
+			return !slices.ContainsFunc(files, func(file File) bool { return file.getTopLevelName() == name })
+		})
 		return !slices.ContainsFunc(files, func(file File) bool {
+			isRequired := lacksName || slices.Contains(names, file.getTopLevelName())
 			// The peer verifies the whole file at any offset.
-			return isRequired(file.Name) && drainStream(peer.OpenSnapshotFile(ctx, c.NodeID, file.Name, file.SizeBytes)) != nil
+			return isRequired && drainStream(peer.OpenSnapshotFile(ctx, c.NodeID, file.Name, file.SizeBytes)) != nil
 		})
 	})
+}
+
+// getTopLevelName returns the name of the delta, or of the base that contains f.
+func (f File) getTopLevelName() string {
+	name, _, _ := strings.Cut(f.Name, "/")
+	return name
 }
 
 func isVersionArchived(ctx context.Context, peer Peer, version ledger.Version) bool {

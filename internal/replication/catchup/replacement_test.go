@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -40,11 +41,18 @@ func TestReplacementNeedsAnIntactBaseOfAPeer(t *testing.T) {
 	h := generateSmallHistory(t, 1, baseFlushCount+2)
 	peer := h.newNode(t, len(h.batches))
 	check := ReplacementCheck{NodeID: 2, Peers: []Peer{startServer(t, NewHandler(peer.openSource(), func(error) {}))}}
-	require.True(t, check.HasSnapshotFiles(t.Context(), func(string) bool { return true }), "an intact base")
 	inventory, err := check.Peers[0].GetInventory(t.Context(), check.NodeID)
 	require.NoError(t, err)
 	table := slices.MaxFunc(inventory.BaseFiles, func(left, right File) int { return cmp.Compare(left.SizeBytes, right.SizeBytes) })
+	baseNames, unlistedNames := []string{path.Dir(table.Name)}, []string{snapshot.FormatBaseName(inventory.BaseIndex + 1)}
+	var deltaNames []string
+	for _, delta := range inventory.selectDeltasAfter(inventory.BaseIndex) {
+		deltaNames = append(deltaNames, delta.Name)
+	}
+	require.True(t, check.HasSnapshotFiles(t.Context(), baseNames), "an intact base")
+	require.True(t, check.HasSnapshotFiles(t.Context(), unlistedNames), "an intact base and its deltas")
 	peer.flipByte(peer.getPath("snapshots", table.Name), table.SizeBytes/2)
-	require.False(t, check.HasSnapshotFiles(t.Context(), func(string) bool { return true }), "a damaged table counts")
-	require.True(t, check.HasSnapshotFiles(t.Context(), func(name string) bool { return path.Dir(name) == "." }), "the deltas are intact")
+	require.False(t, check.HasSnapshotFiles(t.Context(), baseNames), "a damaged table counts")
+	require.False(t, check.HasSnapshotFiles(t.Context(), unlistedNames), "a peer counts without a verified file")
+	require.True(t, check.HasSnapshotFiles(t.Context(), deltaNames), "the deltas are intact")
 }

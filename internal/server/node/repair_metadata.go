@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -58,6 +59,18 @@ func mayBeTransient(damaged map[string]error) bool {
 	return false
 }
 
+// omitPrunedChunks returns damaged without the chunks of the ledger that this node has pruned, but failed to remove.
+func (s *supervisor) omitPrunedChunks(damaged map[string]error) map[string]error {
+	directory := s.getDataPath(datadir.LedgerDirectoryName)
+	prunedVersion := chunkstore.ReadPrunedVersion(s.fileSystem, directory, s.config.Genesis)
+	required := maps.Clone(damaged)
+	maps.DeleteFunc(required, func(path string, _ error) bool {
+		name, _ := ledger.ParseChunkName(filepath.Base(path))
+		return filepath.Dir(path) == directory && name.IsSealed() && name.LastVersion <= prunedVersion
+	})
+	return required
+}
+
 // listUnreadableChunks returns the entries of damaged that may be intact, and false unless all of those are sealed chunks.
 func listUnreadableChunks(damaged map[string]error) (names []ledger.ChunkName, areAllSealed bool) {
 	for path, damage := range damaged {
@@ -86,8 +99,8 @@ func (s *supervisor) checkChunkCopies(ctx context.Context, names []ledger.ChunkN
 		return fmt.Errorf("the copies need %d free bytes, and the disk has %d", requiredBytes, freeBytes)
 	}
 	for _, name := range names {
-		if !catchup.HasVerifiedChunk(ctx, s.listPeers(0), name) {
-			return fmt.Errorf("no peer has verified a copy of chunk %s", name)
+		if !catchup.HasVerifiedChunk(ctx, s.listPeers(0), name) && (s.archive == nil || !s.archive.archiver.HasVerifiedChunk(ctx, name)) {
+			return fmt.Errorf("no peer has verified a copy of chunk %s, and no archived copy is verified", name)
 		}
 	}
 	return nil
@@ -104,10 +117,7 @@ func (s *supervisor) checkSnapshotCopies(ctx context.Context, damaged map[string
 		}
 	}
 	// The tables of a base differ between replicas, so one unreadable table requires the whole base.
-	if len(names) == 0 || s.newReplacementCheck().HasSnapshotFiles(ctx, func(fileName string) bool {
-		name, _, _ := strings.Cut(fileName, "/")
-		return slices.Contains(names, ".") || slices.Contains(names, name)
-	}) {
+	if len(names) == 0 || s.newReplacementCheck().HasSnapshotFiles(ctx, names) {
 		return nil
 	}
 	return fmt.Errorf("no peer has verified its copies of %d unreadable entries, such as %q", len(names), names[0])
@@ -130,21 +140,27 @@ func (s *supervisor) handleDamagedMetadata(ctx context.Context, cause error, pat
 	var err error
 	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
 		damaged := iofault.FindDamagedEntries(s.fileSystem, directory)
+		required := s.omitPrunedChunks(damaged)
+		areAllPruned := len(damaged) > 0 && len(required) == 0
 		// Only the ledger holds data that the store and the WAL lack. EIO may be an outage of every node.
-		needsSource := kind == kindChunk || mayBeTransient(damaged)
+		needsSource := kind == kindChunk && !areAllPruned || mayBeTransient(required)
 		var unreadableChunks []ledger.ChunkName
 		if kind == kindChunk {
 			var areAllSealed bool
-			if unreadableChunks, areAllSealed = listUnreadableChunks(damaged); !areAllSealed {
+			if unreadableChunks, areAllSealed = listUnreadableChunks(required); !areAllSealed {
 				s.waitUntilMetadataAnswers(ctx, directory) // The chunks may be intact, and the last copies.
 				return
 			}
 		}
-		if !s.waitForReplacementSource(ctx, path, kind, needsSource) {
+		if !s.waitForReplacementSource(ctx, path, kind, false) {
+			return
+		}
+		// After each refusal the replica reopens, because a peer with the same fault may need its other files.
+		if needsSource && (!s.hasReplacementSource(ctx, kind) || !s.hasChunkSource(ctx, path)) {
+			s.logger.Warn("keeping a directory with unreadable files", "directory", directory, "error", "no peer can supply a copy")
 			return
 		}
 		if err := errors.Join(s.checkChunkCopies(ctx, unreadableChunks), s.checkSnapshotCopies(ctx, damaged)); err != nil {
-			// The replica reopens, because a peer with the same fault may need its other files.
 			s.logger.Warn("keeping a directory with unreadable files", "directory", directory, "error", err)
 			return
 		}

@@ -136,3 +136,47 @@ func TestUnreadableMarkerKeepsTheReplicaClosed(t *testing.T) {
 		require.NoDirExists(t, s.getDataPath(datadir.StoreDirectoryName))
 	}
 }
+
+func TestUnreadableInodeOfAPrunedChunkNeedsNoCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		directory, markerTag     string
+		lastVersion              ledger.Version
+		isIncomplete, isReplaced bool
+	}{
+		"pruned":            {directory: "ledger", lastVersion: 2, isReplaced: true},
+		"after the marker":  {directory: "ledger", lastVersion: 3},
+		"detached":          {directory: "ledger.detached", lastVersion: 2},
+		"deferred tag":      {directory: "ledger", lastVersion: 2, markerTag: "deferred v1\n"},
+		"incomplete marker": {directory: "ledger", lastVersion: 2, isIncomplete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chunk := ledger.ChunkName{FirstVersion: test.lastVersion, LastVersion: test.lastVersion}
+			s, unreadablePath, intactPath := newSupervisorWithFailingInode(t, filepath.Join(test.directory, chunk.String()), syscall.EIO)
+			var start ledger.ChunkHeader
+			start.Tree.AppendLeaf(nil)
+			start.Tree.AppendLeaf(nil)
+			marker := append(start.AppendEncoding(nil, s.config.Genesis), test.markerTag...)
+			require.NoError(t, os.WriteFile(s.getDataPath("ledger"+ledger.PrunedMarkerSuffix), marker, 0o600))
+			if test.isIncomplete {
+				require.NoError(t, os.WriteFile(s.getDataPath("ledger"+ledger.IncompleteMarkerSuffix), marker, 0o600))
+			}
+			require.NoError(t, handleFailureWithTimeout(t, s, &fs.PathError{Op: "stat", Path: unreadablePath, Err: syscall.EIO}))
+			_, err := os.Stat(unreadablePath)
+			require.Equal(t, test.isReplaced, errors.Is(err, fs.ErrNotExist), "replacement of the directory")
+			require.FileExists(t, intactPath)
+		})
+	}
+}
+
+func TestReplicaReopensWhileNoPeerCanReplaceADamagedInode(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
+		s, damagedPath, _ := newSupervisorWithFailingInode(t, "ledger/"+ledger.ChunkName{FirstVersion: 1, LastVersion: 2}.String(), errno)
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*unreadableTimeout)
+			defer cancel()
+			require.NoError(t, s.handleFailure(ctx, &fs.PathError{Op: "stat", Path: damagedPath, Err: errno}))
+			require.NoError(t, ctx.Err(), "the replica stays closed")
+		})
+		require.FileExists(t, damagedPath)
+	}
+}

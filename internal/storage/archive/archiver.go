@@ -206,7 +206,7 @@ func (a *Archiver) GetStatus() Status {
 	}
 	if !a.lacksRecordsLocked() && !a.hasUnlistedLoss && len(a.listAlarmsLocked(alarmSnapshotRequired)) == 0 {
 		status.RestorableVersion = a.limitToAlarmsLocked(alarmConflict, a.lag.getArchivedVersion())
-		status.CoveredVersion = min(status.RestorableVersion, a.lag.getCoveredVersion())
+		status.CoveredVersion = a.lag.getCoveredVersion(status.RestorableVersion)
 	}
 	if tasks := slices.Sorted(maps.Keys(a.failures)); len(tasks) > 0 {
 		status.Failure = fmt.Sprintf("%s: %v", tasks[0], a.failures[tasks[0]])
@@ -242,6 +242,16 @@ func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
 		return !a.hasOtherHistory.Load() && version >= a.options.Genesis.GetID().Version
 	}
 	return reader
+}
+
+// HasVerifiedChunk reads the archived copy of the sealed chunk name, and reports whether it matches a voter's attestation. It needs no open replica.
+func (a *Archiver) HasVerifiedChunk(ctx context.Context, name ledger.ChunkName) bool {
+	verifier, err := a.archive.LoadVerifier(ctx, a.options.Genesis)
+	if err != nil || a.hasOtherHistory.Load() {
+		return false
+	}
+	attestation, err := a.archive.findAttestation(ctx, verifier, name.FirstVersion)
+	return err == nil && attestation != nil && attestation.Name == name && a.archive.verifyChunk(ctx, attestation, a.options.NewThrottle(ctx, TransferPrune)) == nil
 }
 
 // session is the work for one open replica.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -46,9 +47,36 @@ func TestCoveredVersionSurvivesALongOutageInBoundedMemory(t *testing.T) {
 	const lastVersion = 50 * maxLagSampleCount
 	for version := ledger.Version(10); version <= lastVersion; version += 10 {
 		meter.addCheckpoint(checkpointRecord{version - 1, version, version})
-		require.EqualValues(t, 10, meter.getCoveredVersion())
+		require.EqualValues(t, 10, meter.getCoveredVersion(meter.getArchivedVersion()))
 		require.LessOrEqual(t, len(meter.checkpoints), maxLagSampleCount)
 	}
 	meter.setArchivedVersion(lastVersion, time.Now())
-	require.EqualValues(t, lastVersion, meter.getCoveredVersion())
+	require.EqualValues(t, lastVersion, meter.getCoveredVersion(meter.getArchivedVersion()))
+}
+
+func TestCoveredVersionNeedsACheckpointBeforeAConflict(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	node := c.nodes[0]
+	c.commitSigned(100)
+	require.NoError(t, node.Chunks.Sync())
+	require.NoError(t, node.runUntilIdle(node.archiveChunks))
+	require.NoError(t, node.archiveRecordsAtLag(testMaxLag))
+	require.EqualValues(t, len(c.frames), node.GetStatus().CoveredVersion)
+	last, _ := node.Chunks.FindSealedChunk(node.Chunks.GetLastSealedVersion())
+	_ = node.updateAlarm(alarmKey{alarmConflict, last.FirstVersion}, ErrDamaged)
+	require.Equal(t, last.FirstVersion-1, node.GetStatus().RestorableVersion)
+	require.Zero(t, node.GetStatus().CoveredVersion, "a checkpoint after the conflict counts")
+}
+
+func TestOnlyAnIntactArchivedChunkIsVerified(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(8)
+	node := c.nodes[0]
+	name, _ := node.Chunks.FindSealedChunk(1)
+	require.False(t, node.HasVerifiedChunk(t.Context(), name), "an absent object counts")
+	node.archiveAndPrune()
+	require.True(t, node.HasVerifiedChunk(t.Context(), name))
+	require.False(t, node.HasVerifiedChunk(t.Context(), ledger.ChunkName{FirstVersion: name.FirstVersion, LastVersion: name.LastVersion + 1}))
+	require.NoError(t, os.Truncate(c.getChunkPath(name), 200))
+	require.False(t, node.HasVerifiedChunk(t.Context(), name), "a damaged object counts")
 }

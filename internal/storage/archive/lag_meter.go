@@ -123,7 +123,7 @@ func (m *lagMeter) addCheckpoint(added checkpointRecord) {
 	if count := len(m.checkpoints); count > 0 && added.recordVersion <= m.checkpoints[count-1].recordVersion {
 		return
 	}
-	m.checkpoints = m.checkpoints[max(m.countArchivedCheckpointsLocked()-1, 0):]
+	m.checkpoints = m.checkpoints[max(m.countCheckpointsLocked(m.archivedVersion)-1, 0):]
 	if len(m.checkpoints) == maxLagSampleCount {
 		for index := range maxLagSampleCount / 2 {
 			m.checkpoints[index] = m.checkpoints[2*index]
@@ -133,15 +133,15 @@ func (m *lagMeter) addCheckpoint(added checkpointRecord) {
 	m.checkpoints = append(m.checkpoints, added)
 }
 
-func (m *lagMeter) countArchivedCheckpointsLocked() int {
-	return sort.Search(len(m.checkpoints), func(index int) bool { return m.checkpoints[index].recordVersion > m.archivedVersion })
+func (m *lagMeter) countCheckpointsLocked(lastVersion ledger.Version) int {
+	return sort.Search(len(m.checkpoints), func(index int) bool { return m.checkpoints[index].recordVersion > lastVersion })
 }
 
-// getCoveredVersion returns that of the newest recorded checkpoint that is archived, or 0.
-func (m *lagMeter) getCoveredVersion() ledger.Version {
+// getCoveredVersion returns that of the newest recorded checkpoint whose record is at or before lastVersion, or 0.
+func (m *lagMeter) getCoveredVersion(lastVersion ledger.Version) ledger.Version {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if count := m.countArchivedCheckpointsLocked(); count > 0 {
+	if count := m.countCheckpointsLocked(lastVersion); count > 0 {
 		return m.checkpoints[count-1].coveredVersion
 	}
 	return 0

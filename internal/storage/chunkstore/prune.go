@@ -1,11 +1,14 @@
 package chunkstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/ledger"
@@ -103,6 +106,22 @@ func (s *Store) writeStart(start *ledger.ChunkHeader, isDeferred bool) error {
 		return fmt.Errorf("record that the ledger starts at version %d: %w", start.GetFirstVersion(), err)
 	}
 	return nil
+}
+
+// ReadPrunedVersion returns the last version that the closed ledger in directory has pruned.
+// It returns 0 if chunks may be deferred, or if the marker is absent, unreadable or invalid.
+func ReadPrunedVersion(fileSystem vfs.FS, directory string, genesis *ledger.Genesis) ledger.Version {
+	if _, err := fileSystem.Stat(directory + ledger.IncompleteMarkerSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return 0
+	}
+	closed, path := &Store{fs: fileSystem, genesis: genesis}, directory+ledger.PrunedMarkerSuffix
+	if content, err := closed.readMarkerFile(path); err != nil || bytes.HasSuffix(content, []byte(deferredTag)) {
+		return 0
+	}
+	if start, isValid, _ := closed.readStartMarker(path); isValid {
+		return start.GetFirstVersion() - 1
+	}
+	return 0
 }
 
 // recoverStart finds the first local version. names starts with the oldest chunk.

@@ -28,7 +28,9 @@ func init() {
 	register("audit-passes-gap-in-increments", "storage/archive", resumeTest, "an audit ignores the gap",
 		replaceText("storage/archive/audit_increments.go", " && from < tail.resumeVersion", " && false"))
 	register("unsigned-tail-is-restorable", "storage/archive", "TestCoveredVersionExcludesUnsignedTransactions", "an unsigned transaction is covered",
-		replaceText("storage/archive/archiver.go", "a.lag.getCoveredVersion()", "a.lag.getArchivedVersion()"))
+		replaceText("storage/archive/archiver.go", "a.lag.getCoveredVersion(status.RestorableVersion)", "status.RestorableVersion"))
+	register("damaged-checkpoint-is-restorable", "storage/archive", "TestCoveredVersionNeedsACheckpointBeforeAConflict", "a checkpoint after the conflict counts",
+		replaceText("storage/archive/archiver.go", "a.lag.getCoveredVersion(status.RestorableVersion)", "min(status.RestorableVersion, a.lag.getCoveredVersion(a.lag.getArchivedVersion()))"))
 	register("other-description-is-replaced", "storage/archive", "TestDescriptionOfAnotherLedgerOrFormatIsKept", "the location is used",
 		replaceText("storage/archive/location_check.go", "end.matchedVersion < s.options.Genesis.GetID().Version", "false"))
 	register("lost-root-counts-as-equal", "storage/archive", "TestAcceptedLossAddsNothingToAnotherHistory", "another history is extended",
