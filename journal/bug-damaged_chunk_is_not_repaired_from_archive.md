@@ -17,3 +17,4 @@ The order is: peers with a local file, the archive, the other peers. So a hung a
 **Cost.** With an archive, a repair sends one more request per peer and chunk.
 
 **Limits.** A peer of an earlier release does not say what it has pruned, so its hung archive can cost 5 s. A node that needs the chunk in order to open waits while no source has it.
+Since [a later fix](bug-repair_installs_chunks_of_other_history.md), its own archive is no source for such a node after a restart.

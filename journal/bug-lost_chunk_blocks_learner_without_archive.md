@@ -8,6 +8,7 @@ Case: `lost_chunk_blocks_learner_without_archive`. A model developer reproduced 
 
 **Fix.** If no peer supplies the frames, a node with a new store appends the next chunk file that a peer has, and resumes. The skipped versions become missing files, with the same alarm and repair as on the peers.
 It skips nothing while a peer has been silent for less than 30 s, runs an earlier release, or has pruned the version.
+That rule [lost data](bug-transient_read_error_makes_replacement_skip_chunks.md), and was replaced.
 
 **Failed attempt.** The first version copied only chunks that a peer could authenticate. A lost chunk prevents that for some blocks of its neighbours, so the new node returned 32 of 40 histories, and its peers 38.
 It now also copies a well-formed file that no peer can authenticate as a whole. Each read authenticates its own block.

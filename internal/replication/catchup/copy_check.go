@@ -61,6 +61,10 @@ func (m *memberCopies) hasVerified(version ledger.Version) bool {
 	return slices.ContainsFunc(m.Verified, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
 }
 
+func (m *memberCopies) hasWellFormed(version ledger.Version) bool {
+	return slices.ContainsFunc(m.WellFormed, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
+}
+
 func (m *memberCopies) isEarlierRelease() bool {
 	return errors.Is(m.err, errEarlierRelease)
 }
@@ -225,6 +229,7 @@ func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, vers
 		for _, held := range step.Verified {
 			member.Verified = chunkstore.AppendVersionRange(member.Verified, held)
 		}
+		member.WellFormed = append(member.WellFormed, step.WellFormed...)
 		query.Versions.First, query.ReadBytes = step.LastExaminedVersion+1, query.ReadBytes+step.ReadBytes
 		if member.err = ctx.Err(); member.err == nil && c.WaitForBytes != nil {
 			member.err = c.WaitForBytes(ctx, int(step.ReadBytes))
@@ -245,19 +250,24 @@ func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopie
 		for index := 0; member != nil && index < len(member.Verified); index++ {
 			starts = append(starts, member.Verified[index].First, member.Verified[index].Last+1)
 		}
+		for index := 0; member != nil && index < len(member.WellFormed); index++ {
+			starts = append(starts, member.WellFormed[index].First, member.WellFormed[index].Last+1)
+		}
 	}
 	starts = slices.DeleteFunc(starts, func(start ledger.Version) bool { return start < versions.First || start > versions.Last+1 })
 	slices.Sort(starts)
 	starts = slices.Compact(starts)
 	for index := 0; index+1 < len(starts); index++ {
 		short, mayExist := shortfall{VersionRange: chunkstore.VersionRange{First: starts[index], Last: starts[index+1] - 1}}, false
+		// A file that leaving cannot authenticate as a whole still has readable records. Only such a file is replaced by others of its kind.
+		isWellFormed := leaving != nil && leaving.hasWellFormed(short.First)
 		for _, member := range staying {
-			if mayExist = mayExist || member.err != nil; member.hasVerified(short.First) {
+			if mayExist = mayExist || member.err != nil; member.hasVerified(short.First) || isWellFormed && member.hasWellFormed(short.First) {
 				short.copyCount, mayExist = short.copyCount+1, true
 			}
 		}
 		if leaving != nil && leaving.err == nil {
-			mayExist = leaving.hasVerified(short.First)
+			mayExist = leaving.hasVerified(short.First) || isWellFormed
 		} else if leaving != nil {
 			// Only a member that gave no answer at all counts as a lost disk.
 			mayExist = mayExist || !leaving.isSilent()

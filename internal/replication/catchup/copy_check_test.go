@@ -66,6 +66,21 @@ func TestOnlyAuthenticatedBytesCountAsACopy(t *testing.T) {
 	}
 }
 
+func TestRemovalKeepsAFileThatALostChunkAuthenticates(t *testing.T) {
+	f := newCopyFixture(t)
+	for _, node := range f.nodes[:2] {
+		for _, name := range f.sealed[1:5] {
+			require.NoError(t, node.options.FS.Remove(node.getPath("ledger", name.String())))
+		}
+	}
+	require.Error(t, f.nodes[1].chunks.VerifyChunk(f.sealed[0].FirstVersion, nil))
+	removal := CopyCheck{Members: f.holders[:1], Leaving: f.holders[1], RequiredCount: 1, FirstAvailableVersion: 1}
+	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+
+	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[0].String()), 1000)
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "only the leaving member has an undamaged file")
+}
+
 func TestPrunedChunkCountsOnlyAfterAReadOfTheArchive(t *testing.T) {
 	f := newCopyFixture(t)
 	require.NoError(t, errors.Join(f.nodes[0].chunks.Prune(f.sealed[6].FirstVersion), f.nodes[1].chunks.Prune(f.sealed[2].FirstVersion)))

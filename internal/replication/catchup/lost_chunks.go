@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -16,7 +17,7 @@ import (
 // canSkipLostChunks reports whether a copy of frames has failed at the end of a ledger that may get a gap.
 // The store must be new: the root at its flush point could need a skipped chunk, and the replica would then not open.
 func (r *receiver) canSkipLostChunks() bool {
-	if r.HasArchive || r.Silences == nil || r.unservedVersion == 0 || r.committed == nil {
+	if r.HasArchive || r.unservedVersion == 0 || r.committed == nil {
 		return false
 	}
 	_, _, hasRoot := r.committed.GetDurableRoot()
@@ -29,66 +30,32 @@ func (r *receiver) copyNextHeldChunk(ctx context.Context) error {
 	if err := r.chunks.Sync(); err != nil {
 		return err
 	}
-	first := r.chunks.GetLastSealedVersion() + 1
-	peers, err := r.listSurveyedPeers(ctx, first)
-	if err != nil {
+	if err := checkPeersAnswer(ctx, r.Peers); err != nil {
 		return err
 	}
-	for {
-		verifiedPeers, last, err := findVerifiedCopies(ctx, peers, first)
+	for first := r.chunks.GetLastSealedVersion() + 1; ; {
+		holders, missing, err := findFileHolders(ctx, r.Peers, first)
 		if err != nil {
 			return err
+		} else if len(holders) > 0 {
+			r.startStep("copying the chunk that starts at version %d", first)
+			return r.appendChunk(ctx, holders, first)
 		}
-		r.startStep("copying the chunk that starts at version %d", first)
-		if len(verifiedPeers) > 0 {
-			return r.appendChunk(ctx, verifiedPeers, first)
-		}
-		// A lost chunk prevents the authentication of some blocks of earlier ones, whose other blocks stay readable.
-		if err := r.appendChunk(ctx, peers, first); !errors.Is(err, ErrNoSource) {
-			return err
-		}
-		first = last + 1
+		first = missing.Last + 1
 	}
 }
 
-// listSurveyedPeers returns the peers that say which chunks they have. It returns ErrNoSource while another
-// peer or an archive may have version, since the promotion of a learner can remove the last holder.
-func (r *receiver) listSurveyedPeers(ctx context.Context, version ledger.Version) (peers []Peer, _ error) {
-	var holders []Holder
-	for _, peer := range r.Peers {
-		holder, _ := peer.(Holder) // A nil Holder is surveyed as an earlier release.
-		holders = append(holders, holder)
-	}
-	for index, member := range (&CopyCheck{Silences: r.Silences}).surveyMembers(ctx, holders, 0) {
-		switch {
-		case member.isAwaited, member.isEarlierRelease(), member.FirstVersion > version && !member.IsDeferred:
-			return nil, fmt.Errorf("%w: a peer or its archive may have version %d", ErrNoSource, version)
-		case member.err == nil:
-			peers = append(peers, r.Peers[index])
-		}
-	}
-	return peers, nil
-}
-
-// findVerifiedCopies returns the peers that authenticate the sealed chunk at first. No file of a peer starts after first and through last.
-func findVerifiedCopies(ctx context.Context, peers []Peer, first ledger.Version) (verifiedPeers []Peer, last ledger.Version, _ error) {
-	last, isSealed := math.MaxUint64, false
+// checkPeersAnswer keeps a paused peer from delaying the next Run by the long timeout of a verification.
+func checkPeersAnswer(ctx context.Context, peers []Peer) error {
 	for _, peer := range peers {
-		switch holding, err := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: first, Last: first}}); {
-		case err != nil:
-			return nil, 0, fmt.Errorf("%w: %w", ErrNoSource, newPeerError("%v", err))
-		case holding.FirstVersion > first:
-			last = min(last, holding.FirstVersion-1)
-		case holding.ChunkEndVersion >= first:
-			if last, isSealed = min(last, holding.ChunkEndVersion), true; len(holding.Verified) > 0 {
-				verifiedPeers = append(verifiedPeers, peer)
-			}
+		queryContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+		_, err := queryHolding(queryContext, peer, HoldingQuery{})
+		cancel()
+		if err != nil {
+			return fmt.Errorf("%w: a peer does not say which chunks it has: %s", ErrNoSource, err.Error())
 		}
 	}
-	if !isSealed {
-		return nil, 0, fmt.Errorf("%w: no peer has sealed version %d", ErrNoSource, first)
-	}
-	return verifiedPeers, last, nil
+	return nil
 }
 
 func (r *receiver) appendChunk(ctx context.Context, peers []Peer, first ledger.Version) error {
@@ -106,11 +73,11 @@ func (r *receiver) appendChunk(ctx context.Context, peers []Peer, first ledger.V
 // It returns ErrNoSource while any peer does not answer, because the end of the copy makes the node ready.
 func CopyDeferredChunkBeforeGap(ctx context.Context, chunks *chunkstore.Store, firstAvailable ledger.Version, peers []Peer, throttle pacing.Throttle) error {
 	for last := chunks.GetLastDeferredVersion(); last >= firstAvailable; {
-		holders, missingStart, err := findFileHolders(ctx, peers, last)
+		holders, missing, err := findFileHolders(ctx, peers, last)
 		if err != nil {
 			return err
 		} else if len(holders) == 0 {
-			last = missingStart - 1
+			last = missing.First - 1
 			continue
 		}
 		return tryPeers(ctx, holders, func(peer Peer) error {
@@ -130,23 +97,43 @@ func CopyDeferredChunkBeforeGap(ctx context.Context, chunks *chunkstore.Store, f
 	return chunks.MarkDeferredChunksMissing()
 }
 
-// findFileHolders returns the peers that may have a file with version, intact or not. If there is none, no peer has a file from missingStart through version.
-func findFileHolders(ctx context.Context, peers []Peer, version ledger.Version) (holders []Peer, missingStart ledger.Version, _ error) {
+// findFileHolders is the only rule by which a copy skips a chunk. It returns the peers that authenticate their sealed file with
+// version, or else those that have any such file, even an unreadable one. Without holders, every peer has stated that it has
+// no file with a version in missing. Anything else is ErrNoSource, because the end of a copy can remove the last holder.
+func findFileHolders(ctx context.Context, peers []Peer, version ledger.Version) (holders []Peer, missing chunkstore.VersionRange, _ error) {
+	var verifiedHolders []Peer
+	var detached []chunkstore.VersionRange
+	var absenceCount int
+	missing.Last = math.MaxUint64
 	for _, peer := range peers {
-		switch holding, queryErr := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: version, Last: version}}); {
+		holding, queryErr := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: version, Last: version}})
+		detached = append(detached, holding.Detached...)
+		switch {
 		case queryErr != nil:
-			return nil, 0, fmt.Errorf("%w: a peer may have version %d: %s", ErrNoSource, version, queryErr.Error())
+			return nil, missing, fmt.Errorf("%w: a peer may have version %d: %s", ErrNoSource, version, queryErr.Error())
 		case holding.FirstVersion > version && holding.IsDeferred:
+			missing.Last = min(missing.Last, holding.FirstVersion-1)
+			absenceCount++
+		case holding.ChunkEndVersion < version: // The peer has pruned version, or has not sealed it.
 		case holding.MissingStartVersion != 0 && holding.MissingStartVersion <= version:
-			missingStart = max(missingStart, holding.MissingStartVersion)
+			missing.First, missing.Last = max(missing.First, holding.MissingStartVersion), min(missing.Last, holding.ChunkEndVersion)
+			absenceCount++
+		case len(holding.Verified) > 0:
+			verifiedHolders = append(verifiedHolders, peer)
 		default:
 			holders = append(holders, peer)
 		}
 	}
-	if len(holders) == 0 && missingStart == 0 {
-		return nil, 0, fmt.Errorf("%w: every peer has deferred version %d", ErrNoSource, version)
+	if len(verifiedHolders) > 0 {
+		holders = verifiedHolders
 	}
-	return holders, missingStart, nil
+	isDetached := slices.ContainsFunc(detached, func(held chunkstore.VersionRange) bool {
+		return held.First <= missing.Last && missing.First <= held.Last
+	})
+	if len(holders) == 0 && (absenceCount < len(peers) || missing.First == 0 || isDetached) {
+		return nil, missing, fmt.Errorf("%w: version %d is pruned, unsealed or detached on a peer, or deferred on all", ErrNoSource, version)
+	}
+	return holders, missing, nil
 }
 
 // openUnauthenticatedChunk reads ranges, because a peer serves those without authenticating them.

@@ -2,14 +2,16 @@ package catchup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -21,9 +23,7 @@ func TestNewReplicaWithoutAnArchiveSkipsTheChunksThatNoPeerHas(t *testing.T) {
 			require.NoError(t, source.options.FS.Remove(source.getPath("ledger", sealed[index].String())))
 		}
 		node := h.newNode(t, 0)
-		options := node.getOptions(peer, peer)
-		options.Silences = &SilenceTracker{}
-		require.NoError(t, Run(t.Context(), options), "lost chunks %v", lostIndexes)
+		require.NoError(t, Run(t.Context(), node.getOptions(peer, peer)), "lost chunks %v", lostIndexes)
 		node.openFiles()
 		require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition())
 		require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"))
@@ -37,14 +37,50 @@ func TestChunkIsNotSkippedWhileASilentPeerIsAwaited(t *testing.T) {
 	silent := Client{PeerID: 2, StallTimeout: time.Minute, Get: func(context.Context, ledger.NodeID, string, http.Header) (*http.Response, error) {
 		return nil, errors.New("connection refused")
 	}}
-	options := h.newNode(t, 0).getOptions(peer, silent)
-	options.Silences = &SilenceTracker{}
-	options.Silences.recordSurvey(silent.PeerID, true, time.Now().Add(time.Hour))
-	require.ErrorIs(t, Run(t.Context(), options), ErrNoSource, "the silent peer may have the chunk")
+	node := h.newNode(t, 0)
+	require.ErrorIs(t, Run(t.Context(), node.getOptions(peer, silent)), ErrNoSource, "the silent peer may have the chunk")
+	require.NoError(t, Run(t.Context(), node.getOptions(peer)))
+}
 
-	options.Silences = &SilenceTracker{}
-	options.Silences.recordSurvey(silent.PeerID, true, time.Now().Add(-membership.SilentMemberTimeout))
-	require.NoError(t, Run(t.Context(), options))
+func TestNewReplicaSkipsNoDamagedChunk(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	source.flipByte(source.getPath("ledger", source.chunks.ListSealedChunks()[4].String()), 1000)
+	require.ErrorIs(t, Run(t.Context(), h.newNode(t, 0).getOptions(peer)), ErrNoSource, "the damaged file has intact records")
+}
+
+// fixedHolder answers every query with holding.
+type fixedHolder struct {
+	Peer
+	holding chunkstore.Holding
+}
+
+func (h fixedHolder) OpenHolding(_ context.Context, query HoldingQuery) (io.ReadCloser, error) {
+	h.holding.LastExaminedVersion = query.Versions.Last
+	encoding, err := json.Marshal(h.holding)
+	return newMemoryStream(encoding), err
+}
+
+func TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped(t *testing.T) {
+	lacking := fixedHolder{holding: chunkstore.Holding{FirstVersion: 1, MissingStartVersion: 10, ChunkEndVersion: 49}}
+	for name, test := range map[string]struct {
+		holding  chunkstore.Holding
+		expected chunkstore.VersionRange
+	}{
+		"shorter run": {chunkstore.Holding{FirstVersion: 1, MissingStartVersion: 20, ChunkEndVersion: 29}, chunkstore.VersionRange{First: 20, Last: 29}},
+		"deferred":    {chunkstore.Holding{FirstVersion: 40, IsDeferred: true}, chunkstore.VersionRange{First: 10, Last: 39}},
+		"pruned":      {holding: chunkstore.Holding{FirstVersion: 40}},
+		"unsealed":    {holding: chunkstore.Holding{FirstVersion: 1, Verified: []chunkstore.VersionRange{{First: 20, Last: 25}}}},
+		"detached":    {holding: chunkstore.Holding{FirstVersion: 60, IsDeferred: true, Detached: []chunkstore.VersionRange{{First: 30, Last: 39}}}},
+	} {
+		holders, missing, err := findFileHolders(t.Context(), []Peer{lacking, fixedHolder{holding: test.holding}}, 20)
+		require.Empty(t, holders, name)
+		if test.expected.First == 0 {
+			require.ErrorIs(t, err, ErrNoSource, "a copy may exist: %s", name)
+		} else {
+			require.NoError(t, err, name)
+			require.Equal(t, test.expected, missing, name)
+		}
+	}
 }
 
 // copyChunksAcrossGaps returns the first error of a deferred copy without an archive.

@@ -52,8 +52,6 @@ type Options struct {
 	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
 	// chunks to CopyDeferredChunk, if that many peers have not deferred them.
 	MinChunkHolderCount int
-	// Silences, unless nil, lets a new replica without an archive skip the chunks that no peer has. It outlives a Run.
-	Silences *SilenceTracker
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.

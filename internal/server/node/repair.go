@@ -156,7 +156,6 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		NodeID:              s.config.NodeID,
 		RequiredIndex:       requiredIndex,
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
-		Silences:            &s.catchUpSilences,
 		HasArchive:          s.archive != nil,
 		Archive:             s.archive.getChunkSource(),
 		StoreDamaged:        s.repairs.needsRebuild(),

@@ -38,7 +38,6 @@ var irregularSnapshotPattern = regexp.MustCompile(`kind \d+ is not valid at vers
 type supervisor struct {
 	*Node
 	reopenBackoff, diskBackoff backoff
-	catchUpSilences            catchup.SilenceTracker
 }
 
 // superviseReplica keeps a replica open until ctx ends, or until an error that

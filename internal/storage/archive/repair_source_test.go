@@ -32,6 +32,9 @@ func TestArchiverSuppliesOnlyAttestedChunksForARepair(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, node.Chunks.ReplaceChunk(name.FirstVersion, bytes.NewReader(content)))
 
+	_, err = c.nodes[1].OpenChunk(t.Context(), name.FirstVersion)
+	require.Error(t, err, "the location may hold another history until this node has checked it")
+
 	c.flipByte(c.getChunkPath(name), 2000)
 	_, err = readChunk(name.FirstVersion)
 	require.ErrorIs(t, err, ErrDamaged, "the content differs from the attestation")

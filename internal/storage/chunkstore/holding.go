@@ -29,6 +29,8 @@ type Holding struct {
 	Verified            []VersionRange `json:"verified"`
 	LastExaminedVersion ledger.Version `json:"last_examined_version"`
 	ReadBytes           int64          `json:"read_bytes"`
+	// WellFormed lists the other examined chunks that have no damage of their own. A later chunk prevents their authentication.
+	WellFormed []VersionRange `json:"well_formed,omitempty"`
 	// ChunkEndVersion ends the last sealed chunk or run of missing files that was examined, or is 0.
 	ChunkEndVersion ledger.Version `json:"chunk_end_version,omitempty"`
 	// MissingStartVersion starts the last run of missing files that was examined, or is 0.
@@ -91,6 +93,8 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 		case isDamage(err):
 			if getMissingVersion(err) == name.FirstVersion {
 				holding.MissingStartVersion = name.FirstVersion
+			} else if damage, _ := errors.AsType[*DamageError](err); damage.FirstVersion > name.LastVersion {
+				holding.WellFormed = AppendVersionRange(holding.WellFormed, held)
 			}
 			reportDamage(err)
 		case err != nil:

@@ -38,8 +38,16 @@ func init() {
 		catchupPackage, "TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas", "no peer can supply")
 	register("lost-chunk-not-skipped", "replication/catchup/lost_chunks.go", "return !hasRoot", "return hasRoot",
 		catchupPackage, "TestNewReplicaWithoutAnArchiveSkipsTheChunksThatNoPeerHas", "no peer can supply")
-	register("chunk-of-silent-peer-skipped", "replication/catchup/lost_chunks.go", "member.isAwaited, ", "",
+	register("chunk-of-silent-peer-skipped", "replication/catchup/lost_chunks.go", "err := checkPeersAnswer(ctx, r.Peers); err != nil {\n\t\treturn err", "checkPeersAnswer(ctx, r.Peers) != nil {\nr.Peers = r.Peers[:1]",
 		catchupPackage, "TestChunkIsNotSkippedWhileASilentPeerIsAwaited", "the silent peer may have the chunk")
+	register("damaged-chunk-skipped", "replication/catchup/lost_chunks.go", "holders = append(holders, peer)", "missing.First, missing.Last = version, holding.ChunkEndVersion; absenceCount++",
+		catchupPackage, "TestNewReplicaSkipsNoDamagedChunk", "the damaged file has intact records")
+	register("chunk-skipped-without-every-statement", "replication/catchup/lost_chunks.go", "absenceCount < len(peers)", "absenceCount == 0",
+		catchupPackage, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist")
+	register("well-formed-file-discarded", "replication/catchup/copy_check.go", "leaving != nil && leaving.hasWellFormed(short.First)", "false",
+		catchupPackage, "TestRemovalKeepsAFileThatALostChunkAuthenticates", "only the leaving member has an undamaged file")
+	register("repair-source-unchecked-history", "storage/archive/repair_source.go", "!a.hasMatchedHistory.Load()", "false",
+		"./internal/storage/archive", "TestArchiverSuppliesOnlyAttestedChunksForARepair", "may hold another history")
 	register("repair-source-refuses-pruned-chunk", "replication/catchup/source.go", "first < s.chunks.GetFirstLocalVersion()", "false",
 		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "a peer serves a pruned chunk")
 	register("repair-source-order-ignored", "replication/catchup/chunk_sources.go", "holding.FirstVersion > first", "false",
@@ -52,7 +60,7 @@ func init() {
 		catchupPackage, "TestDeferredCopySkipsTheChunksThatNoPeerHas", "no peer can supply")
 	register("deferred-gap-for-damaged-file", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "true",
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "still authenticates earlier records")
-	register("deferred-gap-despite-silent-peer", "replication/catchup/lost_chunks.go", "case queryErr != nil:", "case queryErr != nil: case false:",
+	register("deferred-gap-despite-silent-peer", "replication/catchup/lost_chunks.go", "case queryErr != nil:", "case queryErr != nil: absenceCount++; case false:",
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "the silent peer may have the chunk")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > c.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
