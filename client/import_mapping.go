@@ -31,6 +31,8 @@ type ImportMapping struct {
 	RowAsJSON bool
 	// TrimSpace removes the white space around each cell.
 	TrimSpace bool
+	// OnSkippedLine, unless nil, receives each line above a CSV header that is skipped as a title or comment.
+	OnSkippedLine func(line int, text string) `json:"-"`
 }
 
 // Validate refuses an unknown Format, and ValueColumn together with RowAsJSON.
@@ -41,6 +43,6 @@ func (m ImportMapping) Validate() error {
 func (m ImportMapping) convertToOptions() importfile.Options {
 	return importfile.Options{
 		Format: importfile.Format(m.Format), Encoding: m.Encoding, Columns: m.Columns,
-		KeyColumn: m.KeyColumn, ValueColumn: m.ValueColumn, RowAsJSON: m.RowAsJSON, TrimSpace: m.TrimSpace,
+		KeyColumn: m.KeyColumn, ValueColumn: m.ValueColumn, RowAsJSON: m.RowAsJSON, TrimSpace: m.TrimSpace, OnSkippedLine: m.OnSkippedLine,
 	}
 }

@@ -71,6 +71,9 @@ make the exit status 1. It is 3 if only an earlier run knows whether rows were r
 			return err
 		}
 		defer input.Close()
+		mapping.OnSkippedLine = func(line int, text string) {
+			fmt.Fprintf(command.ErrOrStderr(), "line %d is above the header and is skipped as a title: %.80q\n", line, text)
+		}
 		if *dryRun {
 			printer := newResultPrinter(command.OutOrStdout(), true)
 			return printer.finishOutput(printImportRows(input, options, printer))

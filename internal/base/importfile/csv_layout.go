@@ -68,24 +68,36 @@ func splitLine(line []byte, separator rune) []string {
 }
 
 // checkTitles refuses a line above the header that could be a row. Sorting a
-// file moves its header between the rows, and those above it would be lost.
+// file moves its header between the rows, and those above it would be lost. It reports the lines that it accepts.
 func checkTitles(titles []byte, header []string, separator rune, options Options) error {
 	countFilledCells := func(cells []string) int {
 		return len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return trimCell(cell) == "" }))
 	}
 	columnCount, lines := countFilledCells(header), slices.Collect(bytes.Lines(titles))
 	keyIndex := slices.IndexFunc(header, func(column string) bool { return isNamed(column, options.getKeyColumn()) })
-	endsWithEmptyRow := len(lines) > 0 && !hasContent(splitLine(lines[len(lines)-1], separator))
-	for index, line := range lines {
-		cells := splitLine(line, separator)
-		if bytes.HasPrefix(line, []byte("# ")) || separatorLinePattern.Match(line) || len(cells) < columnCount {
-			continue
-		}
+	// A line with an odd number of quotes is the end of a cell.
+	endsWithEmptyRow := len(lines) > 0 && !hasContent(splitLine(lines[len(lines)-1], separator)) && bytes.Count(lines[len(lines)-1], []byte(`"`))%2 == 0
+	isRow := func(cells []string) bool {
 		hasKey := keyIndex >= 0 && keyIndex < len(cells) && trimCell(cells[keyIndex]) != ""
 		// A spreadsheet pads a title with empty cells. Only several words above an empty row differ from a key with an empty value.
 		isTitle := !hasKey || endsWithEmptyRow && strings.Contains(trimCell(cells[keyIndex]), " ")
-		if !isTitle || countFilledCells(cells) >= min(2, columnCount) {
-			return newLineError(index+1, fmt.Errorf("%s is above the header but has the form of a row; move the header to the top or, if this is a title, remove it or start it with \"# \"", formatColumns(cells)))
+		return len(cells) >= columnCount && (!isTitle || countFilledCells(cells) >= min(2, columnCount))
+	}
+	for index, line := range lines {
+		// A quoted cell can continue on later lines. Every line starts an attempt, so that a quote in a title hides no row.
+		record, _ := newCSVReader(bytes.NewReader(titles), separator).Read()
+		titles = titles[len(line):]
+		if len(bytes.TrimSpace(line)) == 0 || separatorLinePattern.Match(line) {
+			continue
+		}
+		lineCells := splitLine(line, separator)
+		for _, cells := range [][]string{record, lineCells} {
+			if !bytes.HasPrefix(line, []byte("# ")) && isRow(cells) {
+				return newLineError(index+1, fmt.Errorf("%s is above the header but has the form of a row; move the header to the top or, if this is a title, remove it or start it with \"# \"", formatColumns(cells)))
+			}
+		}
+		if options.OnSkippedLine != nil && hasContent(lineCells) {
+			options.OnSkippedLine(index+1, string(bytes.TrimSpace(line)))
 		}
 	}
 	return nil

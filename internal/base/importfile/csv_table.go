@@ -19,10 +19,13 @@ type csvTable struct {
 	// columns ends with a named column; spreadsheets pad rows with empty cells.
 	columns []string
 	object  []byte
+	// headerCandidates has an entry for each column in which a row holds the name of the key column.
+	// It is that row's line if the row could be the header, and otherwise 0.
+	headerCandidates map[int]int
 }
 
 func newCSVTable(header []string, options Options) (*csvTable, error) {
-	table := &csvTable{columns: trimColumns(header)}
+	table := &csvTable{columns: trimColumns(header), headerCandidates: map[int]int{}}
 	names := map[string]bool{}
 	for _, column := range header {
 		name := trimCell(column)
@@ -61,7 +64,39 @@ func fitCells(cells, columns []string) ([]string, error) {
 	return cells[:len(columns)], nil
 }
 
-func (t *csvTable) takeLastRow() (Row, error) { return Row{}, nil }
+// recordHeaderCandidate applies to RowAsJSON, where one cell identifies the header, so that a title or a row can be
+// taken for it. A name that repeats in its column is data. So is a row with a digit in its key and more digits than the header.
+func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
+	for index, cell := range cells {
+		if !isNamed(cell, t.options.getKeyColumn()) {
+			continue
+		}
+		_, isRepeated := t.headerCandidates[index]
+		t.headerCandidates[index] = line
+		if isRepeated || countDigits(cells[t.key]) > 0 && countDigits(cells...) > countDigits(t.columns...) {
+			t.headerCandidates[index] = 0
+		}
+	}
+}
+
+func countDigits(cells ...string) (digitCount int) {
+	for _, character := range strings.Join(cells, "") {
+		if unicode.IsDigit(character) {
+			digitCount++
+		}
+	}
+	return digitCount
+}
+
+func (t *csvTable) takeLastRow() (Row, error) {
+	for index := range t.columns {
+		if line := t.headerCandidates[index]; line != 0 {
+			return Row{}, newLineError(line, fmt.Errorf("both this line and the earlier %s name the column %q, so either could be the header; "+
+				"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", formatColumns(t.columns), t.options.getKeyColumn()))
+		}
+	}
+	return Row{}, nil
+}
 
 func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	cells, err := fitCells(cells, t.columns)
@@ -77,6 +112,9 @@ func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	row.Line = line
 	if t.options.RowAsJSON {
 		row.Value = t.encodeObject(cells)
+		if t.options.Columns == nil {
+			t.recordHeaderCandidate(line, cells)
+		}
 	}
 	return row, cmp.Or(err, checkKey(row.Key, cells))
 }

@@ -56,6 +56,8 @@ type Options struct {
 	RowAsJSON bool
 	// TrimSpace removes the white space around each cell.
 	TrimSpace bool
+	// OnSkippedLine, unless nil, receives each line above a CSV header that is skipped as a title or comment.
+	OnSkippedLine func(line int, text string)
 
 	// isTranscoded is set if a decoder converts the file to UTF-8.
 	isTranscoded bool

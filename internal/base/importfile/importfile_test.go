@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -174,6 +175,70 @@ func TestRandomTablesSurviveCSV(t *testing.T) {
 		require.NoError(t, err, "seed %d", seed)
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
+}
+
+func TestReorderedTableIsRefusedOrComplete(t *testing.T) {
+	parts := []string{"\n", "\r", "\r\n", `"`, " ", ",", ";", "a b", "key", "#"}
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		header := []string{"address", "owner", "note", "type"}[:1+random.IntN(4)]
+		keyIndex := random.IntN(len(header))
+		header[keyIndex] = "key"
+		records, expectedKeys := [][]string{header}, []string{}
+		for rowIndex := range 1 + random.IntN(4) {
+			cells := make([]string, len(header))
+			for range random.IntN(6) {
+				cells[random.IntN(len(cells))] += parts[random.IntN(len(parts))]
+			}
+			cells[keyIndex] = fmt.Sprintf("%c %d", 'a'+random.IntN(26), rowIndex)
+			records, expectedKeys = append(records, cells), append(expectedKeys, cells[keyIndex])
+		}
+		if seed%2 == 0 {
+			slices.SortFunc(records, slices.Compare)
+		} else {
+			random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+		}
+		var text bytes.Buffer
+		writer := csv.NewWriter(&text)
+		writer.Comma, writer.UseCRLF = rune(separators[random.IntN(len(separators))]), random.IntN(2) == 0
+		require.NoError(t, writer.WriteAll(records))
+		var skippedText string
+		rows, _, err := formatRows(strings.NewReader(text.String()), Options{RowAsJSON: true, OnSkippedLine: func(_ int, line string) { skippedText += line }})
+		if err != nil {
+			require.NotEqual(t, header, records[0], "seed %d: %v", seed, err)
+			continue
+		}
+		var actualKeys []string
+		for _, cells := range records[:slices.IndexFunc(records, func(cells []string) bool { return cells[keyIndex] == "key" })] {
+			if strings.HasPrefix(cells[0], "# ") && strings.Contains(skippedText, cells[keyIndex]) {
+				actualKeys = append(actualKeys, cells[keyIndex])
+			}
+		}
+		for _, row := range rows {
+			key, _, _ := strings.Cut(row, "=")
+			actualKeys = append(actualKeys, key)
+		}
+		require.ElementsMatch(t, expectedKeys, actualKeys, "keys of seed %d: %q", seed, &text)
+	}
+}
+
+func TestTitleThatNamesTheKeyColumnIsRefused(t *testing.T) {
+	options := Options{KeyColumn: "container", RowAsJSON: true}
+	for _, title := range []string{"Sorted by,Container\n", "# Sorted by,Container\n\n", "Container,list\n"} {
+		_, _, err := formatRows(strings.NewReader(title+"Container,Owner\nA1,x\n"), options)
+		require.ErrorContains(t, err, "either could be the header", title)
+	}
+	options.Columns = []string{"type", "container"}
+	_, _, err := formatRows(strings.NewReader("Container,a\nPallet,b\n"), options)
+	require.NoError(t, err)
+}
+
+func TestEverySkippedLineIsReported(t *testing.T) {
+	skippedLines := map[int]string{}
+	_, _, err := formatRows(strings.NewReader("sep=,\n# 1,x,\na,1\nb c,,\n,,\nkey,value,delete\nz,1,\n"),
+		Options{OnSkippedLine: func(line int, text string) { skippedLines[line] = text }})
+	require.NoError(t, err)
+	require.Equal(t, map[int]string{2: "# 1,x,", 3: "a,1", 4: "b c,,"}, skippedLines)
 }
 
 func TestQuotedCellsKeepEveryByte(t *testing.T) {

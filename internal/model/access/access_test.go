@@ -121,6 +121,19 @@ func TestUndecodableRecordCountsAsRevoked(t *testing.T) {
 	require.Nil(t, table.FindPrincipal(first.Credentials[0]))
 }
 
+func TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin(t *testing.T) {
+	admin := newRecord("admin", Grant{Rights: AllRights})
+	items := []transaction.Item{newItem(admin, 2), newItem(newRecord("manager", Grant{"a/", Admin}), 3), newItem(newRecord("second", Grant{Rights: AllRights}), 4)}
+	revision := transaction.Item{Key: []byte(revisionKey), ID: items[2].ID}
+	table := NewTable(admin)
+	require.NoError(t, table.ApplyItems(append(items, revision), 4))
+	for name, expected := range map[string][2]transaction.Item{"manager": {items[1], items[0]}, "second": {items[2], revision}} {
+		request, err := table.PlanChange(table.GetPrincipal("admin"), table.GetPrincipal(name), &Record{Name: name, Revoked: true})
+		require.NoError(t, err)
+		require.Equal(t, []transaction.Condition{newUnchangedCondition(expected[0]), newUnchangedCondition(expected[1])}, request.Conditions, "conditions for %s", name)
+	}
+}
+
 func TestPlanChangeRefusesUnsafeChanges(t *testing.T) {
 	admin, manager := newRecord("admin", Grant{Rights: AllRights}), newRecord("manager", Grant{"a/", Admin})
 	table := NewTable(admin)

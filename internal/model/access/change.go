@@ -25,7 +25,7 @@ func (p *Principal) CanManage(record *Record) bool {
 
 // PlanChange returns the transaction that replaces previous, which is nil for a
 // new name, with the valid record. Its conditions fail if previous is outdated,
-// or if any principal changes between this call and its execution.
+// or if a principal on which the change depends changes between this call and its execution.
 func (t *Table) PlanChange(caller, previous *Principal, record *Record) (transaction.Request, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -38,10 +38,12 @@ func (t *Table) PlanChange(caller, previous *Principal, record *Record) (transac
 		current.ID = previous.ID
 	}
 	request := newRecordRequest(record)
-	request.Conditions = []transaction.Condition{
-		newUnchangedCondition(current),
-		newUnchangedCondition(transaction.Item{Key: []byte(revisionKey), ID: t.revision.ID}),
+	dependency := transaction.Item{Key: []byte(revisionKey), ID: t.revision.ID}
+	if record.Revoked && previous != nil && !previous.allowsPrefix(Admin, "") {
+		// checkChangeLocked read only caller and previous. On a follower, t.revision is always outdated while the leader's clients change principals.
+		dependency = transaction.Item{Key: transaction.GetPrincipalKey(caller.Name), ID: caller.ID}
 	}
+	request.Conditions = []transaction.Condition{newUnchangedCondition(current), newUnchangedCondition(dependency)}
 	return request, nil
 }
 

@@ -26,12 +26,16 @@ const (
 	LargeMemory
 	// Overdraft lets one reservation grow beyond LargeMemory.
 	Overdraft
+	// PrincipalChanges lets the node send one change of a principal at a time, because they can conflict with one another.
+	PrincipalChanges
 	// SmallWrites counts the cost of the submissions in flight that are not bulk.
 	SmallWrites
 	// BulkWrites counts the cost of all other submissions in flight.
 	BulkWrites
 	// PeerRequests counts the requests that open a connection to every member.
 	PeerRequests
+	// ScanSessions counts the pages with as_of in progress, each of which holds a session of the history.Scanner.
+	ScanSessions
 	// RemoteReaders counts the reads from the archive or from a peer, which mostly wait for the network.
 	RemoteReaders
 	// Workers counts the requests that read local chunks, or decode or encode a large body.
@@ -45,6 +49,7 @@ var resourceNames = [resourceCount]string{
 	Streams: "streams", SmallMemory: "small_memory", LargeMemory: "large_memory", Overdraft: "overdraft", SmallWrites: "small_writes",
 	BulkWrites: "bulk_writes", RemoteReaders: "remote_readers", Workers: "workers", StoreReads: "store_reads",
 	LargeHeaders: "large_headers", Watchers: "watchers", MetricsResponses: "metrics_responses", PeerRequests: "peer_requests",
+	PrincipalChanges: "principal_changes", ScanSessions: "scan_sessions",
 }
 
 func (r Resource) String() string {
@@ -102,6 +107,8 @@ func ComputeLimits(memoryBytes, descriptorLimit, processorCount int) (Limits, er
 			Watchers:         watcherCount,
 			MetricsResponses: metricsResponseCount,
 			PeerRequests:     peerRequestCount,
+			PrincipalChanges: 1,
+			ScanSessions:     scanCount,
 			Streams:          max(connectionCount/16, 1),
 			SmallMemory:      memoryBytes / 48,
 			LargeMemory:      memoryBytes / 6,

@@ -53,6 +53,26 @@ func TestPrincipalLosesItsNewestLeaseToAnother(t *testing.T) {
 	}
 }
 
+func TestQueuedPrincipalChangesDoNotDelayAnotherPrincipal(t *testing.T) {
+	f := startSharedFixture(t, func(*testLimits) {})
+	release := f.exhaustResource(admission.PrincipalChanges)
+	const queuedCount = 8
+	for index := range queuedCount {
+		f.startRequestAs("first", "DELETE /v1/principals/absent")
+		f.waitForWaiters(admission.PrincipalChanges, index+1)
+	}
+	// In order of arrival, this waiter would block the second principal: it never releases its unit.
+	blocker := f.server.admission.AdmitConnection(nil)
+	defer blocker.Close()
+	blocker.StartRequest("first")
+	go func() { _ = blocker.Acquire(blocker, admission.PrincipalChanges, 1) }()
+	f.waitForWaiters(admission.PrincipalChanges, queuedCount+1)
+	second := f.startRequestAs("second", "DELETE /v1/principals/absent")
+	f.waitForWaiters(admission.PrincipalChanges, queuedCount+2)
+	release()
+	require.Equal(t, 404, second.receiveResponse().statusCode)
+}
+
 func TestMetricsWaitOnlyForTheirOwnResource(t *testing.T) {
 	f := startFixture(t)
 	f.exhaustResource(admission.LargeMemory)

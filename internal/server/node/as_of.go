@@ -70,6 +70,16 @@ func (s *ledgerService) ScanItemsAsOf(ctx context.Context, scan transaction.Scan
 	if err != nil {
 		return transaction.Page{}, err
 	}
+	return s.scanCommittedItems(ctx, current, scan, asOf)
+}
+
+// scanCommittedItems requires that asOf is committed, so that no client holds ScanSessions while it waits for a version.
+func (s *ledgerService) scanCommittedItems(ctx context.Context, current *instance, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error) {
+	client := admission.GetClient(ctx)
+	if err := client.Acquire(ctx, admission.ScanSessions, 1); err != nil {
+		return transaction.Page{}, err
+	}
+	defer client.Release(admission.ScanSessions, 1)
 	return current.scanner.ScanItems(ctx, history.Replica{
 		State:            guardedState{current, current.replica.GetStore()},
 		OpenSnapshot:     current.openReadSnapshot,

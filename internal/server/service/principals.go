@@ -6,6 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -140,16 +141,8 @@ func (s *Service) RevokePrincipal(call *Call, name string) (ledger.TransactionID
 // changePrincipal needs no request ID. A repeated request finds its record and
 // succeeds, and a delayed copy fails because it names the version that it replaces.
 func (s *Service) changePrincipal(call *Call, change *PrincipalChange) (id ledger.TransactionID, failure *Error) {
-	// Changes conflict with one another, so this node sends one at a time.
-	select {
-	case s.principalChangeSlot <- struct{}{}:
-		defer func() { <-s.principalChangeSlot }()
-	case <-call.Done():
-	}
+	call.detachTask()
 	for call.Err() == nil {
-		if failure := s.syncAdmin(call); failure != nil {
-			return id, failure
-		}
 		result, failure := s.attemptChange(call, change)
 		if failure != nil {
 			return id, failure
@@ -166,6 +159,14 @@ func (s *Service) changePrincipal(call *Call, change *PrincipalChange) (id ledge
 }
 
 func (s *Service) attemptChange(call *Call, change *PrincipalChange) (result transaction.Result, failure *Error) {
+	// Each attempt queues again, so that a change that keeps conflicting with those of other nodes delays no other principal.
+	if err := call.client.Acquire(call, admission.PrincipalChanges, 1); err != nil {
+		return result, convertRefusal(err)
+	}
+	defer call.client.Release(admission.PrincipalChanges, 1)
+	if failure := s.syncAdmin(call); failure != nil {
+		return result, failure
+	}
 	previous := s.principals.GetPrincipal(change.Name)
 	var previousID ledger.TransactionID
 	switch {

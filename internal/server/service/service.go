@@ -52,23 +52,20 @@ type Service struct {
 	principalsSyncedAt atomic.Pointer[time.Time]
 	// supportsAdditions is set once cluster version 2 is known to be active.
 	supportsAdditions atomic.Bool
-	// principalChangeSlot is a semaphore of one.
-	principalChangeSlot chan struct{}
 }
 
 // New returns a Service.
 func New(options Options) *Service {
 	return &Service{
-		backend:             options.Backend,
-		ledger:              options.Ledger,
-		members:             options.Members,
-		backups:             options.Backups,
-		genesis:             options.Genesis,
-		clientTags:          listClientTags(options.Genesis),
-		principals:          options.Principals,
-		getLocalPrincipals:  options.GetLocalPrincipals,
-		getMajorityTime:     options.GetMajorityTime,
-		logger:              options.Logger,
-		principalChangeSlot: make(chan struct{}, 1),
+		backend:            options.Backend,
+		ledger:             options.Ledger,
+		members:            options.Members,
+		backups:            options.Backups,
+		genesis:            options.Genesis,
+		clientTags:         listClientTags(options.Genesis),
+		principals:         options.Principals,
+		getLocalPrincipals: options.GetLocalPrincipals,
+		getMajorityTime:    options.GetMajorityTime,
+		logger:             options.Logger,
 	}
 }

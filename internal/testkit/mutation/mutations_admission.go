@@ -29,6 +29,12 @@ func init() {
 		"server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = (")
 	register("peer-requests-are-not-counted", "server/node", "TestRequestsToAllMembersAreAdmitted", "overloaded",
 		"server/node/admission.go", "client.Acquire(ctx, admission.PeerRequests, 1)", "client.Acquire(ctx, admission.PeerRequests, 0)")
+	register("principal-changes-are-not-counted", httpapi, "TestQueuedPrincipalChangesDoNotDelayAnotherPrincipal", "never satisfied",
+		"server/service/principals.go", "Acquire(call, admission.PrincipalChanges, 1)", "Acquire(call, admission.PrincipalChanges, 0)")
+	register("scan-sessions-are-not-counted", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
+		"server/node/as_of.go", "Acquire(ctx, admission.ScanSessions, 1)", "Acquire(ctx, admission.ScanSessions, 0)")
+	register("revocation-conflicts-with-every-change", "model/access", "TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin", "conditions for manager",
+		"model/access/change.go", "if record.Revoked && previous != nil", "if false && previous != nil")
 	register("redo-states-have-no-total", "server/history", "TestRedoStatesShareOneLimit", "result of the redo",
 		"server/history/redo_state.go", " || r.budget.redoBytes.Load() > limitBytes", "")
 	register("released-pages-are-not-counted", "base/host", "TestLimitExcludesUncountedPagesOnlyNearTheBudget", "limit after",

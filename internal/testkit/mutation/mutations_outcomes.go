@@ -84,7 +84,11 @@ func init() {
 	register("damaged-outbox-opens", "./client", "TestOutboxDropsOnlyAnUnsyncedTail", "An error is expected",
 		"client/outbox_salvage.go", "if !l.isLossAccepted() {", "if false {")
 	register("title-hides-empty-value", "./internal/base/importfile", "TestAmbiguousInputNamesItsCause", "An error is expected",
-		"internal/base/importfile/csv_layout.go", "if !isTitle ||", "if !isTitle && false ||")
+		"internal/base/importfile/csv_layout.go", "(!isTitle ||", "(!isTitle && false ||")
+	register("multiline-row-is-a-title", "./internal/base/importfile", "TestReorderedTableIsRefusedOrComplete", "keys of seed",
+		"internal/base/importfile/csv_layout.go", "{record, lineCells}", "{record[:0], lineCells}")
+	register("title-is-the-header", "./internal/base/importfile", "TestTitleThatNamesTheKeyColumnIsRefused", "An error is expected",
+		"internal/base/importfile/csv_table.go", "t.recordHeaderCandidate(line, cells)", "")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
 	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",
