@@ -21,6 +21,9 @@ const (
 	RejoinJoined RejoinState = "joined"
 )
 
+// ClosedReplicaErrorPrefix starts the Error of a RejoinUnreachable node that has answered, and that reopens its replica after a repair.
+const ClosedReplicaErrorPrefix = "replica is closed: "
+
 // RejoinPosition is the JSON form of a LogPosition.
 type RejoinPosition struct {
 	Term  ledger.Term `json:"term"`

@@ -160,7 +160,7 @@ func (m *testMember) receiveMessage(message testMessage) {
 		require.NoError(t, err)
 		m.node.rejoiner.HandleReport(message.senderID, report)
 	case cluster.LogRequestMessage:
-		// Only a closed replica answers.
+		// Package simulation tests the copy of a log.
 	case cluster.DetectorMessage:
 		decoded, err := detector.DecodeMessage(body)
 		require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +15,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The only log that reaches a minimum vote position may be that of a closed replica, which cannot campaign. Its last
+// The only log that reaches a minimum vote position may be that of a node that cannot win an election: a closed
+// replica, a learner, or a node that recovers, has resigned or reaches no majority. Its last
 // entries may be committed, so the position must stay. A node without a leader copies those entries instead.
 //
 // That is safe for the reason that a vote is: a log with a later end holds every committed entry of the node's own.
@@ -23,7 +25,7 @@ import (
 // minLogCopyRoundCount campaign timeouts let an open replica win an election first.
 const minLogCopyRoundCount = 3
 
-// LogRequest asks a closed replica whose log reaches MinEnd for the entries after AfterIndex.
+// LogRequest asks a node without a leader, whose log reaches MinEnd, for the entries after AfterIndex.
 type LogRequest struct {
 	MinEnd     cluster.LogPosition
 	AfterIndex cluster.LogIndex
@@ -76,7 +78,27 @@ func DecodeLogEntries(body []byte) (LogEntries, error) {
 
 // HandleLogRequest sends the next entries, if it has any. An error ends the Responder.
 func (r *Responder) HandleLogRequest(peerID ledger.NodeID, request LogRequest) error {
-	log, logEnd := r.log, r.disk.lastPosition
+	return r.disk.sendLogEntries(r.log, peerID, request)
+}
+
+// HandleLogRequest is Responder.HandleLogRequest for an open replica. It answers only if it has no leader.
+func (r *Rejoiner) HandleLogRequest(peerID ledger.NodeID, request LogRequest) error {
+	n := r.node
+	if n.DrainReady(); n.state.LeaderID != 0 {
+		return nil
+	}
+	if r.disk.writer.syncedPosition != r.disk.lastPosition {
+		return nil // The WAL does not show the end of the log yet. The request is repeated.
+	}
+	// The WAL may be truncated concurrently.
+	if err := r.disk.sendLogEntries(n.options.Log, peerID, request); !errors.Is(err, raft.ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, request LogRequest) error {
+	logEnd := d.lastPosition
 	firstIndex, _ := log.FirstIndex()
 	afterIndex := max(uint64(request.AfterIndex), firstIndex-1)
 	if logEnd.Compare(request.MinEnd) < 0 || afterIndex >= uint64(logEnd.Index) {
@@ -89,7 +111,7 @@ func (r *Responder) HandleLogRequest(peerID ledger.NodeID, request LogRequest) e
 	}
 	message, err := LogEntries{logEnd, &raftpb.Message{LogTerm: &term, Index: &afterIndex, Entries: entries}}.encode()
 	if err == nil {
-		r.disk.options.Network.Send(peerID, cluster.DataStream, message)
+		d.options.Network.Send(peerID, cluster.DataStream, message)
 	}
 	return err
 }
@@ -102,7 +124,7 @@ func (r *Rejoiner) requestLogEntries(peerID ledger.NodeID, afterIndex cluster.Lo
 	}
 }
 
-// HandleLogEntries appends a closed replica's entries, and asks for the next ones.
+// HandleLogEntries appends a peer's entries, and asks for the next ones.
 func (r *Rejoiner) HandleLogEntries(peerID ledger.NodeID, entries LogEntries) {
 	n, part := r.node, entries.part
 	if n.DrainReady(); n.raft == nil || n.state.LeaderID != 0 || !r.disk.isBelowMinVotePosition() || entries.logEnd.Compare(r.disk.lastPosition) <= 0 {
@@ -121,7 +143,8 @@ func (r *Rejoiner) HandleLogEntries(peerID ledger.NodeID, entries LogEntries) {
 		}
 	}
 	r.stepLocalAppend(term, &raftpb.Message{LogTerm: part.LogTerm, Index: part.Index, Entries: part.Entries})
-	if n.DrainReady(); r.disk.isBelowMinVotePosition() {
+	// If part starts after the end of this log, so does every later one.
+	if n.DrainReady(); r.disk.isBelowMinVotePosition() && r.disk.lastPosition.Index >= partEnd.Index {
 		r.requestLogEntries(peerID, partEnd.Index)
 	}
 }

@@ -31,7 +31,7 @@ func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) 
 	var behindIDs []ledger.NodeID
 	mayMajorityHoldCommit := false
 	for _, voterIDs := range voterSets {
-		var intactIDs []ledger.NodeID
+		var intactIDs, closedIDs []ledger.NodeID
 		var reasons strings.Builder
 		behindIDs = nil
 		for _, id := range voterIDs {
@@ -42,10 +42,19 @@ func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) 
 				}
 			case cluster.RejoinUnconfirmable:
 				fmt.Fprintf(&reasons, "; node %d does not count, because %s", id, node.Error)
+			case cluster.RejoinUnreachable:
+				if strings.HasPrefix(node.Error, cluster.ClosedReplicaErrorPrefix) {
+					closedIDs = append(closedIDs, id)
+					fmt.Fprintf(&reasons, "; node %d does not count yet, because its %s", id, node.Error)
+				}
 			default:
 			}
 		}
 		majority := cluster.GetMajority(len(voterIDs))
+		if len(intactIDs) < majority && len(intactIDs)+len(closedIDs) >= majority {
+			return fmt.Errorf("only nodes %v of the voters %v can be confirmed now, expected at least %d%s; repeat the command once nodes %v have reopened their replicas, or start more nodes",
+				intactIDs, voterIDs, majority, &reasons, closedIDs)
+		}
 		if len(intactIDs) < majority {
 			return fmt.Errorf("only nodes %v of the voters %v are reachable with an intact disk, expected at least %d%s; start more nodes, "+
 				"ask another node with --endpoints if this one is cut off, or use `ledgerkv recover` if they are permanently lost", intactIDs, voterIDs, majority, &reasons)

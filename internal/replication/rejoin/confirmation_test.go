@@ -18,6 +18,7 @@ func TestCheckConfirmation(t *testing.T) {
 	}
 	current, behind := newNode(cluster.RejoinWaiting, 9, 10, 10), newNode(cluster.RejoinWaiting, 5, 5, 5)
 	lost, down := newNode(cluster.RejoinDiskLost, 1, 1, 1), cluster.RejoinNode{State: cluster.RejoinUnreachable}
+	rebuilding := cluster.RejoinNode{State: cluster.RejoinUnreachable, Error: "replica is closed: catching up from peers"}
 	five, changing := [][]ledger.NodeID{{1, 2, 3, 4, 5}}, [][]ledger.NodeID{{1, 2, 3, 4}, {1, 2, 3, 4, 5}}
 	for name, testCase := range map[string]struct {
 		voterSets       [][]ledger.NodeID
@@ -35,6 +36,8 @@ func TestCheckConfirmation(t *testing.T) {
 		"majority of both voter sets":     {changing, []cluster.RejoinNode{current, behind, behind, current, down}, ""},
 		"both voter sets lack a commit":   {changing, []cluster.RejoinNode{current, behind, behind, behind, down}, "a disk was restored"},
 		"one node has dropped a tail":     {five, []cluster.RejoinNode{current, current, {State: cluster.RejoinUnconfirmable}, down, down}, "node 3 does not count"},
+		"a needed node rebuilds":          {five, []cluster.RejoinNode{current, current, rebuilding, down, down}, "repeat the command once nodes [3]"},
+		"no majority after a rebuild":     {five, []cluster.RejoinNode{current, rebuilding, down, down, down}, "ledgerkv recover"},
 		"majority of one voter set":       {changing, []cluster.RejoinNode{current, current, down, down, current}, "of the voters [1 2 3 4]"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,7 +32,8 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 		report, err := rejoin.DecodeReport(body)
 		return stage.NewEvent(func() { r.consensus.GetRejoiner().HandleReport(peerID, report) }), err
 	case cluster.LogRequestMessage:
-		return stage.NewEvent(func() {}), nil // An open replica campaigns instead.
+		request, err := consensus.DecodeLogRequest(body)
+		return func() error { return r.consensus.GetRejoiner().HandleLogRequest(peerID, request) }, err
 	case cluster.LogEntriesMessage:
 		entries, err := consensus.DecodeLogEntries(body)
 		return stage.NewEvent(func() { r.consensus.GetRejoiner().HandleLogEntries(peerID, entries) }), err

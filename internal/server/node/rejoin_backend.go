@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -138,8 +139,10 @@ func (b memberBackend) queryRejoinNode(ctx context.Context, id ledger.NodeID, qu
 
 func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery) (node rejoinReport, err error) {
 	current := b.instance.Load()
-	if current == nil {
-		return node, fmt.Errorf("replica is closed: %s", *b.unavailableReason.Load())
+	if current == nil && b.repairs.isDiverged.Load() {
+		return node, fmt.Errorf("node refuses service: %s", *b.unavailableReason.Load())
+	} else if current == nil {
+		return node, errors.New(cluster.ClosedReplicaErrorPrefix + *b.unavailableReason.Load())
 	}
 	if node.RejoinNode, err = b.confirmOwnDisk(ctx, current, query.confirmedStartID); node.State == cluster.RejoinJoined {
 		node.RunningCommit, node.Committed = node.Committed, cluster.RejoinPosition{}

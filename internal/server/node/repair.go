@@ -49,7 +49,7 @@ var errRebuildDue = errors.New("store is damaged")
 type repairState struct {
 	// sourceHandler is nil unless a replica is open and its store is trusted.
 	sourceHandler atomic.Pointer[http.Handler]
-	// storeDamage, until a rebuild, keeps the replica from leading or answering. It still votes.
+	// storeDamage, until a rebuild, keeps the replica from evaluating or answering. It still votes.
 	storeDamage atomic.Pointer[string]
 	// unconfirmedSourceID has the same effect until the voters confirm the files that were
 	// copied from that peer. It is 0 for several peers. unconfirmedMutex orders its writes.

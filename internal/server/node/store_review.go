@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -173,18 +174,24 @@ func (m *maintainer) canReachMajority(representedID ledger.NodeID) bool {
 	return absentCount == 0 || voteCount >= cluster.GetMajority(len(voterIDs))
 }
 
-// leadIfNobodyCan keeps an unconfirmed store from blocking all elections. Its node may
-// have the longest log of the only majority, whose other voters need that log to confirm the store.
+// leadIfNobodyCan keeps an unconfirmed or damaged store from blocking all elections. Its node may
+// have the longest log of the only majority, whose other voters need that log to confirm or replace the store.
+// As the leader it only replicates its log; see replica.DistrustStore.
 func (m *maintainer) leadIfNobodyCan(ctx context.Context) {
-	if m.repairs.unconfirmedSourceID.Load() == nil || m.repairs.needsRebuild() {
+	if m.repairs.checkStore() == nil {
 		return
 	}
 	for leaderSeenAt := time.Now(); timing.SleepUntilTick(ctx, pollInterval); {
 		if m.current.getStatus().LeaderID != 0 {
 			leaderSeenAt = time.Now()
 			m.current.postAction(m.current.replica.Resign)
-		} else if time.Since(leaderSeenAt) >= interimLeaderDelay {
+		} else if time.Since(leaderSeenAt) >= interimLeaderDelay && (!m.repairs.needsRebuild() || m.hasUndamagedPeer(ctx)) {
 			m.current.postAction(m.current.replica.CancelResignation)
 		}
 	}
+}
+
+// hasUndamagedPeer reports whether a peer could supply a rebuild once it has applied this node's log.
+func (m *maintainer) hasUndamagedPeer(ctx context.Context) bool {
+	return catchup.HasSource(ctx, m.listPeers(0), m.config.NodeID, 0)
 }

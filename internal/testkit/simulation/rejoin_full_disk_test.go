@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,63 @@ func TestPeersCopyTheLongestLogFromAClosedReplica(t *testing.T) {
 			}
 			require.True(t, c.RunUntilOrTimeout(WaitTimeout, func() bool { return c.GetLeader() != nil }), "no leader is elected")
 			commitWrites(c.WaitUntilReady(c.Nodes[1:]...), 1)
+			requireWriteSurvives(t, c, id)
+		})
+	}
+}
+
+func TestPeersCopyTheLongestLogFromALearner(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3})
+	nodeA, nodeB, nodeC := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	learner := addLearner(t, c, nodeA)
+	c.RunFor(time.Second)
+	loss := c.DropMessages(To(nodeB, nodeC), func(message *Message) bool {
+		return slices.ContainsFunc(message.Raft.GetEntries(), func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	})
+	learner.StartProcess()
+	c.RunUntil("the learner has logged its promotion", func() bool {
+		return slices.Contains(slices.Concat(learner.knownMembership.GetVoterSets()...), learner.ID)
+	})
+	c.RunFor(deliveryWindow)
+	rebootSite(c, nodeB, nodeC, learner)
+	loss.Remove()
+	requireNoLeader(t, c, nodeB, nodeC, learner)
+
+	require.NoError(t, nodeB.ConfirmDisks())
+	require.True(t, c.RunUntilOrTimeout(WaitTimeout, func() bool { return c.GetLeader() != nil }), "no leader is elected")
+	requireWriteSurvives(t, c, commitWrites(c.WaitUntilReady(nodeB, nodeC, learner), 1))
+}
+
+func TestPeersCopyTheLongestLogFromAPartlyConnectedNode(t *testing.T) {
+	t.Parallel()
+	for _, isRecovering := range []bool{false, true} {
+		t.Run(fmt.Sprint("recovering ", isRecovering), func(t *testing.T) {
+			c := startLedCluster(t, Config{})
+			nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
+			id := commitWrites(nodeA, 1)
+			campaigns := blockCampaigns(c, c.Nodes...)
+			extendLogAlone(c, nodeA)
+			nodeB.CutPower()
+			nodeC.CutPower()
+			c.RunUntil("node A has stepped down", func() bool { return nodeA.GetStatus().Role != cluster.RoleLeader })
+			if isRecovering {
+				nodeA.CutPower()
+				nodeA.StartProcess()
+			}
+			probes := c.DropMessages(From(nodeA), OfKind(cluster.ProbeMessage))
+			copies := c.DropMessages(OfKind(cluster.LogRequestMessage))
+			nodeB.StartProcess()
+			nodeC.StartProcess()
+			c.RunUntil("nodes B and C have rejoined", func() bool {
+				return nodeB.GetStatus().Rejoin == cluster.RejoinJoined && nodeC.GetStatus().Rejoin == cluster.RejoinJoined
+			})
+			cut := c.DropMessages(From(nodeA), To(nodeC, nodeD, nodeE))
+			for _, rule := range []*Rule{probes, copies, campaigns} {
+				rule.Remove()
+			}
+			require.True(t, c.RunUntilOrTimeout(WaitTimeout, func() bool { return c.GetLeader() != nil }), "no leader is elected")
+			cut.Remove()
 			requireWriteSurvives(t, c, id)
 		})
 	}
