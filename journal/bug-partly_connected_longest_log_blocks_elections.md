@@ -6,3 +6,4 @@
 - **Fix:** every replica without a leader [answers them](bug-learner_with_longest_log_blocks_elections.md), also during its own recovery query.
 - **Test:** `TestPeersCopyTheLongestLogFromAPartlyConnectedNode`, the mutation `elections/partly-connected-node-keeps-its-log`, and the case of this name.
 - **Wrong guess:** the first draft answered only on a node that cannot campaign, which does not cover this bug.
+- **Changed test:** in `TestNodeBelowMinVotePositionNeitherVotesNorCampaigns` the node now copied the log and reached its position. The test therefore also drops `LogEntriesMessage`, with the same assertions. `TestNodeBelowMinVotePositionLeadsOnceItHasCopiedTheLog` delivers them, and requires that the write survives.

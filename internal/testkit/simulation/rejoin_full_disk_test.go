@@ -80,7 +80,9 @@ func TestPeersCopyTheLongestLogFromAPartlyConnectedNode(t *testing.T) {
 			extendLogAlone(c, nodeA)
 			nodeB.CutPower()
 			nodeC.CutPower()
+			isolation := c.IsolateNodes(nodeA)
 			c.RunUntil("node A has stepped down", func() bool { return nodeA.GetStatus().Role != cluster.RoleLeader })
+			isolation.Remove()
 			if isRecovering {
 				nodeA.CutPower()
 				nodeA.StartProcess()

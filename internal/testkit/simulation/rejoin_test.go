@@ -51,7 +51,22 @@ func TestTwoOldDisksInTurnElectNoLeader(t *testing.T) {
 	requireWriteSurvives(t, c, id)
 }
 
-// The holders of the write answer probes, but take no part in Raft.
+// The holders of the write answer probes and log requests, but take no part in Raft.
+func TestNodeBelowMinVotePositionLeadsOnceItHasCopiedTheLog(t *testing.T) {
+	c := startLedCluster(t, Config{})
+	nodeA, nodeB, nodeC, _, _ := getFiveNodes(c)
+	oldDisk := nodeC.SaveDisk()
+	id, isolation := commitOnMajority(c, "on A, B and C")
+	c.DropMessages(Across(nodeA, nodeB), OfKind(cluster.RaftMessage))
+	isolation.Remove()
+
+	rejoinWithDisk(c, nodeC, oldDisk)
+
+	c.RunUntil("node C leads", nodeC.IsLeader)
+	requireWriteSurvives(t, c, id)
+}
+
+// The holders of the write answer probes, but send no entries and take no part in Raft.
 func TestNodeBelowMinVotePositionNeitherVotesNorCampaigns(t *testing.T) {
 	for name, candidateID := range map[string]ledger.NodeID{"campaign": 3, "vote": 4} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +74,7 @@ func TestNodeBelowMinVotePositionNeitherVotesNorCampaigns(t *testing.T) {
 			nodeA, nodeB, nodeC, nodeD, nodeE := getFiveNodes(c)
 			oldDisk := nodeC.SaveDisk()
 			id, isolation := commitOnMajority(c, "on A, B and C")
-			c.DropMessages(Across(nodeA, nodeB), OfKind(cluster.RaftMessage))
+			c.DropMessages(Across(nodeA, nodeB), OfKind(cluster.RaftMessage, cluster.LogEntriesMessage))
 			blockCampaigns(c, c.GetOtherNodes(c.GetNode(candidateID))...)
 			isolation.Remove()
 
