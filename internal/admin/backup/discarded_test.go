@@ -174,27 +174,3 @@ func TestRevocationInAnIncrementOfASkippedChunkStaysInForce(t *testing.T) {
 	require.NoError(t, err)
 	requireOneRevocation(t, recovered.NewLedger)
 }
-
-func TestRestoreToAnUnsignedVersionOmitsNoTransaction(t *testing.T) {
-	signed := newTestLedger(t).extendLedger(15, 'a')
-	checkpointVersion := signed.getLastVersion()
-	location := t.TempDir()
-	_, err := signed.runBackup(openTestBucket(t, location))
-	require.NoError(t, err)
-	source := signed.extendLedger(0, 'a')
-	source.appendPut("unsigned")
-	source.appendRecord(ledger.Record{Kind: ledger.KindCheckpoint, Payload: signed.getLastCheckpoint()})
-	chunks := source.buildChunks(damageVersions())
-	tail := chunks[len(chunks)-1]
-	destination := archive.Destination{Archive: archive.New(openTestBucket(t, location), source.genesis.LedgerID)}
-	require.NoError(t, destination.WriteTail(t.Context(), tail.name.FirstVersion, source.getLastVersion(), tail.content))
-
-	restored, err := source.runRestore(location, checkpointVersion)
-	require.NoError(t, err, "the version of a checkpoint record is refused")
-	require.Equal(t, checkpointVersion-1, restored.Parent.TransactionID.Version, "an unsigned record is kept")
-	require.Contains(t, restored.Warnings[0], "hold no transaction")
-	for version := checkpointVersion + 1; version <= source.getLastVersion(); version++ {
-		_, err = source.runRestore(location, version)
-		require.ErrorContains(t, err, "--include-unsigned", "a requested transaction is omitted")
-	}
-}

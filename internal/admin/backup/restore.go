@@ -23,7 +23,6 @@ type RestoreOptions struct {
 	// Genesis is the trust.json of the ledger to restore.
 	Genesis *ledger.Genesis
 	// Version is the last record to keep. Zero selects the newest that is allowed.
-	// Without IncludeUnsigned, it may exceed the signed version only by records that are not transactions, which are omitted.
 	Version ledger.Version
 	// IncludeUnsigned allows the records that no checkpoint in Bucket covers.
 	IncludeUnsigned bool
@@ -164,8 +163,6 @@ type replay struct {
 	keptTree     ledger.Tree
 	// discardsTail is set while the frames that no checkpoint covers are only examined.
 	discardsTail bool
-	// omitsTransaction is set if those frames include a transaction at or before Version.
-	omitsTransaction bool
 	// firstUnreadVersion and lastUnreadVersion span the gaps after the restored version, or are 0.
 	firstUnreadVersion, lastUnreadVersion ledger.Version
 	result                                RestoreResult
@@ -185,15 +182,13 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 	switch signed, last := r.result.SignedVersion, r.result.LastVersion; {
 	case r.Version > last:
 		return fmt.Errorf("cannot restore version %d: the source ends at version %d", r.Version, last)
-	case r.omitsTransaction, r.keptVersion > signed && !r.IncludeUnsigned:
+	case max(r.Version, r.keptVersion) > signed && !r.IncludeUnsigned:
 		return fmt.Errorf("cannot restore version %d: the checkpoints in the source cover version %d; --include-unsigned accepts the later records",
 			max(r.Version, r.keptVersion), signed)
 	case r.parent.store == nil:
 		return errSnapshotUnsigned
 	case r.keptVersion > signed:
 		r.parent.addWarning("versions %d to %d were restored with their checksums, but without a signature", signed+1, r.keptVersion)
-	case r.Version > r.keptVersion:
-		r.parent.addWarning("the restore ends at version %d: versions %d to %d of the source are unsigned, and hold no transaction", r.keptVersion, r.keptVersion+1, r.Version)
 	}
 	if copied := r.Genesis.GetCopiedParent(); copied != nil && r.result.SnapshotVersion == 0 {
 		if !r.ForgetParent {
@@ -217,7 +212,7 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 // compareKeptCheckpoint lets only Version end the restored records before the checkpoint. The source must reach it even then.
 func (r *replay) compareKeptCheckpoint(ctx context.Context) error {
 	kept, last := r.parent.kept, r.keptVersion
-	if r.Version == r.keptVersion {
+	if r.Version != 0 {
 		last = r.result.LastVersion
 	}
 	if err := cmp.Or(kept.checkReached(last), kept.checkChain(r.records.verifier.GetChain(math.MaxUint64))); err != nil {
@@ -236,9 +231,6 @@ func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
 	case id.Version < first:
 		return nil
 	case r.discardsTail || r.Version != 0 && id.Version > r.Version:
-		if id.Version <= r.Version && getRecordKind(frame) == ledger.KindTransaction {
-			r.omitsTransaction = true
-		}
 		return r.examineDiscarded(frame)
 	case id.Version > first:
 		err = r.parent.addFrame(frame)

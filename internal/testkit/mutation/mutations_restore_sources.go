@@ -47,10 +47,6 @@ func init() {
 		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
 	register("unmounted-archive-is-new", "admin/backup/recover.go", "if isUsed {", "if isUsed && false {",
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
-	register("requested-transaction-is-omitted", "admin/backup/restore.go", "r.omitsTransaction = true", "r.omitsTransaction = false",
-		backupPackage, "TestRestoreToAnUnsignedVersionOmitsNoTransaction", "a requested transaction is omitted")
-	register("checkpoint-version-is-refused", "admin/backup/restore.go", " && getRecordKind(frame) == ledger.KindTransaction", "",
-		backupPackage, "TestRestoreToAnUnsignedVersionOmitsNoTransaction", "checkpoint record is refused")
 	register("moved-archive-is-new", "admin/backup/recover.go", "isArchive || err != nil {", "isArchive || err == nil {",
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
 	register("archive-outage-is-absence", "admin/backup/recover.go", "r.parent.isArchiveAbsent", "errors.Is(err, os.ErrNotExist)",
