@@ -89,6 +89,10 @@ type Detector struct {
 	bulkProposedAt time.Time
 	diskBackoff    stalledDiskBackoff
 	logLatency     logLatencyMeter
+	// maySaturateLinks is set by the SaturationMonitor of a leadership.
+	maySaturateLinks bool
+	// FlagResigned is not reported before resignedFrom.
+	resignedFrom time.Time
 
 	leader leaderMonitor
 	quorum quorumMonitor
@@ -213,7 +217,7 @@ func (d *Detector) GetReport() Report {
 	if d.quorum.isLost {
 		report.Flags |= FlagLacksQuorum
 	}
-	if d.round.now.Before(d.resignedUntil) {
+	if !d.round.now.Before(d.resignedFrom) && d.round.now.Before(d.resignedUntil) {
 		report.Flags |= FlagResigned
 	}
 	if d.isLeading() && d.diskBackoff.term == d.term {

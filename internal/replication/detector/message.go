@@ -16,6 +16,7 @@ const (
 	// KeepAlive shows that its sender runs in Term.
 	KeepAlive MessageType = iota + 1
 	// RouteQuery asks for a RouteAnswer. It names the leader of Term that its sender follows, if there is one.
+	// With Term 0, a leader too answers on the control stream, except in release 0.2.0-dev.
 	RouteQuery
 	// RouteAnswer names the leader of Term to which its sender can relay requests, if there is one.
 	RouteAnswer
@@ -56,7 +57,7 @@ func (d *Detector) HandleMessage(peerID ledger.NodeID, message Message) {
 		if message.LeaderID == 0 && message.Term == d.term {
 			d.leader.shareSuspicion(d.round.now)
 		}
-		d.sendMessage(peerID, selectProbeStream(d.isLeading()), d.router.getAnswer().Encode())
+		d.sendMessage(peerID, selectProbeStream(d.isLeading() && message.Term != 0), d.router.getAnswer().Encode())
 	case RouteAnswer:
 		member.probe = pathProbe{answer: message}
 	}

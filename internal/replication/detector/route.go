@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -164,6 +165,11 @@ func (r *router) sendDueQueries() {
 	}
 	r.queryAt = now.Add(min(max(now.Sub(r.probingSince)/queryBackoffDivisor, minQueryInterval), maxQueryInterval))
 	query := Message{Type: RouteQuery, Term: d.term, LeaderID: d.leaderID}.Encode()
+	// The query to the leader may wait behind requests, and its answer behind log entries. If no peer offers a relay, only
+	// the leader's reachability matters, which the control stream shows.
+	if d.findPeer(d.leaderID) != nil && now.After(r.probingSince) && !slices.ContainsFunc(d.peers, r.canRelay) {
+		d.sendMessage(d.leaderID, cluster.ControlStream, Message{Type: RouteQuery}.Encode())
+	}
 	unreachableDelay := r.getUnreachableDelay()
 	for _, member := range d.peers {
 		d.sendMessage(member.id, selectProbeStream(member.id == d.leaderID), query)
@@ -199,19 +205,24 @@ func (r *router) chooseRoute() Route {
 	} else if r.route.RelayID == 0 || r.route.Term != d.term || !now.Before(r.relayUntil) {
 		return direct
 	}
-	// A failed campaign raises this node's term above that of the leader, which only the leader's messages would correct.
-	chosen, minTerm := direct, d.term
-	if d.leaderID == 0 {
-		minTerm = d.leader.term
-	}
+	chosen := direct
 	for _, member := range d.peers {
 		answer := member.probe.answer
-		canRelay := answer.LeaderID != 0 && answer.LeaderID != d.options.NodeID && answer.Term >= minTerm && !r.isOverdue(member.probe.queriedAt)
-		if canRelay && (chosen.RelayID == 0 || answer.Term > chosen.Term || answer.Term == chosen.Term && member.id == r.route.RelayID) {
+		if r.canRelay(member) && (chosen.RelayID == 0 || answer.Term > chosen.Term || answer.Term == chosen.Term && member.id == r.route.RelayID) {
 			chosen = Route{Term: answer.Term, LeaderID: answer.LeaderID, RelayID: member.id}
 		}
 	}
 	return chosen
+}
+
+func (r *router) canRelay(member *peer) bool {
+	d, answer := r.detector, member.probe.answer
+	// A failed campaign raises this node's term above that of the leader, which only the leader's messages would correct.
+	minTerm := d.term
+	if d.leaderID == 0 {
+		minTerm = d.leader.term
+	}
+	return answer.LeaderID != 0 && answer.LeaderID != d.options.NodeID && answer.Term >= minTerm && !r.isOverdue(member.probe.queriedAt)
 }
 
 func (r *router) getReachability() Reachability {

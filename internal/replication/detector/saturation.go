@@ -29,6 +29,8 @@ type SaturationMonitor struct {
 	// saturatedSince is when the first of consecutive samples was found queued, or zero.
 	saturatedSince time.Time
 	mayShareCause  bool
+	// isDelayExplained is set if the last sample that took minQueueDelay or longer was not queued on the links.
+	isDelayExplained bool
 }
 
 // proposalSample times one proposal. Its index is 0 once that is committed.
@@ -53,9 +55,16 @@ func (m *SaturationMonitor) RecordProposal(index cluster.LogIndex, payloadBytes 
 	}
 }
 
+// NeedsProposals reports whether the leader must keep proposing on congested links, because it may yet be replaced for them.
+// Holding proposals drains the queue that its SaturationMonitor times.
+func (d *Detector) NeedsProposals() bool {
+	return d.maySaturateLinks && d.hasHealthyFollowerMajority(d.round.now)
+}
+
 // CheckProgress runs in each round of the leader. After SaturatedLinks, the leader's messages ask its followers for an election.
 func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
 	d, sample, now := m.detector, &m.sample, m.detector.round.now
+	d.maySaturateLinks = !m.mayShareCause && !m.isDelayExplained
 	if sample.index == 0 {
 		return NotSlow
 	}
@@ -71,6 +80,9 @@ func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
 	}
 	if progress.CommitIndex >= sample.index {
 		m.completeSample()
+	}
+	if progress.CommitIndex == progress.LastIndex {
+		m.proposedBytes = 0
 	}
 	timeout := stallTimeoutFactor*d.diskBackoff.getTimeout(now) + progress.TransmissionTime
 	if m.mayShareCause {
@@ -94,6 +106,9 @@ func (m *SaturationMonitor) completeSample() {
 	}
 	if m.sample.payloadBytes > 0 && exceedsMinLinkRate(m.sample.payloadBytes, latency) {
 		m.mayShareCause = false
+	}
+	if latency >= minQueueDelay {
+		m.isDelayExplained = !m.isSampleQueued()
 	}
 	m.sample = proposalSample{}
 }

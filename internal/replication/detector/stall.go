@@ -12,6 +12,8 @@ const (
 	storeBehindTimeoutFactor = 6
 	// Requests count as waiting across a gap of maxRetryGap between a timeout and its retry.
 	maxRetryGap = time.Second
+	// resignationDelay lets the message that completes a leadership transfer arrive before a request for an election.
+	resignationDelay = 250 * time.Millisecond
 	// minLinkBytesPerSecond is the lowest rate at which a large message does not count as a stall.
 	minLinkBytesPerSecond = 64 << 10
 )
@@ -86,6 +88,10 @@ func (d *Detector) CheckStall(m *StallMonitor, progress Progress, requests Reque
 
 func (d *Detector) resignAfterStall() {
 	d.resignedUntil = d.round.now.Add(LeaderlessTimeout + getElectionCost(d.commitLatency))
+	// A follower that has seen FlagResigned ignores the transfer, which therefore goes first if the election may lack a majority.
+	if !d.isMajority(false, func(member *peer) bool { return d.IsResponsive(member.id) }) {
+		d.resignedFrom, d.resignedUntil = d.round.now.Add(resignationDelay), d.resignedUntil.Add(resignationDelay)
+	}
 	d.RecordStalledDiskTransfer()
 }
 

@@ -70,7 +70,7 @@ func (r *Replica) checkMajorityCongestion() bool {
 			usableCount++
 		}
 	}
-	if congestedCount == 0 || usableCount >= cluster.GetMajority(voterCount) {
+	if congestedCount == 0 || usableCount >= cluster.GetMajority(voterCount) || r.detector.NeedsProposals() {
 		return false
 	}
 	r.wakeBy(r.now.Add(congestionPollInterval))

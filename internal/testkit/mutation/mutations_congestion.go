@@ -2,7 +2,7 @@ package main
 
 import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
-// These mutations let the queue of a congested stream grow.
+// These mutations let the queue of a congested stream grow, or mislead the failure detector.
 func init() {
 	newMutation := func(name, test string, edit overlay.Replacement) mutation {
 		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/testkit/simulation", test: test, expectedFailure: "the queue from"}
@@ -14,5 +14,13 @@ func init() {
 			replaceText("replication/replica/routing.go", "r.options.IsCongested(relay.DestinationID)", "false")),
 		newMutation("congestion/leader-keeps-proposing", "TestProposalsDoNotAccumulateOnCongestedLinks",
 			replaceText("replication/replica/sequencing.go", " && !r.checkMajorityCongestion()", "")),
+		newSimulationMutation("congestion/hold-hides-saturation", "TestHeldProposalsDoNotHideSaturatedLinks", "the leader's ID",
+			replaceText("replication/replica/sequencing.go", " || r.detector.NeedsProposals()", "")),
+		newSimulationMutation("congestion/query-waits-behind-requests", "TestBusyLinkDoesNotCountAsLostMajority", "the number of refusals",
+			replaceText("replication/detector/route.go", "d.sendMessage(d.leaderID, cluster.ControlStream,", "d.sendMessage(d.leaderID, cluster.DataStream,")),
+		newSimulationMutation("congestion/answer-waits-behind-entries", "TestBusyLinkDoesNotCountAsLostMajority", "the number of refusals",
+			replaceText("replication/detector/message.go", " && message.Term != 0", "")),
+		newSimulationMutation("congestion/resignation-overtakes-transfer", "TestResignationDoesNotOvertakeTheOnlyPossibleTransfer", "no write commits",
+			replaceText("replication/detector/stall.go", "resignationDelay = 250", "resignationDelay = 0")),
 	)
 }

@@ -160,3 +160,42 @@ func TestProposalsDoNotAccumulateOnCongestedLinks(t *testing.T) {
 	commitWrites(leader, 1)
 	c.CheckInvariants()
 }
+
+func TestHeldProposalsDoNotHideSaturatedLinks(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	c.RunFor(time.Second)
+	slowNode := c.Nodes[0]
+	c.LimitLinkRate(40_000, slowNode)
+	// For up to 20 s, the load is 2.5 times the rate of a link.
+	for index := 0; index < 1000 && c.GetLeader() == slowNode; index++ {
+		c.Nodes[index%3].SubmitWithOptions(SubmitOptions{Timeout: time.Second}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 2000))))
+		c.RunFor(20 * time.Millisecond)
+	}
+	c.LimitLinkRate(0)
+	c.RunFor(30 * time.Second) // The queued messages arrive.
+	require.NotEqual(t, slowNode.ID, c.WaitUntilReady(c.Nodes...).ID, "the leader's ID")
+	c.CheckInvariants()
+}
+
+func TestBusyLinkDoesNotCountAsLostMajority(t *testing.T) {
+	t.Parallel()
+	const refusalEvent = "log: refusing requests"
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	entryNode := c.Nodes[2]
+	c.Nodes[1].KillProcess()
+	c.RunFor(2 * time.Second)
+	c.LimitLinkRate(100_000, entryNode)
+	refusalCount, value := c.Coverage[refusalEvent], strings.Repeat("v", 100_000)
+	entryNode.SubmitRequests(NewRequest("terminal", 1, Put("document", value)))
+	c.RunFor(3 * time.Second)
+	require.Equal(t, refusalCount, c.Coverage[refusalEvent], "the number of refusals")
+
+	commitWrites(entryNode, 100) // This lowers the estimate of the commit latency.
+	c.RunFor(time.Second)
+	entryNode.SubmitRequests(NewRequest("terminal", 2, Put("document", value)))
+	c.RunFor(500 * time.Millisecond)
+	c.DropMessages(From(entryNode))
+	c.RunFor(250 * time.Millisecond)
+	require.Equal(t, refusalCount+1, c.Coverage[refusalEvent], "a cut during the transmission must cause a refusal")
+}

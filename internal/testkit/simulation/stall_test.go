@@ -51,6 +51,20 @@ func TestLeaderIsReplacedWhileRequestsWaitInVain(t *testing.T) {
 	}
 }
 
+func TestResignationDoesNotOvertakeTheOnlyPossibleTransfer(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{NodeCount: 3})
+	s.GetOtherNodes(s.leader, s.successor)[0].KillProcess()
+	s.RunFor(20 * time.Second)
+	s.leader.HoldStage(stage.Prefetch)
+	transfers := s.HoldMessages(OfType(raftpb.MsgTimeoutNow))
+	s.successor.SubmitWithOptions(SubmitOptions{Timeout: time.Minute}, NewRequest("terminal", 1, Put("counter", "1")))
+	s.RunUntil("the leader finds its stall", func() bool { return s.Coverage["log: asking the followers for an election"] > 0 })
+	s.RunFor(5 * time.Millisecond)
+	transfers.ReleaseMessages()
+	require.True(t, retryWrite(s.Cluster, 3*time.Second, s.successor), "no write commits")
+}
+
 func TestLeaderIsReplacedIfOneReadHangsWhileOtherWritesCommit(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{NodeCount: 3})
