@@ -54,12 +54,17 @@ Each record need be intact in only one directory, or in --history.`,
 }
 
 func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.RecoverResult) {
+	isSourceReplaced := !slices.ContainsFunc(result.Survivors, func(survivor *backup.Survivor) bool {
+		return survivor.NodeID == result.SourceID && survivor.Conflict == nil
+	})
 	for _, survivor := range result.Survivors {
 		fmt.Fprintf(stdout, "Node %d in %s: committed through %s, log through %s.\n", survivor.NodeID, quoteShellWord(survivor.Directory), survivor.CommittedID, survivor.LastID)
 		if survivor.Damage != "" {
 			fmt.Fprintf(stdout, "  It counts as missing: %s.\n", survivor.Damage)
 		}
-		if survivor.Conflict != nil {
+		if survivor.Conflict != nil && isSourceReplaced {
+			fmt.Fprintf(stdout, "  Its records from %s on are not kept: --history or --archive has other records in their place.\n", survivor.Conflict)
+		} else if survivor.Conflict != nil {
 			fmt.Fprintf(stdout, "  Its records from %s on are not kept: the log of node %d has other entries in their place.\n", survivor.Conflict, result.SourceID)
 		}
 	}

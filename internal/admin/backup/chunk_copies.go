@@ -44,6 +44,8 @@ type ledgerCopies struct {
 	logs   []frameFinder
 	// prefersLogs takes a record from a log that has the same ID, even if a chunk has a valid frame.
 	prefersLogs bool
+	// maxLoggedVersion, unless 0, is the last version that a log supplies if no copy does.
+	maxLoggedVersion ledger.Version
 	// checkUntrustedFrame, unless nil, precedes the use of a frame from an untrusted copy. Its error counts as damage of that copy.
 	checkUntrustedFrame func(frame []byte) error
 }
@@ -171,7 +173,8 @@ func newGapError(version ledger.Version) error {
 // readChunk visits the frames of the chunk that starts with header, at most through
 // version last. visit may be nil. Damage is no error, but a failed request is.
 func (l *ledgerCopies) readChunk(ctx context.Context, header *ledger.ChunkHeader, last ledger.Version, visit frameVisitor) (chunkEnd, error) {
-	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs, prefersLogs: l.prefersLogs, checkUntrustedFrame: l.checkUntrustedFrame}
+	merger := chunkMerger{builder: ledger.NewChunkBuilder(l.genesis, header), logs: l.logs, prefersLogs: l.prefersLogs,
+		maxLoggedVersion: l.maxLoggedVersion, checkUntrustedFrame: l.checkUntrustedFrame}
 	for _, candidate := range l.listCopies(header.GetFirstVersion()) {
 		merger.cursors = append(merger.cursors, &copyCursor{chunkCopy: candidate, genesis: l.genesis, release: func() {}})
 	}
@@ -213,6 +216,7 @@ type chunkMerger struct {
 	// frame is the last one that builder has added, or empty.
 	frame                 []byte
 	isSealed, prefersLogs bool
+	maxLoggedVersion      ledger.Version
 	// logFailure is the first failed read of a log. It ends the merge.
 	logFailure          error
 	checkUntrustedFrame func(frame []byte) error
@@ -267,6 +271,9 @@ func (m *chunkMerger) addCopiedFrame(cursor *copyCursor) bool {
 
 func (m *chunkMerger) addLoggedFrame() bool {
 	previousID := m.builder.GetLastID()
+	if m.maxLoggedVersion != 0 && previousID.Version >= m.maxLoggedVersion {
+		return false
+	}
 	for _, findFrame := range m.logs {
 		if logged := m.readLoggedFrame(findFrame, previousID.Version); logged != nil && getFrameID(logged) != previousID {
 			continue

@@ -35,6 +35,8 @@ type testLedger struct {
 	frames [][]byte
 	// recordTime is the time of the next records.
 	recordTime ledger.Timestamp
+	// recordTerm is the term of the next records, if it exceeds 2.
+	recordTerm ledger.Term
 }
 
 func newTestLedger(t testing.TB) *testLedger {
@@ -58,7 +60,7 @@ func (l *testLedger) computeRoot(version ledger.Version) ledger.Hash {
 }
 
 func (l *testLedger) appendRecord(record ledger.Record) {
-	record.ID, record.Time = ledger.TransactionID{Term: 2, Version: l.getLastVersion() + 1}, max(l.recordTime, 1)
+	record.ID, record.Time = ledger.TransactionID{Term: max(l.recordTerm, 2), Version: l.getLastVersion() + 1}, max(l.recordTime, 1)
 	l.frames = append(l.frames, record.AppendFrame(nil))
 }
 

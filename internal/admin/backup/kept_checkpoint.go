@@ -75,7 +75,7 @@ func (l *ledgerCopies) verifyRoots(ctx context.Context, expected ...ledger.Check
 	return l.readRange(ctx, first, last, func(_ []byte, state *ledger.ChunkHeader) error {
 		for _, checkpoint := range expected {
 			if checkpoint.Version == state.Tree.GetSize() && checkpoint.Root != state.Tree.GetRootHash() {
-				return fmt.Errorf("%w: the root of version %d is %s, expected %s", errNotAuthentic, checkpoint.Version, state.Tree.GetRootHash(), checkpoint.Root)
+				return fmt.Errorf("%w: the root of version %d is %s, expected %s", errRootMismatch, checkpoint.Version, state.Tree.GetRootHash(), checkpoint.Root)
 			}
 		}
 		return nil

@@ -71,6 +71,10 @@ type recovery struct {
 	baseSnapshot archive.Snapshot
 	// signedVersion is that of the newest verified checkpoint, or 0. Its record need not be kept.
 	signedVersion ledger.Version
+	// includedVersion is that of the last record that IncludeUnsigned has kept, or 0.
+	includedVersion ledger.Version
+	// maxLoggedVersion is 0 until a checkpoint contradicts the records that were merged with the uncommitted ones.
+	maxLoggedVersion ledger.Version
 	// omitsUnconfirmed is set once the locations supply no record after signedVersion.
 	omitsUnconfirmed bool
 	// isTruncated is set if AcceptLoss took effect.
@@ -201,7 +205,7 @@ func (r *recovery) checkLocationWritten(ctx context.Context, bucket objectstore.
 
 // preferCopiesOf sets r.copies, with the chunks of candidates[preferredIndex] first.
 func (r *recovery) preferCopiesOf(preferredIndex int) {
-	r.copies = &ledgerCopies{genesis: r.Genesis, logs: []frameFinder{r.findGenesisFrame}}
+	r.copies = &ledgerCopies{genesis: r.Genesis, logs: []frameFinder{r.findGenesisFrame}, maxLoggedVersion: r.maxLoggedVersion}
 	for index, survivor := range r.candidates {
 		r.copies.addCopies(r.candidates[(preferredIndex+index)%len(r.candidates)].chunks...)
 		// A later leader may have replaced the uncommitted entries of any log but the first.
@@ -230,6 +234,23 @@ func (r *recovery) findGenesisFrame(version ledger.Version) ([]byte, error) {
 	}
 	record := r.Genesis.GetRecord()
 	return record.AppendFrame(nil), nil
+}
+
+// loadConsistentState repeats the merge without the uncommitted records if a checkpoint contradicts it:
+// a replaced record of a log may have filled a version that is damaged in a location.
+func (r *recovery) loadConsistentState(ctx context.Context, directory string) (*mergedLedger, error) {
+	r.maxLoggedVersion = 0
+	merged, err := r.loadReadableState(ctx, directory)
+	committedVersion := max(r.result.CommittedID.Version, r.Genesis.GetID().Version)
+	if !contradictsCheckpoint(err) || len(r.stored) == 0 || r.candidates[0].LastID.Version <= committedVersion {
+		return merged, err
+	}
+	r.maxLoggedVersion = committedVersion
+	merged, retryErr := r.loadReadableState(ctx, directory)
+	if retryErr == nil && len(merged.gaps) == 0 {
+		return nil, err // No damage explains the contradiction, whose checkpoint may be in the omitted log.
+	}
+	return merged, retryErr
 }
 
 // loadReadableState ends before a gap that precedes other records only with AcceptLoss.
@@ -284,29 +305,32 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	for _, voterIDs := range voterSets {
 		loss = cmp.Or(loss, r.findLogLoss(voterIDs))
 	}
-	for _, stored := range r.stored {
-		tailLoss := findTailLoss(ctx, stored, merged.lastID.Version)
-		if isOutage(tailLoss) {
-			return tailLoss
+	overlaps := make([]locationOverlap, len(r.stored))
+	for index, stored := range r.stored {
+		if overlaps[index], err = r.findOverlap(ctx, stored, merged.lastID.Version); err != nil {
+			return err
 		}
-		loss = cmp.Or(loss, tailLoss)
+		switch locationLoss := overlaps[index].findLoss(ctx, merged.lastID.Version); {
+		case isOutage(locationLoss):
+			return locationLoss
+		case overlaps[index].sharedVersion < merged.lastID.Version:
+			loss = errors.Join(loss, locationLoss) // It starts before any other loss.
+		default:
+			loss = cmp.Or(loss, locationLoss)
+		}
 	}
 	if loss != nil && !r.AcceptLoss {
 		return fmt.Errorf("%w\n%s", loss, describeRemedies(merged.lastID.Version))
 	} else if loss != nil {
 		r.result.MayLoseWrites, r.isTruncated = true, true
 		r.parent.addWarning("the writes after %s are lost, and so are any revocations in the damaged records: %v", merged.lastID, loss)
-		for _, stored := range r.stored {
-			if err := r.parent.examineDamagedIncrements(ctx, stored, merged.lastID.Version); err != nil {
-				return err
-			}
-			discarded := &replay{RestoreOptions: RestoreOptions{Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: getStateDirectory(directory)}
-			discarded.keptVersion, discarded.result.LastVersion = merged.lastID.Version, merged.lastID.Version
-			if err := discarded.examineLaterSnapshot(ctx, stored.snapshotVersions); err != nil {
+		for _, overlap := range overlaps {
+			if err := r.examineUnsharedRecords(ctx, overlap, directory); err != nil {
 				return err
 			}
 		}
-		return r.parent.examineDamagedChunks(ctx, r.copies, merged.lastID.Version, merged.lastID.Version+1, math.MaxUint64)
+		local := &ledgerCopies{copies: slices.DeleteFunc(slices.Clone(r.copies.copies), func(candidate chunkCopy) bool { return candidate.isUntrusted })}
+		return r.parent.examineDamagedChunks(ctx, local, merged.lastID.Version, merged.lastID.Version+1, math.MaxUint64)
 	}
 	return nil
 }

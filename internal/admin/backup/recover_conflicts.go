@@ -109,7 +109,8 @@ func (r *recovery) assessLoss() error {
 func (r *recovery) checkConflictsDecided() error {
 	for _, survivor := range r.candidates {
 		first := survivor.Conflict
-		if first == nil || first.Version <= r.signedVersion || r.contradictsPreferredLog(survivor) {
+		// The nodes write only committed records to a location.
+		if first == nil || first.Version <= max(r.signedVersion, r.includedVersion) || r.contradictsPreferredLog(survivor) {
 			continue
 		}
 		// Every committed record precedes a committed entry of a later term, and each version commits once.

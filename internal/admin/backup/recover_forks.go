@@ -12,6 +12,14 @@ import (
 // errSourcesDiverge reports sources with different records at one version. Their transaction IDs may be equal.
 var errSourcesDiverge = errors.New("the sources hold different histories, as after force-rejoin or a second deployment of one init; give only the sources of one")
 
+// errRootMismatch is the errNotAuthentic of records that do not lead to an expected root.
+var errRootMismatch = fmt.Errorf("%w", errNotAuthentic)
+
+// contradictsCheckpoint reports whether err describes records that differ from those of a checkpoint.
+func contradictsCheckpoint(err error) bool {
+	return isVerdict(err, errRootMismatch, errSourcesDiverge)
+}
+
 // checkSourceCheckpoints fails if a survivor or a location has a signed checkpoint that contradicts merged.
 func (r *recovery) checkSourceCheckpoints(ctx context.Context, merged *mergedLedger) error {
 	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)

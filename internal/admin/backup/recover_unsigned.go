@@ -24,12 +24,14 @@ type unconfirmedRecords struct {
 	transactionCount          int
 	// alteredID is the first of them that has other content in a survivor's log, or zero.
 	alteredID ledger.TransactionID
+	// conflictingID is the first of them that replaces records of the most up-to-date log, or zero.
+	conflictingID ledger.TransactionID
 }
 
 // loadConfirmedState keeps unconfirmed records only with IncludeUnsigned, and omits them only with AcceptLoss.
 func (r *recovery) loadConfirmedState(ctx context.Context, directory string) (*mergedLedger, error) {
 	warningCount := len(r.parent.warnings)
-	merged, err := r.loadReadableState(ctx, directory)
+	merged, err := r.loadConsistentState(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -41,10 +43,14 @@ func (r *recovery) loadConfirmedState(ctx context.Context, directory string) (*m
 		return merged, err
 	}
 	cause := fmt.Errorf("%w versions %d to %d of --history or --archive (transaction count %d)", errRecordUnconfirmed, found.firstVersion, found.lastVersion, found.transactionCount)
+	if !found.conflictingID.IsZero() {
+		cause = fmt.Errorf("%w, in place of the records of %s from version %d on", cause, r.candidates[0].Directory, found.conflictingID.Version)
+	}
 	switch {
 	case r.IncludeUnsigned && !found.alteredID.IsZero():
 		return nil, fmt.Errorf("%w, and a survivor has other content for %s; --accept-loss without --include-unsigned keeps the survivor's", cause, found.alteredID)
 	case r.IncludeUnsigned:
+		r.includedVersion = found.lastVersion
 		r.parent.addWarning("%v; they were kept with their checksums, but without a signature", cause)
 		return merged, nil
 	case !r.AcceptLoss:
@@ -56,7 +62,7 @@ func (r *recovery) loadConfirmedState(ctx context.Context, directory string) (*m
 	}
 	r.omitsUnconfirmed, r.parent.warnings = true, r.parent.warnings[:warningCount]
 	loss := errors.Join(fmt.Errorf("%w; --include-unsigned keeps them", cause), merged.loss)
-	if merged, err = r.loadReadableState(ctx, directory); err != nil {
+	if merged, err = r.loadConsistentState(ctx, directory); err != nil {
 		return nil, err
 	}
 	merged.loss = loss
@@ -68,7 +74,7 @@ func (r *recovery) loadConfirmedState(ctx context.Context, directory string) (*m
 }
 
 // findUnconfirmedRecords also takes their revocations, unless IncludeUnsigned keeps the records.
-// A checkpoint record with a valid note confirms itself.
+// A checkpoint record with a valid note confirms itself, unless it replaces a logged record: the note does not cover its ID.
 func (r *recovery) findUnconfirmedRecords(ctx context.Context, merged *mergedLedger) (found unconfirmedRecords, _ error) {
 	first := r.getAuthenticatedVersion()
 	if len(r.stored) == 0 || first >= merged.lastID.Version {
@@ -80,6 +86,7 @@ func (r *recovery) findUnconfirmedRecords(ctx context.Context, merged *mergedLed
 	}
 	var storedVersion ledger.Version
 	var previousTime ledger.Timestamp
+	var previousTerm ledger.Term
 	copies := *r.copies
 	copies.checkUntrustedFrame = func(frame []byte) error {
 		storedVersion = getFrameID(frame).Version
@@ -92,7 +99,8 @@ func (r *recovery) findUnconfirmedRecords(ctx context.Context, merged *mergedLed
 		}
 		version := record.ID.Version
 		maxTime := max(previousTime, ledger.NewTimestamp(time.Now())) + ledger.Timestamp(maxCheckpointTimeLead.Microseconds())
-		previousTime = record.Time
+		isConflicting := r.candidates[0].hasOtherContinuation(previousTerm, record.ID)
+		previousTime, previousTerm = record.Time, record.ID.Term
 		if version == merged.lastID.Version && state.Tree.GetRootHash() != merged.root {
 			return fmt.Errorf("%w: the root of version %d changed from %s to %s between two reads", errNotAuthentic, version, merged.root, state.Tree.GetRootHash())
 		} else if version == first || version != storedVersion {
@@ -103,6 +111,8 @@ func (r *recovery) findUnconfirmedRecords(ctx context.Context, merged *mergedLed
 			return err
 		case logged != nil:
 			found.alteredID = cmp.Or(found.alteredID, record.ID)
+		case isConflicting:
+			found.conflictingID = cmp.Or(found.conflictingID, record.ID)
 		case record.Kind == ledger.KindCheckpoint && record.Time <= maxTime:
 			if _, err := verifier.OpenNote(record.Payload); err == nil {
 				return nil

@@ -92,6 +92,17 @@ func (s *Survivor) findLastSharedVersion(other *Survivor) ledger.Version {
 	return s.logCommittedVersion
 }
 
+// hasOtherContinuation reports whether the log has records that exclude record id, and can follow its predecessor, which has previousTerm.
+func (s *Survivor) hasOtherContinuation(previousTerm ledger.Term, id ledger.TransactionID) bool {
+	index := sort.Search(len(s.batches), func(index int) bool { return s.batches[index].lastID.Version >= id.Version })
+	if index == len(s.batches) {
+		return false
+	}
+	// The batch starts after id.Version if the log has a gap.
+	term := s.batches[index].lastID.Term
+	return term >= previousTerm && (term < id.Term || term > id.Term && s.batches[index].firstVersion <= id.Version)
+}
+
 // visitEntries passes a nil batch for an empty entry.
 func visitEntries(entries []wal.SalvagedEntry, visit func(cluster.LogPosition, *transaction.Batch) error) error {
 	for _, salvaged := range entries {

@@ -55,6 +55,14 @@ func init() {
 		backupPackage, "TestRecoverTakesNoOutageForANewArchive", "outage of the archive")
 	register("higher-term-wins", "admin/backup/recover_conflicts.go", "return r.checkConflictsDecided()", "return nil",
 		backupPackage, "TestRecoverNeverChoosesBetweenConflictingLogs", "logs conflict")
+	register("uncommitted-log-hides-damage", "admin/backup/recover_locations.go", "min(kept, max(r.getAuthenticatedVersion(), r.result.CommittedID.Version))", "kept",
+		backupPackage, "TestUncommittedLogNeverHidesDamageOfALocation", "should have 1 item")
+	register("checkpoint-record-replaces-log", "admin/backup/recover_unsigned.go", "case isConflicting:", "case isConflicting && false:",
+		backupPackage, "TestUnsignedRecordReplacesALogOnlyWithIncludeUnsigned", "neither a signature")
+	register("included-records-decide-nothing", "admin/backup/recover_conflicts.go", "max(r.signedVersion, r.includedVersion)", "r.signedVersion",
+		backupPackage, "TestUnsignedRecordReplacesALogOnlyWithIncludeUnsigned", "logs conflict")
+	register("replaced-log-fills-damage", "admin/backup/recover.go", "r.maxLoggedVersion = committedVersion", "",
+		backupPackage, "TestRecoverEndsAtDamageIfACheckpointContradictsTheUncommittedLog", "not authentic")
 	register("history-dropped", "admin/backup/target.go", "isLost && !t.AcceptMissingHistory", "isLost && false",
 		"./tests", "TestRestoredLedgerReportsTheHistoryThatItLacks", "Not equal")
 	register("history-not-extended", "admin/backup/history_copy.go", "err != nil || isExtensible", "err != nil || isExtensible && false",

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// locationOverlap relates a location to the recovered state. An uncommitted record of a log does not
+// stand for the location's record of that version, because a later leader may have replaced it.
+type locationOverlap struct {
+	stored *storedLedger
+	// sharedVersion is that of the last kept record that is known as committed, or whose ID the location has.
+	sharedVersion ledger.Version
+	// lastVersion is the highest version that a name or an intact frame of the location shows, if that exceeds sharedVersion.
+	lastVersion ledger.Version
+}
+
+// findOverlap compares the intact frames of stored, also those after damage, with the recovered state, which ends at version kept.
+func (r *recovery) findOverlap(ctx context.Context, stored *storedLedger, kept ledger.Version) (locationOverlap, error) {
+	overlap := locationOverlap{stored: stored, sharedVersion: min(kept, max(r.getAuthenticatedVersion(), r.result.CommittedID.Version))}
+	if overlap.sharedVersion == kept {
+		return overlap, nil
+	}
+	copies := slices.Clone(stored.copies)
+	if stored.tailDamage != nil {
+		tails, err := stored.archive.ListIncrementsAsTails(ctx, overlap.sharedVersion)
+		if isOutage(err) { // findTailLoss reports any other error.
+			return overlap, err
+		}
+		for _, tail := range tails {
+			copies = append(copies, newTailCopy(ctx, stored.archive, tail))
+		}
+	}
+	for _, candidate := range copies {
+		overlap.lastVersion = max(overlap.lastVersion, candidate.lastVersion, candidate.name.FirstVersion-1)
+		if candidate.name.FirstVersion > kept || candidate.lastVersion != 0 && candidate.lastVersion <= overlap.sharedVersion {
+			continue
+		}
+		content, err := candidate.readContent()
+		if err := cmp.Or(ctx.Err(), err); err != nil && !isChunkLost(err) {
+			return overlap, fmt.Errorf("read %s: %w", candidate.location, err)
+		}
+		var statusErr error
+		lastVersion := searchFrames(content, candidate.name.FirstVersion-1, func(frame []byte) {
+			if id := getFrameID(frame); id.Version > overlap.sharedVersion && statusErr == nil {
+				var isShared bool
+				if isShared, statusErr = r.confirmsKeptRecords(id, overlap.sharedVersion+1); isShared {
+					overlap.sharedVersion = id.Version
+				}
+			}
+		})
+		if overlap.lastVersion = max(overlap.lastVersion, lastVersion); statusErr != nil {
+			return overlap, statusErr
+		}
+	}
+	return overlap, nil
+}
+
+// confirmsKeptRecords reports whether a location with record id has the kept records from version first through id.
+// Records of one term have one history. After damage, the merge may have appended id to a log of another term.
+func (r *recovery) confirmsKeptRecords(id ledger.TransactionID, first ledger.Version) (bool, error) {
+	status, err := r.parent.store.GetTransactionStatus(id)
+	if status == transaction.StatusCommitted && id.Term > r.candidates[0].LastID.Term {
+		status, err = r.parent.store.GetTransactionStatus(ledger.TransactionID{Term: id.Term, Version: first})
+	}
+	return status == transaction.StatusCommitted, err
+}
+
+// findLoss returns nil unless the location shows records after o.sharedVersion. The recovered state ends at version kept.
+func (o locationOverlap) findLoss(ctx context.Context, kept ledger.Version) error {
+	loss := findTailLoss(ctx, o.stored, o.sharedVersion)
+	if loss == nil && o.lastVersion > o.sharedVersion {
+		loss = fmt.Errorf("a location of --history or --archive reached version %d", o.lastVersion)
+	}
+	if loss == nil || isOutage(loss) || o.sharedVersion == kept {
+		return loss
+	}
+	return fmt.Errorf("%w; versions %d to %d of the other sources are not known as committed, and may differ from that location's", loss, o.sharedVersion+1, kept)
+}
+
+// examineUnsharedRecords keeps the revocations that the location has after overlap.sharedVersion.
+func (r *recovery) examineUnsharedRecords(ctx context.Context, overlap locationOverlap, directory string) error {
+	stored, shared := overlap.stored, overlap.sharedVersion
+	if err := r.parent.examineDamagedIncrements(ctx, stored, shared); err != nil {
+		return err
+	}
+	discarded := &replay{RestoreOptions: RestoreOptions{Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: getStateDirectory(directory)}
+	discarded.keptVersion, discarded.result.LastVersion = shared, shared
+	if err := discarded.examineLaterSnapshot(ctx, stored.snapshotVersions); err != nil {
+		return err
+	}
+	return r.parent.examineDamagedChunks(ctx, &stored.ledgerCopies, shared, shared+1, math.MaxUint64)
+}
