@@ -102,7 +102,7 @@ func startTLS(ctx context.Context, plain net.Conn, address string, options *Opti
 	socket := tls.Client(plain, config)
 	if err := socket.HandshakeContext(ctx); err != nil {
 		_ = plain.Close() // The first error is the cause.
-		return nil, serverTrust{}, err
+		return nil, serverTrust{}, options.authority.explainHandshakeError(err)
 	}
 	return socket, newServerTrust(options, config, socket.ConnectionState()), nil
 }

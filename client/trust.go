@@ -3,8 +3,12 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,11 +45,46 @@ func parseAuthorities(path string, content []byte) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	block, remainder := pem.Decode(content)
+	for blockNumber := 1; block != nil; blockNumber++ {
+		// A system bundle may hold an intact CA that x509 does not support, such as one with a negative serial number.
+		if block.Type == "CERTIFICATE" && !hasCertificateStructure(block.Bytes) {
+			if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+				return nil, fmt.Errorf("%s: PEM block %d is damaged: %w", path, blockNumber, err)
+			}
+		}
+		block, remainder = pem.Decode(remainder)
+	}
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(content) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)
 	}
 	return roots, nil
+}
+
+// hasCertificateStructure reports whether encoded has the ASN.1 structure of RFC 5280, whatever its algorithms and values.
+func hasCertificateStructure(encoded []byte) bool {
+	var certificate struct {
+		Content struct {
+			Version      int `asn1:"optional,explicit,tag:0"`
+			SerialNumber *big.Int
+			Algorithm    pkix.AlgorithmIdentifier
+			Issuer       pkix.RDNSequence
+			Validity     struct{ NotBefore, NotAfter time.Time }
+			Subject      pkix.RDNSequence
+			PublicKey    struct {
+				Algorithm pkix.AlgorithmIdentifier
+				Value     asn1.BitString
+			}
+			IssuerID   asn1.BitString   `asn1:"optional,tag:1"`
+			SubjectID  asn1.BitString   `asn1:"optional,tag:2"`
+			Extensions []pkix.Extension `asn1:"optional,explicit,tag:3"`
+		}
+		Algorithm pkix.AlgorithmIdentifier
+		Signature asn1.BitString
+	}
+	_, err := asn1.Unmarshal(encoded, &certificate)
+	return err == nil
 }
 
 func (f *authorityFile) reloadFile() {
@@ -60,6 +99,24 @@ func (f *authorityFile) reloadFile() {
 	if roots, err := parseAuthorities(f.path, content); err == nil && !roots.Equal(f.roots.Load()) {
 		f.roots.Store(roots)
 	}
+}
+
+// explainHandshakeError adds the first skipped CA of the file to an error of an unknown authority. f may be nil.
+func (f *authorityFile) explainHandshakeError(err error) error {
+	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); !isUnknown || f == nil {
+		return err
+	}
+	f.mutex.Lock()
+	content, _ := textfile.NormalizePEM([]byte(f.content)) // A damaged file is not in use.
+	f.mutex.Unlock()
+	block, remainder := pem.Decode(content)
+	for blockNumber := 1; block != nil; blockNumber++ {
+		if _, parseErr := x509.ParseCertificate(block.Bytes); parseErr != nil && block.Type == "CERTIFICATE" {
+			return fmt.Errorf("%w; PEM block %d of %s is unsupported: %w", err, blockNumber, f.path, parseErr)
+		}
+		block, remainder = pem.Decode(remainder)
+	}
+	return err
 }
 
 // getRoots returns the CAs that were trusted at most maxAge ago. The pointer changes only if they do.

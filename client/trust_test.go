@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"log"
@@ -214,4 +215,29 @@ func TestPEMFilesLoseNoBlock(t *testing.T) {
 			require.Same(t, expected.TLSConfig.RootCAs, expected.getRoots(0))
 		}
 	}
+}
+
+func TestMalformedAuthorityIsAnErrorAndUnsupportedOneIsSkipped(t *testing.T) {
+	intact := createAuthority(t).EncodeCertificates()
+	var options Options
+	parseWithByte := func(serialOffset int, value byte) (err error) {
+		const versionField = "\xa0\x03\x02\x01\x02"
+		block, _ := pem.Decode(intact)
+		block.Bytes[strings.Index(string(block.Bytes), versionField)+len(versionField)+serialOffset] = value
+		directory := t.TempDir()
+		writeCredentialFile(t, directory, AuthorityFileName, slices.Concat(intact, pem.EncodeToMemory(block)))
+		options, err = LoadCredentials(directory)
+		return err
+	}
+	require.ErrorContains(t, parseWithByte(0, 0x04), "PEM block 2 is damaged", "wrong tag of the serial number")
+	require.NoError(t, parseWithByte(2, 0x80), "negative serial number")
+
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	options.Endpoints = []string{server.URL}
+	connection, err := New(options)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.GetOwnPrincipal(t.Context())
+	require.ErrorContains(t, err, "is unsupported: x509: negative serial number")
 }

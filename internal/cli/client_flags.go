@@ -19,6 +19,8 @@ type clientFlags struct {
 	*connectionFlags
 	json    bool
 	timeout time.Duration
+	// loadedOptions is set by runWithClient, since a credential from a pipe cannot be read again.
+	loadedOptions client.Options
 }
 
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
@@ -37,6 +39,7 @@ func (f *clientFlags) runWithClient(command *cobra.Command, run func(*client.Cli
 	if err != nil {
 		return err
 	}
+	f.loadedOptions = options
 	options.ClientID, options.Timeout, options.AttemptTimeout = "cli", f.timeout, max(f.timeout/2, client.DefaultAttemptTimeout)
 	connection, err := client.New(options)
 	if err != nil {

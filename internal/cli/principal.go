@@ -162,11 +162,14 @@ func newPrincipalUpdateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if *dropsCredentials {
+				if err := checkNewestCredential(command, flags, connection, principal); err != nil {
+					return err
+				}
+				principal.Credentials = principal.Credentials[max(len(principal.Credentials)-1, 0):]
+			}
 			if len(*grants) > 0 || *dropsGrants {
 				principal.Grants = *grants
-			}
-			if *dropsCredentials {
-				principal.Credentials = principal.Credentials[max(len(principal.Credentials)-1, 0):]
 			}
 			id, err := connection.PutPrincipal(command.Context(), principal)
 			return printer.printCommit(client.Result{TransactionID: id}, err)

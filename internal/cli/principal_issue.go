@@ -2,6 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -50,6 +54,8 @@ func checkPinnedCertificate(certificates []*x509.Certificate, dropsCurrent bool)
 	switch pinned, now := certificates[0], time.Now(); {
 	case pki.IsNodeCertificate(pinned):
 		return errors.New("is a node's, which is no credential")
+	case !isSupportedKey(pinned.PublicKey):
+		return errors.New("has an unsupported key, expected Ed25519, ECDSA with P-256, P-384 or P-521, or RSA (not RSA-PSS) of 1024 to 8192 bits")
 	case now.After(pinned.NotAfter):
 		return fmt.Errorf("expired at %s", pinned.NotAfter.Format(time.RFC3339))
 	case dropsCurrent && now.Before(pinned.NotBefore):
@@ -58,8 +64,68 @@ func checkPinnedCertificate(certificates []*x509.Certificate, dropsCurrent bool)
 		return !bytes.Equal(other.RawSubjectPublicKeyInfo, pinned.RawSubjectPublicKeyInfo) && other.CheckSignatureFrom(pinned) == nil
 	}):
 		return errors.New("is the issuer of a later one in the file, but the client's certificate must be first")
+	case dropsCurrent && pinned.KeyUsage&(x509.KeyUsageCertSign|x509.KeyUsageDigitalSignature) == x509.KeyUsageCertSign:
+		return errors.New("is a CA's without the key usage digitalSignature, expected the client's certificate")
 	}
 	return nil
+}
+
+// isSupportedKey reports whether crypto/tls accepts a client certificate with publicKey.
+func isSupportedKey(publicKey any) bool {
+	switch key := publicKey.(type) {
+	case *rsa.PublicKey:
+		return key.N.BitLen() >= 1024 && key.N.BitLen() <= 8192
+	case *ecdsa.PublicKey:
+		return key.Curve != elliptic.P224()
+	case ed25519.PublicKey:
+		return true
+	}
+	return false
+}
+
+func isClusterAdmin(principal client.Principal) bool {
+	return !principal.Revoked && len(principal.Credentials) > 0 && slices.ContainsFunc(principal.Grants, func(grant client.Grant) bool {
+		return grant.Prefix == "" && slices.Contains(grant.Rights, client.RightAdmin)
+	})
+}
+
+// findOwnCredential returns the index in credentials of the one with which options authenticates, or -1.
+func findOwnCredential(options client.Options, credentials []client.Credential) int {
+	if options.Token != "" {
+		return slices.Index(credentials, client.Credential{TokenSHA256: access.ComputeHash([]byte(options.Token))})
+	}
+	if options.TLSConfig == nil || options.TLSConfig.GetClientCertificate == nil {
+		return -1
+	}
+	certificate, err := options.TLSConfig.GetClientCertificate(nil)
+	if err != nil || certificate.Leaf == nil {
+		return -1
+	}
+	if index := slices.Index(credentials, client.NewCertificateCredential(certificate.Leaf)); index >= 0 {
+		return index
+	}
+	return slices.Index(credentials, client.Credential{CommonName: certificate.Leaf.Subject.CommonName})
+}
+
+// checkNewestCredential returns an error if principal is the only admin, and the command does not authenticate with
+// its newest credential. The cluster has only a hash, so nothing else shows that the secret exists and is valid now.
+func checkNewestCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, principal client.Principal) error {
+	if len(principal.Credentials) < 2 || !isClusterAdmin(principal) {
+		return nil
+	}
+	if own, err := connection.GetOwnPrincipal(command.Context()); err != nil || own.Name != principal.Name {
+		return err
+	}
+	newestIndex := len(principal.Credentials) - 1
+	if findOwnCredential(flags.loadedOptions, principal.Credentials) == newestIndex {
+		return nil
+	}
+	principals, err := connection.ListPrincipals(command.Context())
+	if err != nil || slices.ContainsFunc(principals, func(other client.Principal) bool { return other.Name != principal.Name && isClusterAdmin(other) }) {
+		return err
+	}
+	return fmt.Errorf(`principal %q is the only admin, so run --drop-old-credentials with its newest credential, %s; if that is lost, repeat "principal rotate"; nothing was changed`,
+		principal.Name, describeCredential(principal.Credentials[newestIndex]))
 }
 
 // createCredential returns the credential to register, and its secrets if it is new.

@@ -1,7 +1,12 @@
 package cli
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"io"
 	"net/http"
 	"os"
@@ -110,7 +115,14 @@ func TestRotationRefusesAnUnusableCertificate(t *testing.T) {
 		return string(pair.Certificate)
 	}
 	issuer, valid := string(authority.EncodeCertificates()), getCertificate(authority.IssueClientCertificate("admin", time.Hour))
+	key, err := ecdsa.GenerateKey(elliptic.P224(), rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}
+	unsupported, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
 	for expectedMessage, content := range map[string]string{
+		"has an unsupported key": string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: unsupported})),
+		"is a CA's":              issuer,
 		"expired at":             "\ufeff" + getCertificate(authority.IssueClientCertificate("admin", -time.Hour)) + issuer,
 		"is a node's":            getCertificate(authority.IssueNodeCertificate("ab12", 1, nil, time.Hour)),
 		"must be first":          issuer + valid,
@@ -131,4 +143,34 @@ func TestSecondClientAuthorityFlagIsRefused(t *testing.T) {
 	status, stderr := runForDiagnostics("init", "--client-ca", writePEMFile(t, content), "--client-ca", writePEMFile(t, content))
 	require.Equal(t, exitUsage, status)
 	require.Contains(t, stderr, "takes one value")
+}
+
+func TestOnlyAdminKeepsItsOwnCredential(t *testing.T) {
+	oldToken, oldCredential := client.GenerateToken()
+	newToken, newCredential := client.GenerateToken()
+	admin := client.Principal{Name: "admin", Grants: []client.Grant{{Rights: []client.Right{client.RightAdmin}}}, Credentials: []client.Credential{oldCredential, newCredential}}
+	for _, test := range []struct {
+		token, otherPrefix string
+		expectedStatus     int
+	}{{oldToken, "gate/", exitFailure}, {newToken, "gate/", exitSuccess}, {oldToken, "", exitSuccess}} {
+		other := client.Principal{Name: "other", Grants: []client.Grant{{Prefix: test.otherPrefix, Rights: admin.Grants[0].Rights}}, Credentials: []client.Credential{{CommonName: "other"}}}
+		useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
+			if request.Method == http.MethodPut {
+				assert.Equal(t, exitSuccess, test.expectedStatus, "the credentials changed")
+				return http.StatusOK, mockCommitted
+			}
+			var response any = admin
+			if request.URL.Path == "/v1/principals" {
+				response = map[string]any{"items": []client.Principal{admin, other}}
+			}
+			encoded, err := json.Marshal(response)
+			assert.NoError(t, err)
+			return http.StatusOK, string(encoded)
+		})
+		path := filepath.Join(t.TempDir(), client.TokenFileName)
+		require.NoError(t, os.WriteFile(path, []byte(test.token), 0o600))
+		status, stderr := runForDiagnostics("principal", "update", "admin", "--drop-old-credentials", "--token-file", path)
+		require.Equal(t, test.expectedStatus, status, stderr)
+		require.Equal(t, status == exitFailure, strings.Contains(stderr, "is the only admin"), stderr)
+	}
 }

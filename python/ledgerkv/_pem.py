@@ -9,8 +9,9 @@ import re
 PEM_ENCODING = "latin-1"
 # PEM is ASCII, so these are byte order marks, the high bytes of UTF-16, and the Ctrl-Z that the Windows copy command appends.
 _IGNORED_PATTERN = re.compile(r"[^\x01-\x19\x1b-\x7f]")
-# Also matches a boundary that has lost a part.
-_BOUNDARY_PATTERN = re.compile(r"--(BEGIN|END)|(BEGIN|END) [A-Z ]*(CERTIFICATE|PRIVATE KEY)")
+_BOUNDARY_TEXT = "(BEGIN|END) ((TRUSTED|X509|RSA|EC|ENCRYPTED) )?(CERTIFICATE|PRIVATE KEY)"
+# Also matches a boundary that has lost a part, but not its words within other text.
+_BOUNDARY_PATTERN = re.compile(rf"--{_BOUNDARY_TEXT}|\b{_BOUNDARY_TEXT}--|^\W*{_BOUNDARY_TEXT}\W*($|MII)|^-----BEGIN$")
 
 
 def split_pem_blocks(text: str, file_name: str) -> list[str]:
@@ -23,7 +24,7 @@ def split_pem_blocks(text: str, file_name: str) -> list[str]:
             continue
         if not block_lines and line.startswith("-----BEGIN "):
             block_lines = [line]
-        elif _BOUNDARY_PATTERN.search(line):
+        elif block_lines and line.startswith("-----") or _BOUNDARY_PATTERN.search(line):
             if not _is_complete_block(block_lines, line):
                 raise ValueError(f"{file_name}: PEM block {len(blocks) + 1} is damaged: expected a BEGIN line, complete base64 data and a matching END line")
             blocks.append("\n".join([*block_lines, line, ""]))

@@ -49,3 +49,10 @@ class PEMTest(unittest.TestCase):
                 (self.directory / "ca.crt").write_text(content)
                 with self.assertRaisesRegex(ValueError, "ca.crt: PEM block . is damaged"):
                     load_credentials(self.directory)
+
+    def test_text_between_blocks_is_ignored(self) -> None:
+        for text in ("friendlyName: BACKEND CERTIFICATE", "Issuer: CN = FRONT END CERTIFICATE", "END ENTITY CERTIFICATE", "subject=A--END", "-----END OF ROOTS-----"):
+            (self.directory / "ca.crt").write_text(f"{text}\n{self.first}{text}\n{self.second}{text}")
+            context = load_credentials(self.directory).tls_context
+            assert context is not None
+            self.assertEqual(len(context.get_ca_certs()), 2)

@@ -10,9 +10,11 @@ import (
 	"strings"
 )
 
+const pemBoundaryText = `(BEGIN|END) ((TRUSTED|X509|RSA|EC|ENCRYPTED) )?(CERTIFICATE|PRIVATE KEY)`
+
 var (
-	// pemBoundaryPattern also matches a boundary that has lost a part.
-	pemBoundaryPattern = regexp.MustCompile(`--(BEGIN|END)|(BEGIN|END) [A-Z ]*(CERTIFICATE|PRIVATE KEY)`)
+	// pemBoundaryPattern also matches a boundary that has lost a part, but not its words within other text.
+	pemBoundaryPattern = regexp.MustCompile(fmt.Sprintf(`--%[1]s|\b%[1]s--|^\W*%[1]s\W*($|MII)|^-----BEGIN$`, pemBoundaryText))
 	pemLineSeparator   = strings.NewReplacer("\r\n", "\n", "\r", "\n", "----------BEGIN", "-----\n-----BEGIN")
 )
 
@@ -28,7 +30,7 @@ func NormalizePEM(content []byte) (normalized []byte, err error) {
 		case strings.HasPrefix(line, "#"):
 		case blockLines == nil && strings.HasPrefix(line, "-----BEGIN "):
 			blockLines = []string{line}
-		case pemBoundaryPattern.MatchString(line):
+		case blockLines != nil && strings.HasPrefix(line, "-----"), pemBoundaryPattern.MatchString(line):
 			block, _ := pem.Decode([]byte(strings.Join(append(blockLines, line), "\n")))
 			if block == nil || block.Type == "CERTIFICATE" && !isCompleteDER(block.Bytes) {
 				return nil, fmt.Errorf("PEM block %d is damaged: expected a BEGIN line, complete base64 data and a matching END line", blockNumber)

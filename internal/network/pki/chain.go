@@ -58,6 +58,12 @@ func (c *Chain) MayBeTrustedAt(referenceTime time.Time) bool {
 	})
 }
 
+// IsExpiredAt reports whether the last Check succeeded with a certificate that has expired at referenceTime.
+func (c *Chain) IsExpiredAt(referenceTime time.Time) bool {
+	last := c.last.Load()
+	return last != nil && last.err == nil && referenceTime.After(last.validUntil)
+}
+
 // IsValidAt reports whether referenceTime is in the validity period of certificate.
 func IsValidAt(certificate *x509.Certificate, referenceTime time.Time) bool {
 	return !referenceTime.Before(certificate.NotBefore) && !referenceTime.After(certificate.NotAfter)

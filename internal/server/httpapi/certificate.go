@@ -10,6 +10,9 @@ import (
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
+// expiryCheckInterval is how often a watch or a stream compares its certificate with the majority's time.
+const expiryCheckInterval = time.Second
+
 var (
 	errCertificateExpired       = service.NewError(service.CodeUnavailable, "the client certificate of this connection has expired; reconnect")
 	errCertificateUntrusted     = service.NewError(service.CodeUnavailable, "the CA of this connection's client certificate has expired or was removed; reconnect")
@@ -30,13 +33,18 @@ type certificateValidity struct {
 	expiresAt time.Time
 	// chain is nil unless the common name is a credential.
 	chain *pki.Chain
+	// service supplies the majority's time, so that a slow local clock extends no certificate.
+	service *service.Service
 }
 
 func (v certificateValidity) checkValidity() *service.Error {
-	switch {
-	case !v.expiresAt.IsZero() && !time.Now().Before(v.expiresAt):
+	if v.expiresAt.IsZero() {
+		return nil
+	}
+	switch majorityTime := v.service.GetMajorityTime(); {
+	case !time.Now().Before(v.expiresAt), majorityTime.After(v.expiresAt):
 		return errCertificateExpired
-	case v.chain != nil && v.chain.Check() != nil:
+	case v.chain != nil && v.chain.Check() != nil, v.chain != nil && v.chain.IsExpiredAt(majorityTime):
 		return errCertificateUntrusted
 	}
 	return nil
@@ -54,6 +62,16 @@ func (v certificateValidity) newEndSignal() (_ <-chan struct{}, stop func()) {
 			cancel()
 		}()
 	}
+	go func() {
+		defer cancel()
+		for v.checkValidity() == nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(expiryCheckInterval):
+			}
+		}
+	}()
 	return ctx.Done(), cancel
 }
 
@@ -94,8 +112,12 @@ func (e *exchange) readCertificate(clientService *service.Service) *service.Erro
 	if certificate.chain.Check() == nil {
 		e.call.Credentials[1].CommonName, e.certificate.chain = certificate.leaf.Subject.CommonName, certificate.chain
 	}
+	e.certificate.service = clientService
+	if certificate.accepted == e.certificate {
+		return nil
+	}
 	certificate.accepted = e.certificate
-	return nil
+	return e.confirmCertificate()
 }
 
 // confirmCertificateRefusal returns failure, or a retryable error if only this node's clock may have made the common name no credential.

@@ -155,3 +155,43 @@ func TestDelayedReadOfAnIsolatedNodeIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, readStatusCode(t, connection))
 	require.True(t, backend.isCutOff.Load(), "the request reached the store")
 }
+
+func TestCertificateExpiresAtTheMajorityTime(t *testing.T) {
+	now := time.Now()
+	for name, lifetime := range map[string]time.Duration{"certificate": time.Hour, "pinned certificate": time.Hour, "CA": 3 * time.Hour} {
+		var majorityTime atomic.Pointer[time.Time]
+		majorityTime.Store(&time.Time{})
+		f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) {
+			options.Ledger, options.GetMajorityTime = idleLedger{}, func() time.Time { return *majorityTime.Load() }
+		})
+		f.applyRecord(access.Record{Name: "gate", Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{{CommonName: "gate"}}})
+		authority := createCertificateUntil(t, now.Add(4*time.Hour-lifetime), nil)
+		content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Certificate[0]})
+		require.NoError(t, os.WriteFile(filepath.Join(f.nodeDirectory, pki.ClientAuthorityFileName), content, 0o600))
+		f.listener.identity.ReloadFiles()
+		config := f.options.TLSConfig.Clone()
+		config.Certificates = []tls.Certificate{createCertificateUntil(t, now.Add(lifetime), &authority)}
+		if name == "pinned certificate" {
+			config.Certificates[0] = createCertificateUntil(t, now.Add(lifetime), nil)
+			pinned := access.Credential{CertificateSHA256: access.ComputeHash(config.Certificates[0].Certificate[0])}
+			f.applyRecord(access.Record{Name: "pinned", Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{pinned}})
+		}
+		getStatusCode := func(connection net.Conn) int {
+			sendText(t, connection, "GET /v1/whoami HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			return readStatusCode(t, connection)
+		}
+		reader, watcher := tls.Client(f.dialServer(), config), tls.Client(f.dialServer(), config)
+		require.Equal(t, http.StatusOK, getStatusCode(reader), "while the majority's time is unknown")
+		sendText(t, watcher, "GET /v1/watch HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+		_, err := io.ReadFull(watcher, make([]byte, len("HTTP/1.1 200")))
+		require.NoError(t, err)
+
+		majorityTime.Store(new(now.Add(2 * time.Hour)))
+		for _, connection := range []net.Conn{reader, tls.Client(f.dialServer(), config)} {
+			require.Equal(t, http.StatusServiceUnavailable, getStatusCode(connection), "after the expiry of the %s", name)
+		}
+		require.Contains(t, requireClosed(t, watcher), "has expired")
+		majorityTime.Store(&now)
+		require.Equal(t, http.StatusOK, getStatusCode(tls.Client(f.dialServer(), config)), "after the correction of the majority's clocks")
+	}
+}
