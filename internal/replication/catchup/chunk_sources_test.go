@@ -62,3 +62,32 @@ func TestRepairUsesAnySourceThatHasTheChunk(t *testing.T) {
 	require.NoError(t, repairNode(failing, prunedPeer), "a peer can read the archive")
 	require.ErrorIs(t, repairNode(failing), ErrNoSource, "a failure of the archive is no local error")
 }
+
+func TestRepairInstallsOnlyAuthenticatedChunksFromTheArchive(t *testing.T) {
+	node := generateSmallHistory(t, 12, 30).newNode(t, 30)
+	for _, path := range node.listFiles("ledger", ".chunk")[:4] {
+		require.NoError(t, node.options.FS.Remove(path))
+	}
+	node.openFiles()
+	defer node.closeFiles()
+	expectedPaths := node.listFiles("ledger", ".chunk")
+	damage, _ := errors.AsType[*chunkstore.DamageError](node.chunks.VerifyChunk(1, nil))
+	otherHistory := generateSmallHistory(t, 13, 30).newNode(t, 30).openSource()
+	pruned := generateSmallHistory(t, 13, 30).newNode(t, 30)
+	prunedPeer := pruned.openSource()
+	require.NoError(t, pruned.chunks.Prune(pruned.chunks.ListSealedChunks()[6].FirstVersion))
+	pruned.chunks.SetArchive(NewPeerChunks(t.Context(), func() []Peer { return []Peer{otherHistory} }))
+	err := RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Peers: []Peer{prunedPeer}, Archive: otherHistory}, nil)
+	require.Equal(t, expectedPaths, node.listFiles("ledger", ".chunk"), "a chunk of another history is installed")
+	require.ErrorIs(t, err, ErrNoSource)
+}
+
+func TestRepairFromTheArchiveWaitsForAnUnreadableInode(t *testing.T) {
+	h := generateSmallHistory(t, 12, 30)
+	node := h.newNode(t, 30)
+	node.reopenWithDeviceError(node.listFiles("ledger", ".chunk")[0])
+	defer node.closeFiles()
+	damage, _ := errors.AsType[*chunkstore.DamageError](node.chunks.VerifyChunk(1, nil))
+	err := RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Archive: h.newNode(t, 30).openSource()}, nil)
+	require.ErrorIs(t, err, ErrNoSource, "a failed rename would close the replica")
+}

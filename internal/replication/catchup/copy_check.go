@@ -65,6 +65,10 @@ func (m *memberCopies) hasWellFormed(version ledger.Version) bool {
 	return slices.ContainsFunc(m.WellFormed, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
 }
 
+func (m *memberCopies) hasUnreadable(version ledger.Version) bool {
+	return slices.ContainsFunc(m.Unreadable, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
+}
+
 func (m *memberCopies) isEarlierRelease() bool {
 	return errors.Is(m.err, errEarlierRelease)
 }
@@ -183,6 +187,7 @@ func (c *CopyCheck) CheckArchivedCopies(ctx context.Context, last ledger.Version
 	versions := chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
 	for _, member := range members {
 		c.verifyMember(ctx, member, versions)
+		member.WellFormed = nil // The accepted loss also prevents the authentication of their archived copies.
 	}
 	// No number of copies on members replaces the archived one.
 	for _, held := range (&CopyCheck{RequiredCount: math.MaxInt}).listShortfalls(members, nil, versions) {
@@ -230,6 +235,7 @@ func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, vers
 			member.Verified = chunkstore.AppendVersionRange(member.Verified, held)
 		}
 		member.WellFormed = append(member.WellFormed, step.WellFormed...)
+		member.Unreadable = append(member.Unreadable, step.Unreadable...)
 		query.Versions.First, query.ReadBytes = step.LastExaminedVersion+1, query.ReadBytes+step.ReadBytes
 		if member.err = ctx.Err(); member.err == nil && c.WaitForBytes != nil {
 			member.err = c.WaitForBytes(ctx, int(step.ReadBytes))
@@ -247,11 +253,11 @@ type shortfall struct {
 func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopies, versions chunkstore.VersionRange) (shortfalls []shortfall) {
 	starts := []ledger.Version{versions.First, versions.Last + 1}
 	for _, member := range append(slices.Clip(staying), leaving) {
-		for index := 0; member != nil && index < len(member.Verified); index++ {
-			starts = append(starts, member.Verified[index].First, member.Verified[index].Last+1)
+		if member == nil {
+			continue
 		}
-		for index := 0; member != nil && index < len(member.WellFormed); index++ {
-			starts = append(starts, member.WellFormed[index].First, member.WellFormed[index].Last+1)
+		for _, held := range slices.Concat(member.Verified, member.WellFormed, member.Unreadable) {
+			starts = append(starts, held.First, held.Last+1)
 		}
 	}
 	starts = slices.DeleteFunc(starts, func(start ledger.Version) bool { return start < versions.First || start > versions.Last+1 })
@@ -261,16 +267,21 @@ func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopie
 		short, mayExist := shortfall{VersionRange: chunkstore.VersionRange{First: starts[index], Last: starts[index+1] - 1}}, false
 		// A file that leaving cannot authenticate as a whole still has readable records. Only such a file is replaced by others of its kind.
 		isWellFormed := leaving != nil && leaving.hasWellFormed(short.First)
+		if leaving == nil {
+			// Unless a member authenticates the chunk, the well-formed files are its only copies.
+			isWellFormed = !slices.ContainsFunc(staying, func(member *memberCopies) bool { return member.hasVerified(short.First) })
+		}
 		for _, member := range staying {
-			if mayExist = mayExist || member.err != nil; member.hasVerified(short.First) || isWellFormed && member.hasWellFormed(short.First) {
+			mayExist = mayExist || member.err != nil || member.hasUnreadable(short.First)
+			if member.hasVerified(short.First) || isWellFormed && member.hasWellFormed(short.First) {
 				short.copyCount, mayExist = short.copyCount+1, true
 			}
 		}
 		if leaving != nil && leaving.err == nil {
-			mayExist = leaving.hasVerified(short.First) || isWellFormed
+			mayExist = leaving.hasVerified(short.First) || isWellFormed || leaving.hasUnreadable(short.First)
 		} else if leaving != nil {
 			// Only a member that gave no answer at all counts as a lost disk.
-			mayExist = mayExist || !leaving.isSilent()
+			mayExist = mayExist || !leaving.isSilent() || errors.Is(leaving.err, errPeerUnavailable)
 		}
 		if mayExist && short.copyCount < c.RequiredCount {
 			shortfalls = append(shortfalls, short)

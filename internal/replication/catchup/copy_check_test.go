@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -165,4 +167,50 @@ func TestDamagedChunkOfAPeerIsNotVerified(t *testing.T) {
 	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[4].String()), 1000)
 	require.False(t, HasVerifiedChunk(t.Context(), peers[:1], f.sealed[4]), "a damaged chunk counts")
 	require.True(t, HasVerifiedChunk(t.Context(), peers, f.sealed[4]))
+}
+
+// reopenWithDeviceError makes each operation on path fail with EIO once the files are open.
+func (n *testNode) reopenWithDeviceError(path string) {
+	isFailing := false
+	n.options.FS = errorfs.Wrap(n.options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == path && isFailing {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	n.openFiles()
+	isFailing = true
+}
+
+func TestErrorIsNoProofThatAMemberLacksAChunk(t *testing.T) {
+	f := newCopyFixture(t)
+	staying := f.nodes[0]
+	require.NoError(t, staying.options.FS.Remove(staying.getPath("ledger", f.sealed[0].String())))
+	holder := staying.newNode(t, len(staying.batches))
+	holder.reopenWithDeviceError(holder.getPath("ledger", f.sealed[0].String()))
+	defer holder.closeFiles()
+	removal := CopyCheck{Members: f.holders[:1], Leaving: LocalHolder{Chunks: holder.chunks}, RequiredCount: 1, FirstAvailableVersion: 1}
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the unreadable file may be intact")
+	rebuild := CopyCheck{Members: []Holder{f.holders[0], removal.Leaving}, RequiredCount: 2, FirstAvailableVersion: 1}
+	require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the unreadable file may be intact")
+
+	removal.Leaving = startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "status 503 counts as a lost disk")
+	removal.Leaving = silentHolder{}
+	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+}
+
+func TestRebuildCountsTheFilesThatALostChunkAuthenticates(t *testing.T) {
+	f := newCopyFixture(t)
+	for _, node := range f.nodes[:2] {
+		for _, name := range f.sealed[1:5] {
+			require.NoError(t, node.options.FS.Remove(node.getPath("ledger", name.String())))
+		}
+	}
+	rebuild := CopyCheck{Members: f.holders[:2], RequiredCount: 2, FirstAvailableVersion: 1}
+	require.NoError(t, rebuild.CheckVersions(t.Context(), f.last))
+	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[0].String()), 1000)
+	require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "only one member has an undamaged file")
 }

@@ -25,6 +25,9 @@ const (
 // errEarlierRelease reports a peer whose release lacks a call.
 var errEarlierRelease = errors.New("it runs an earlier release")
 
+// errPeerUnavailable reports a peer that is running, but cannot serve a call.
+var errPeerUnavailable = errors.New("it is unavailable")
+
 // Holder is a member that says which chunks it has. An earlier release fails the call.
 type Holder interface {
 	// OpenHolding streams a chunkstore.Holding as JSON.

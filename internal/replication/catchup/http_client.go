@@ -91,6 +91,8 @@ func (c Client) openStream(ctx context.Context, path string) (io.ReadCloser, err
 		err = fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(reason))
 		if response.StatusCode == http.StatusNotFound {
 			err = fmt.Errorf("%w: %w", errEarlierRelease, err)
+		} else if response.StatusCode == http.StatusServiceUnavailable {
+			err = fmt.Errorf("%w: %w", errPeerUnavailable, err)
 		}
 		return nil, errors.Join(err, stream.Close())
 	}

@@ -154,11 +154,31 @@ func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first l
 
 func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
 	return sources.trySources(ctx, first, func(source ChunkSource) error {
+		if source == sources.Archive {
+			// A failed rename closes the replica for a replacement of the directory, which requires a peer.
+			if err := chunks.CheckReplaceable(first); err != nil {
+				return attributeInvalidData(err, chunkstore.ErrNotReplaceable)
+			}
+		}
+		mayReadArchive := source == sources.Archive || mayHavePruned(ctx, source, first)
 		stream, err := source.OpenChunk(ctx, first)
 		if err != nil {
 			return newPeerError("%v", err)
 		}
 		defer stream.Close()
-		return attributeInvalidData(chunks.ReplaceChunk(first, peerStream{stream, throttle}))
+		if !mayReadArchive {
+			return attributeInvalidData(chunks.ReplaceChunk(first, peerStream{stream, throttle}))
+		}
+		err = chunks.ReplaceChunkFromArchive(first, peerStream{stream, throttle}, func(next ledger.Version) (io.ReadCloser, error) {
+			successor, err := source.OpenChunk(ctx, next)
+			if err != nil {
+				return nil, newPeerError("%v", err)
+			}
+			return struct {
+				io.Reader
+				io.Closer
+			}{peerStream{successor, throttle}, successor}, nil
+		})
+		return attributeInvalidData(err)
 	})
 }

@@ -130,6 +130,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	for errors.Is(err, ErrNoSource) && r.canSkipLostChunks() {
 		if copyErr := r.copyNextHeldChunk(ctx); errors.Is(copyErr, ErrNoSource) {
+			err = fmt.Errorf("%w; cannot skip the chunk: %s", err, copyErr.Error())
 			break
 		} else if copyErr != nil {
 			return copyErr

@@ -157,8 +157,6 @@ type Archiver struct {
 	reports      damageReports
 	// hasOtherHistory is set while the location is known to hold one.
 	hasOtherHistory atomic.Bool
-	// hasMatchedHistory is set once this process has found a root or a record of the local ledger at the location.
-	hasMatchedHistory atomic.Bool
 
 	mutex    sync.Mutex
 	progress progress

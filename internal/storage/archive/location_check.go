@@ -54,9 +54,6 @@ func (s *session) checkLocation(ctx context.Context) (end archiveEnd, err error)
 	if err == nil || isAlarmCause(err) {
 		s.hasOtherHistory.Store(errors.Is(err, ErrOtherHistory))
 	}
-	if err == nil && end.matchedVersion >= max(1, s.options.Genesis.GetID().Version) {
-		s.hasMatchedHistory.Store(true)
-	}
 	if ctx.Err() == nil {
 		s.recordReachability(err == nil || isAlarmCause(err) || errors.Is(err, errNotCurrent))
 	}

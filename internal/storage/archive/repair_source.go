@@ -3,7 +3,6 @@ package archive
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -16,9 +15,6 @@ import (
 func (a *Archiver) OpenChunk(ctx context.Context, first ledger.Version) (io.ReadCloser, error) {
 	if a.hasOtherHistory.Load() {
 		return nil, ErrOtherHistory
-	} else if !a.hasMatchedHistory.Load() {
-		// The voters' keys also attest another history, and a repair cannot authenticate the start of a run of missing files.
-		return nil, errors.New("the archive has not yet been compared with this node's ledger")
 	}
 	reader := a.archive.NewReader(ctx, func() (*ledger.Verifier, error) { return a.archive.LoadVerifier(ctx, a.options.Genesis) })
 	attestation, err := reader.getAttestation(first)

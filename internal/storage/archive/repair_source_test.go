@@ -33,7 +33,13 @@ func TestArchiverSuppliesOnlyAttestedChunksForARepair(t *testing.T) {
 	require.NoError(t, node.Chunks.ReplaceChunk(name.FirstVersion, bytes.NewReader(content)))
 
 	_, err = c.nodes[1].OpenChunk(t.Context(), name.FirstVersion)
-	require.Error(t, err, "the location may hold another history until this node has checked it")
+	require.NoError(t, err, "a node may need the chunk before its first check of the location")
+
+	c.commitSnapshots(3)
+	sealed := node.Chunks.ListSealedChunks()
+	_, err = readChunk(sealed[len(sealed)-1].FirstVersion)
+	require.ErrorContains(t, err, "find version")
+	require.Empty(t, node.GetStatus().Alarms, "the location has matched, and the chunk is not archived yet")
 
 	c.flipByte(c.getChunkPath(name), 2000)
 	_, err = readChunk(name.FirstVersion)

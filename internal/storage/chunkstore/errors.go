@@ -18,6 +18,8 @@ var (
 	ErrDiverged = errors.New("record differs from the ledger")
 	// ErrInvalidCopy reports a copy of a chunk that is not this ledger's. It never counts as local damage.
 	ErrInvalidCopy = errors.New("invalid copy")
+	// ErrNotReplaceable reports a chunk whose inode is inaccessible, so that no copy can be renamed to its path.
+	ErrNotReplaceable = errors.New("the local file cannot be replaced")
 	// ErrNotFound reports a version past the end, or one at which no sealed chunk starts.
 	ErrNotFound = errors.New("not in the ledger")
 )

@@ -31,6 +31,8 @@ type Holding struct {
 	ReadBytes           int64          `json:"read_bytes"`
 	// WellFormed lists the other examined chunks that have no damage of their own. A later chunk prevents their authentication.
 	WellFormed []VersionRange `json:"well_formed,omitempty"`
+	// Unreadable lists the examined chunks whose read failed with a device error. Their files may be intact.
+	Unreadable []VersionRange `json:"unreadable,omitempty"`
 	// ChunkEndVersion ends the last sealed chunk or run of missing files that was examined, or is 0.
 	ChunkEndVersion ledger.Version `json:"chunk_end_version,omitempty"`
 	// MissingStartVersion starts the last run of missing files that was examined, or is 0.
@@ -95,6 +97,8 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 				holding.MissingStartVersion = name.FirstVersion
 			} else if damage, _ := errors.AsType[*DamageError](err); damage.FirstVersion > name.LastVersion {
 				holding.WellFormed = AppendVersionRange(holding.WellFormed, held)
+			} else if !isInvalid(err) {
+				holding.Unreadable = AppendVersionRange(holding.Unreadable, held)
 			}
 			reportDamage(err)
 		case err != nil:

@@ -18,6 +18,31 @@ import (
 // copy is installed, and VerifyChunk decides once that chunk is repaired.
 // A rejected copy changes nothing, and its error is not a *DamageError.
 func (s *Store) ReplaceChunk(first ledger.Version, source io.Reader) error {
+	return s.replaceChunk(first, source, nil)
+}
+
+// ChunkOpener streams the sealed chunk that starts at first.
+type ChunkOpener func(first ledger.Version) (io.ReadCloser, error)
+
+// ReplaceChunkFromArchive is ReplaceChunk for a source that may hold another history. It installs only a copy that
+// the local Merkle tree authenticates. openSuccessor supplies the later chunks of that proof if local ones are damaged.
+func (s *Store) ReplaceChunkFromArchive(first ledger.Version, source io.Reader, openSuccessor ChunkOpener) error {
+	return s.replaceChunk(first, source, openSuccessor)
+}
+
+// CheckReplaceable returns ErrNotReplaceable if the inode of the sealed chunk that starts at first is inaccessible.
+func (s *Store) CheckReplaceable(first ledger.Version) error {
+	name, err := s.findSealedChunk(first)
+	if err != nil {
+		return err
+	}
+	if _, err := s.fs.Stat(s.getChunkPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s", ErrNotReplaceable, err.Error())
+	}
+	return nil
+}
+
+func (s *Store) replaceChunk(first ledger.Version, source io.Reader, openSuccessor ChunkOpener) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	listedName, err := s.findSealedChunk(first)
@@ -28,7 +53,7 @@ func (s *Store) ReplaceChunk(first ledger.Version, source io.Reader) error {
 	if err != nil {
 		return err
 	}
-	name, err := s.verifyCopy(path, listedName)
+	name, err := s.verifyCopy(path, listedName, openSuccessor)
 	if err != nil {
 		return errors.Join(fmt.Errorf("verify copy of chunk %s: %w", listedName, err), s.fs.Remove(path))
 	}
@@ -43,8 +68,8 @@ func (s *Store) getMaxChunkBytes(first ledger.Version) int64 {
 	return s.genesis.GetGenesisAt(first).ChunkSizeBytes + 2*ledger.MaxRecordBytes
 }
 
-// verifyCopy returns the name of the chunk at path.
-func (s *Store) verifyCopy(path string, listedName ledger.ChunkName) (ledger.ChunkName, error) {
+// verifyCopy returns the name of the chunk at path. Unless openSuccessor is nil, it requires authentication.
+func (s *Store) verifyCopy(path string, listedName ledger.ChunkName, openSuccessor ChunkOpener) (ledger.ChunkName, error) {
 	file, err := s.fs.Open(path)
 	if err != nil {
 		return ledger.ChunkName{}, err
@@ -64,10 +89,57 @@ func (s *Store) verifyCopy(path string, listedName ledger.ChunkName) (ledger.Chu
 		return name, fmt.Errorf("%w: copy ends after version %d without a footer", ledger.ErrTruncated, name.LastVersion)
 	case name.LastVersion > listedName.LastVersion:
 		return name, fmt.Errorf("%w: last version is %d, expected at most %d", ledger.ErrCorrupt, name.LastVersion, listedName.LastVersion)
-	case name != listedName:
+	case openSuccessor != nil:
+		if err := s.authenticateTree(builder.GetNextHeader().Tree, openSuccessor); err != nil {
+			return name, err
+		}
+	}
+	if name != listedName {
 		return name, nil // Its successor is missing.
 	}
 	return name, ignoreDamage(s.authenticateChunk(builder, newCopyError))
+}
+
+// authenticateTree fails unless tree is a prefix of the local Merkle tree. It extends
+// tree by the chunks of openSuccessor up to the first boundary that the local files prove.
+func (s *Store) authenticateTree(tree ledger.Tree, openSuccessor ChunkOpener) error {
+	var prefixes []ledger.Tree
+	expected, err := s.getBoundaryTree(tree.GetSize())
+	for isDamage(err) {
+		prefixes = append(prefixes, tree)
+		if tree, err = s.extendTree(tree, openSuccessor); err != nil {
+			return err
+		}
+		expected, err = s.getBoundaryTree(tree.GetSize())
+	}
+	if err != nil {
+		return err
+	} else if tree != expected {
+		return newCopyError(0, newHashError(1, tree.GetSize(), tree.GetRootHash(), expected.GetRootHash()))
+	}
+	// The cache keeps each copy in a run of missing files from reading the rest of the run.
+	for _, prefix := range slices.Backward(prefixes) {
+		s.boundaryTrees.Put(prefix.GetSize(), prefix, 1)
+	}
+	return nil
+}
+
+// extendTree returns tree with the records of the next chunk of openSuccessor.
+func (s *Store) extendTree(tree ledger.Tree, openSuccessor ChunkOpener) (ledger.Tree, error) {
+	first := tree.GetSize() + 1
+	stream, err := openSuccessor(first)
+	if err != nil {
+		return tree, err
+	}
+	defer stream.Close()
+	builder, hasFooter, err := s.replayCopy(ledger.ChunkName{FirstVersion: first}, io.LimitReader(stream, s.getMaxChunkBytes(first)))
+	if err != nil {
+		return tree, err
+	}
+	if last := builder.GetLastID().Version; !hasFooter || last < first || last > s.GetLastSealedVersion() || builder.GetHeader().Tree != tree {
+		return tree, newCopyError(0, fmt.Errorf("%w: versions %d to %d are not a sealed chunk of this ledger that extends the copy", ledger.ErrCorrupt, first, last))
+	}
+	return builder.GetNextHeader().Tree, nil
 }
 
 func (s *Store) installCopy(path string, name, listedName ledger.ChunkName) error {

@@ -46,8 +46,16 @@ func init() {
 		catchupPackage, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist")
 	register("well-formed-file-discarded", "replication/catchup/copy_check.go", "leaving != nil && leaving.hasWellFormed(short.First)", "false",
 		catchupPackage, "TestRemovalKeepsAFileThatALostChunkAuthenticates", "only the leaving member has an undamaged file")
-	register("repair-source-unchecked-history", "storage/archive/repair_source.go", "!a.hasMatchedHistory.Load()", "false",
-		"./internal/storage/archive", "TestArchiverSuppliesOnlyAttestedChunksForARepair", "may hold another history")
+	register("last-file-unreadable-counts-as-absent", "storage/chunkstore/holding.go", "!isInvalid(err)", "false",
+		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "may be intact")
+	register("last-file-holder-unavailable", "replication/catchup/copy_check.go", "errors.Is(leaving.err, errPeerUnavailable)", "false",
+		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "counts as a lost disk")
+	register("last-file-ignored-by-rebuild", "replication/catchup/copy_check.go", "isWellFormed = !slices", "isWellFormed = false && !slices",
+		catchupPackage, "TestRebuildCountsTheFilesThatALostChunkAuthenticates", "only one member has")
+	register("repair-source-unchecked-history", "storage/chunkstore/repair.go", "case openSuccessor != nil:", "case false:",
+		catchupPackage, "TestRepairInstallsOnlyAuthenticatedChunksFromTheArchive", "another history is installed")
+	register("repair-source-unreadable-inode", "storage/chunkstore/repair.go", "err != nil && !errors.Is(err, fs.ErrNotExist)", "err != nil && false",
+		catchupPackage, "TestRepairFromTheArchiveWaitsForAnUnreadableInode", "would close the replica")
 	register("repair-source-refuses-pruned-chunk", "replication/catchup/source.go", "first < s.chunks.GetFirstLocalVersion()", "false",
 		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "a peer serves a pruned chunk")
 	register("repair-source-order-ignored", "replication/catchup/chunk_sources.go", "holding.FirstVersion > first", "false",
