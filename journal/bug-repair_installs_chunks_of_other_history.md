@@ -12,4 +12,4 @@ Case: `repair_installs_chunks_of_other_history`. A model tester found it. No rel
 
 **Cost.** A node that needs the chunk in order to open, or for that check, depends on its peers, as in the releases. They serve pruned chunks. The only voter is then not repaired.
 
-**Limit.** By reading, a location that is exchanged between two checks is trusted until the next one.
+**Limit.** By reading, a location that is exchanged between two checks is trusted until the next one. [A later fix](bug-exchanged_archive_supplies_chunk_of_other_history.md) replaced this one, and removed its cost.

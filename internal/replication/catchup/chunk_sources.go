@@ -54,5 +54,5 @@ func (s ChunkSources) trySources(ctx context.Context, first ledger.Version, atte
 // mayHavePruned reports whether peer may serve the chunk that starts at first from its archive.
 func mayHavePruned(ctx context.Context, peer ChunkSource, first ledger.Version) bool {
 	holding, err := queryHolding(ctx, peer, HoldingQuery{})
-	return holding.FirstVersion > first || err != nil
+	return err != nil || first < holding.FirstVersion
 }

@@ -89,9 +89,10 @@ func (c Client) openStream(ctx context.Context, path string) (io.ReadCloser, err
 		// A truncated reason is still the best available description.
 		reason, _ := io.ReadAll(io.LimitReader(stream, maxReasonBytes))
 		err = fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(reason))
-		if response.StatusCode == http.StatusNotFound {
+		switch response.StatusCode {
+		case http.StatusNotFound:
 			err = fmt.Errorf("%w: %w", errEarlierRelease, err)
-		} else if response.StatusCode == http.StatusServiceUnavailable {
+		case http.StatusServiceUnavailable:
 			err = fmt.Errorf("%w: %w", errPeerUnavailable, err)
 		}
 		return nil, errors.Join(err, stream.Close())
