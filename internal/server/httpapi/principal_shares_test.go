@@ -61,16 +61,19 @@ func TestQueuedPrincipalChangesDoNotDelayAnotherPrincipal(t *testing.T) {
 		f.startRequestAs("first", "DELETE /v1/principals/absent")
 		f.waitForWaiters(admission.PrincipalChanges, index+1)
 	}
-	// In order of arrival, this waiter would block the second principal: it never releases its unit.
+	// In order of arrival, this waiter would block the second principal: it holds its unit until that has its response.
 	blocker := f.server.admission.AdmitConnection(nil)
 	defer blocker.Close()
 	blocker.StartRequest("first")
-	go func() { _ = blocker.Acquire(blocker, admission.PrincipalChanges, 1) }()
+	acquisition := make(chan error, 1)
+	go func() { acquisition <- blocker.Acquire(blocker, admission.PrincipalChanges, 1) }()
 	f.waitForWaiters(admission.PrincipalChanges, queuedCount+1)
 	second := f.startRequestAs("second", "DELETE /v1/principals/absent")
 	f.waitForWaiters(admission.PrincipalChanges, queuedCount+2)
 	release()
 	require.Equal(t, 404, second.receiveResponse().statusCode)
+	require.NoError(t, <-acquisition)
+	blocker.Release(admission.PrincipalChanges, 1)
 }
 
 func TestMetricsWaitOnlyForTheirOwnResource(t *testing.T) {
