@@ -70,12 +70,14 @@ func NewSocket(connection net.Conn) *Socket {
 	return s
 }
 
-// Register moves a TCP connection from the runtime's poller to that of the workers, and clears its deadlines. No other call
+// Register moves a TCP connection from the runtime's poller to that of the workers, and clears its deadlines. Only Close
 // may overlap it. onPeerClose, unless nil, is called once when the peer has closed at least its sending side;
 // it must neither block nor close a socket. A failure, as on systems other than Linux, costs that call and speed.
 func (s *Socket) Register(onPeerClose func(isReset bool)) {
 	connection, isTCP := s.Conn.(*net.TCPConn)
-	if !isTCP || getReactor().poller == nil {
+	s.lifetime.Lock()
+	defer s.lifetime.Unlock()
+	if !isTCP || s.isClosed || getReactor().poller == nil {
 		return
 	}
 	s.onPeerClose = onPeerClose
@@ -294,13 +296,13 @@ func (s *Socket) DiscardAtClose() error {
 
 // Close implements net.Conn.
 func (s *Socket) Close() error {
-	if !s.isRegistered() {
-		return s.Conn.Close()
-	}
 	s.lifetime.Lock()
 	wasClosed := s.isClosed
 	s.isClosed = true
 	s.lifetime.Unlock()
+	if !s.isRegistered() {
+		return s.Conn.Close()
+	}
 	if wasClosed {
 		return net.ErrClosed
 	}

@@ -102,3 +102,27 @@ func TestPeerCloseIsReportedWithoutARead(t *testing.T) {
 		require.Equal(t, expectsReset, <-resets)
 	}
 }
+
+func TestCloseDuringRegistrationEndsTheConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	for range 500 {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		server, err := listener.Accept()
+		require.NoError(t, err)
+		socket, started, registered := NewSocket(client), make(chan struct{}), make(chan struct{})
+		go func() {
+			close(started)
+			socket.Register(nil)
+			close(registered)
+		}()
+		<-started
+		require.NoError(t, socket.Close())
+		<-registered
+		_, err = socket.Write([]byte{0})
+		require.ErrorIs(t, err, net.ErrClosed, "the duplicate descriptor is still open")
+		require.NoError(t, server.Close())
+	}
+}
