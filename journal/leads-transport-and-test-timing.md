@@ -10,6 +10,9 @@ If pruning has preceded the scrub, that read goes through the archive's reader, 
 A model developer logged the callers of `Reader.OpenChunk` in the parent of commit 0e06eba6. With a wait of 20 s before the pause, 1 of 4 runs gave 200,
 and it was the only one in which the scrubber had opened the first chunk. Without the wait, 11 of 11 runs gave 503.
 
+A second cause showed at a load average above 100, as status 504. Since reads end at their `timeout`, the default of 10 s could pass before the test's writes had ended and it had stopped the node.
+The read now has `timeout=60s`, so only the shutdown or the archive's 15 s can end it, as in commit 1ef112a. The assertions are unchanged.
+
 Commit 0e06eba6 restarts the node after the pause, which removes this cause. Today's test passed 12 of 12 runs on one core of a loaded machine.
 
 ## The duration of nginx_retry_reports_not_submitted

@@ -189,11 +189,11 @@ func TestS3ArchiveThatHangs(t *testing.T) {
 	require.NoError(t, c.target.Start())
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(t, err)
-	// This read still waits for the archive when its node is stopped.
+	// This read waits until its node is stopped, or for the archive's 15 s. The default timeout would end it before that, with 504.
 	readStatuses := make(chan int, 1)
 	go func() {
 		defer close(readStatuses)
-		if response, err := http.Get(c.target.Endpoint + "/v1/history/first"); err == nil {
+		if response, err := http.Get(c.target.Endpoint + "/v1/history/first?timeout=60s"); err == nil {
 			readStatuses <- response.StatusCode
 			_ = response.Body.Close()
 		}
