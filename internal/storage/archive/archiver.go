@@ -239,7 +239,7 @@ func (a *Archiver) NewReader(ctx context.Context, replica Replica) *Reader {
 	}
 	// The voters also sign another history of this ledger, and those of an ancestor are not the verifier's.
 	reader.mayUseAttestations = func(version ledger.Version) bool {
-		return !a.hasOtherHistory.Load() && version >= a.options.Genesis.GetID().Version
+		return !a.hasOtherHistory.Load() && version >= a.options.Genesis.GetID().Version && a.hasLocalRoot(ctx, replica)
 	}
 	return reader
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -9,10 +10,12 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+var errAttestationUnusable = errors.New("no attestation may replace the later chunks")
+
 // FindMajorityAttestation implements chunkstore.AttestingArchive. It makes no request unless a later chunk is damaged.
 func (r *Reader) FindMajorityAttestation(version ledger.Version) (*ledger.ChunkAttestation, error) {
 	if ledger.Version(r.lastDamagedVersion.Load()) <= version || r.mayUseAttestations == nil || !r.mayUseAttestations(version) {
-		return nil, errors.New("no attestation may replace the later chunks")
+		return nil, errAttestationUnusable
 	}
 	verifier, err := r.getVerifier()
 	if err != nil {
@@ -37,10 +40,33 @@ func (r *Reader) FindMajorityAttestation(version ledger.Version) (*ledger.ChunkA
 		digest := getAttestedDigest(attestation)
 		signerIDs[digest] = append(signerIDs[digest], key.nodeID)
 		if isMajority(verifier.GetSigningMembership(key.lastVersion), signerIDs[digest]) || isMajority(verifier.GetMembership(), signerIDs[digest]) {
+			// The location may have been exchanged since the first check.
+			if !r.mayUseAttestations(version) {
+				return nil, errAttestationUnusable
+			}
 			return attestation, nil
 		}
 	}
 	return nil, fmt.Errorf("no majority of the voters has attested the chunk with version %d", version)
+}
+
+// hasLocalRoot reports whether the location now shows a root that replica knows without the archive, and none that differs.
+// Such a root commits to every pruned record.
+func (a *Archiver) hasLocalRoot(ctx context.Context, replica Replica) bool {
+	chunks, hasMatch := replica.Chunks, false
+	check := historyCheck{Archive: a.archive, genesis: a.options.Genesis, compare: func(stored ledger.Checkpoint) error {
+		if chunks.IsRootPruned(stored.Version) || stored.Version > chunks.GetLastID().Version {
+			return nil
+		}
+		root, err := chunks.GetRootHash(stored.Version)
+		if hasMatch = root == stored.Root; err == nil && !hasMatch {
+			return ErrOtherHistory
+		}
+		return err
+	}}
+	lastSealed := max(chunks.GetLastSealedVersion(), chunks.GetFirstLocalVersion()-1)
+	_, err := check.compareEnd(ctx, 0, lastSealed+1)
+	return err == nil && hasMatch
 }
 
 func isMajority(members *ledger.Membership, ids []ledger.NodeID) bool {

@@ -244,6 +244,26 @@ func TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations(t *testing.T) {
 	require.ErrorIs(t, err, chunkstore.ErrArchiveUnavailable, "one member's word authenticates a chunk")
 }
 
+func TestAttestationsOfAnExchangedLocationAuthenticateNothing(t *testing.T) {
+	for _, otherSnapshotCount := range []int{20, 30, 40} {
+		c, _ := newPrunedCluster(t, 30)
+		other := newTestCluster(t, 4096, 600)
+		other.random.Uint64()
+		other.commitSnapshots(otherSnapshotCount)
+		for _, node := range other.nodes {
+			node.archiveAndPrune()
+		}
+		c.bucket.Bucket = other.bucket.Bucket
+		node := c.nodes[0]
+		chunks, err := chunkstore.Open(node.options.FS, "/data/ledger", c.genesis)
+		require.NoError(t, err)
+		chunks.SetArchive(node.NewReader(t.Context(), node.Replica))
+		_, err = chunks.ReadFrames(2, 1)
+		require.ErrorIs(t, err, chunkstore.ErrArchiveUnavailable, "a record of another history is returned")
+		require.NoError(t, chunks.Close())
+	}
+}
+
 // durabilityBucket records the objects that were read with objectstore.WithDurableReads.
 type durabilityBucket struct {
 	objectstore.Bucket

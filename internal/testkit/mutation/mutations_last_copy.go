@@ -56,6 +56,8 @@ func init() {
 		replaceText("storage/archive/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
 	register("no-attested-tree", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "an intact chunk is unreadable",
 		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size); found", "s.findAttestedTree(size); found && false"))
+	register("trust-an-exchanged-location", archive, "TestAttestationsOfAnExchangedLocationAuthenticateNothing", "another history is returned",
+		replaceText("storage/archive/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""))
 	register("trust-one-attestation", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "one member's word",
 		replaceText("storage/archive/attested_chunk.go", "voterCount >= cluster.GetMajority(len(members.GetVoterIDs()))", "voterCount >= cluster.GetMajority(1)"))
 	register("keep-a-withdrawn-loss", "./internal/storage/deletionindex", "TestIndexIsRebuiltOnceAnAcceptedLossIsWithdrawn", "stay unindexed",
