@@ -20,7 +20,11 @@ import (
 // entries may be committed, so the position must stay. A node without a leader copies those entries instead.
 //
 // That is safe for the reason that a vote is: a log with a later end holds every committed entry of the node's own.
-// The copy commits nothing and acknowledges nothing.
+// The copy acknowledges nothing.
+//
+// Invariant: a log's commit index covers each configuration change that the proposer of a later entry had applied.
+// Raft applies those before it campaigns, so outdated voters elect no leader. As in a MsgApp, each part therefore
+// carries the commit index of the source, and the WAL stores it atomically with the entries.
 
 // minLogCopyRoundCount campaign timeouts let an open replica win an election first.
 const minLogCopyRoundCount = 3
@@ -48,7 +52,7 @@ func DecodeLogRequest(body []byte) (LogRequest, error) {
 // LogEntries is a part of the log that ends at logEnd.
 type LogEntries struct {
 	logEnd cluster.LogPosition
-	// part has LogTerm, Index and at least one entry, as in a MsgApp.
+	// part has Term, Commit, LogTerm, Index and at least one entry, as in a MsgApp.
 	part *raftpb.Message
 }
 
@@ -109,7 +113,8 @@ func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, reques
 	if err := cmp.Or(termErr, err); err != nil {
 		return fmt.Errorf("read the log after index %d: %w", afterIndex, err)
 	}
-	message, err := LogEntries{logEnd, &raftpb.Message{LogTerm: &term, Index: &afterIndex, Entries: entries}}.encode()
+	part := &raftpb.Message{Term: new(d.hardState.GetTerm()), Commit: new(d.hardState.GetCommit()), LogTerm: &term, Index: &afterIndex, Entries: entries}
+	message, err := LogEntries{logEnd, part}.encode()
 	if err == nil {
 		d.options.Network.Send(peerID, cluster.DataStream, message)
 	}
@@ -130,8 +135,12 @@ func (r *Rejoiner) HandleLogEntries(peerID ledger.NodeID, entries LogEntries) {
 	if n.DrainReady(); n.raft == nil || n.state.LeaderID != 0 || !r.disk.isBelowMinVotePosition() || entries.logEnd.Compare(r.disk.lastPosition) <= 0 {
 		return
 	}
+	if part.Commit == nil {
+		return // The peer's build sends no commit index.
+	}
 	partEnd := getEndPosition(part.Entries)
-	term := max(n.state.Term, entries.logEnd.Term)
+	// A leader of a term before the source's may lack entries up to part.Commit, which Raft would acknowledge to it.
+	term := max(n.state.Term, entries.logEnd.Term, ledger.Term(part.GetTerm()))
 	if overlapIndex := min(partEnd.Index, r.disk.lastPosition.Index); uint64(overlapIndex) > part.GetIndex() {
 		if r.disk.writer.syncedPosition != r.disk.lastPosition {
 			return // The WAL does not show the overlap yet. The request is repeated.
@@ -142,7 +151,7 @@ func (r *Rejoiner) HandleLogEntries(peerID ledger.NodeID, entries LogEntries) {
 			term++
 		}
 	}
-	r.stepLocalAppend(term, &raftpb.Message{LogTerm: part.LogTerm, Index: part.Index, Entries: part.Entries})
+	r.stepLocalAppend(term, &raftpb.Message{LogTerm: part.LogTerm, Index: part.Index, Entries: part.Entries, Commit: part.Commit})
 	// If part starts after the end of this log, so does every later one.
 	if n.DrainReady(); r.disk.isBelowMinVotePosition() && r.disk.lastPosition.Index >= partEnd.Index {
 		r.requestLogEntries(peerID, partEnd.Index)

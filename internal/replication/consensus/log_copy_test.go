@@ -7,7 +7,72 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 )
+
+func TestCopyStoresTheCommitIndexAndTermOfItsSource(t *testing.T) {
+	t.Parallel()
+	for _, sourceKind := range []string{"open", "closed", "read-only", "salvage"} {
+		t.Run(sourceKind, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			source, receiver := c.members[2], c.members[3]
+			c.connectOnly(1, 2)
+			committed := c.commitEntry(1, 2)
+			receiver.rebootWithDisk(receiver.copyDisk())
+			c.isDelivered = isRecoveryMessage
+			c.waitUntilRejoined(receiver.id)
+			// The write of a later term stores the commit index.
+			sourceTerm := committed.Term + 5
+			source.node.rejoiner.stepLocalAppend(sourceTerm, &raftpb.Message{})
+			source.runTasks()
+			entries := fetchLogEntries(t, source, sourceKind, LogRequest{AfterIndex: receiver.node.state.CommitIndex})
+
+			commitIndex := entries.part.Commit
+			entries.part.Commit = nil
+			receiver.node.rejoiner.HandleLogEntries(source.id, entries)
+			require.Less(t, receiver.node.GetLastPosition().Index, committed.Index, "the log after a part without a commit index")
+			entries.part.Commit = commitIndex
+			receiver.node.rejoiner.HandleLogEntries(source.id, entries)
+			receiver.runTasks()
+			receiver.restartWithDisk(receiver.copyDisk())
+			require.Equal(t, committed, receiver.node.GetLastPosition())
+			require.Equal(t, committed.Index, receiver.node.state.CommitIndex, "the commit index after a restart")
+			require.Equal(t, sourceTerm, receiver.node.state.Term, "the term after a restart")
+		})
+	}
+}
+
+// fetchLogEntries returns the answer to request of source, or of a Responder on a copy of its disk.
+func fetchLogEntries(t *testing.T, source *testMember, sourceKind string, request LogRequest) LogEntries {
+	t.Helper()
+	options := *source.node.options
+	var err error
+	options.Log, options.Recovery, err = wal.Open(wal.Options{FS: source.copyDisk(), Directory: "wal"})
+	require.NoError(t, err)
+	var responder *Responder
+	switch sourceKind {
+	case "closed":
+		responder, err = NewResponder(options)
+	case "read-only":
+		responder, err = NewReadOnlyResponder(options)
+	case "salvage":
+		salvage, openErr := wal.OpenSalvage(source.copyDisk(), "wal")
+		require.NoError(t, openErr)
+		responder, err = NewSalvageResponder(options, salvage)
+	}
+	require.NoError(t, err)
+	handleRequest := source.node.rejoiner.HandleLogRequest
+	if responder != nil {
+		handleRequest = responder.HandleLogRequest
+	}
+	source.cluster.messages = nil
+	require.NoError(t, handleRequest(3, request))
+	require.Len(t, source.cluster.messages, 1)
+	entries, err := DecodeLogEntries(source.cluster.messages[0].payload[1:])
+	require.NoError(t, err)
+	return entries
+}
 
 func FuzzDecodeLogCopyMessages(f *testing.F) {
 	logEnd := cluster.LogPosition{Term: 2, Index: 9}

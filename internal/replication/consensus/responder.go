@@ -70,6 +70,7 @@ func NewSalvageResponder(options Options, salvage *wal.Salvage) (_ *Responder, e
 	}
 	run := salvage.SelectLastRun()
 	disk.lastPosition, disk.hardState = run.GetEnd(), &raftpb.HardState{Term: new(uint64(max(salvage.Term, salvage.End.Term)))}
+	disk.hardState.Commit = new(uint64(min(salvage.CommitIndex, disk.lastPosition.Index)))
 	return newLostDiskResponder(disk, run, true), nil
 }
 

@@ -14,7 +14,7 @@ func (m *model) copyLog(s *modelState, index, peer int) bool {
 	if node.role != roleFollower || !node.isBelowMinVotePosition() || copied.getLastTerm() <= node.log.getLastTerm() {
 		return false
 	}
-	term := max(node.term, copied.getLastTerm())
+	term := max(node.term, copied.getLastTerm(), s.nodes[peer].term)
 	if node.log&^copied != 0 {
 		term++
 	}

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+func TestNodeAppliesTheMembershipChangesOfACopiedLog(t *testing.T) {
+	t.Parallel()
+	for _, changeKind := range []string{"additions", "removals", "replacements"} {
+		for _, sourceKind := range []string{"open", "closed", "read-only"} {
+			for _, restartsReceiver := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%s/restart=%t", changeKind, sourceKind, restartsReceiver), func(t *testing.T) {
+					t.Parallel()
+					checkCopyOfMembershipChanges(t, changeKind, sourceKind, restartsReceiver)
+				})
+			}
+		}
+	}
+}
+
+func checkCopyOfMembershipChanges(t *testing.T, changeKind, sourceKind string, restartsReceiver bool) {
+	config := Config{NodeCount: 5, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20}
+	switch changeKind {
+	case "additions":
+		config.NodeCount = 3
+	case "removals":
+		config.NodeCount = 7
+	}
+	c := startLedCluster(t, config)
+	leader, source, receiver := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	receiver.CutPower()
+	for range 2 {
+		oldNode := c.GetNode(c.Checker.GetMembership().Nodes[min(3, config.NodeCount-1)].ID)
+		switch changeKind {
+		case "additions":
+			addVoter(t, c, leader)
+		case "removals":
+			require.NoError(t, leader.ChangeMembers(oldNode.GetRemoval()))
+		default:
+			newNode := c.CreateNode()
+			require.NoError(t, leader.ChangeMembers(newNode.GetAddition(oldNode.ID)))
+			newNode.StartProcess()
+			c.RunUntil("the replaced node has left", oldNode.IsRemoved)
+		}
+		c.RunFor(time.Second)
+	}
+	expected := c.Checker.GetMembership()
+	require.Len(t, expected.GetVoterIDs(), 5)
+
+	// Only the copy gives the receiver entries or a commit index.
+	c.DropMessages(To(receiver), OfKind(cluster.KnownMembershipMessage))
+	loss := c.DropMessages(To(receiver), OfKind(cluster.RaftMessage))
+	rejoinWithDisk(c, receiver, receiver.SaveDisk())
+	c.IsolateNodes(source, receiver)
+	c.RunFor(deliveryWindow)
+	loss.Remove()
+	logEnd := source.GetReplica().DescribeRejoin().LogEnd
+	if restartsReceiver {
+		receiver.HoldStage(stage.Apply)
+	}
+	if sourceKind != "open" {
+		source.KillProcess()
+		source.StartWithFullDisk(sourceKind == "closed")
+	}
+	id := commitWrites(leader, 1)
+	c.RunUntil("the receiver has copied the log", func() bool { return receiver.GetReplica().DescribeRejoin().LogEnd == logEnd })
+	if restartsReceiver {
+		c.RunFor(deliveryWindow)
+		restartProcess(receiver)
+		receiver.ReleaseStage(stage.Apply)
+	}
+	requireNoLeader(t, c, source, receiver)
+	require.Equal(t, expected.GetVoterIDs(), receiver.GetStatus().Membership.GetVoterIDs(), "the voters after the copy")
+	requireWriteSurvives(t, c, id)
+}
