@@ -305,11 +305,11 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 	for _, voterIDs := range voterSets {
 		loss = cmp.Or(loss, r.findLogLoss(voterIDs))
 	}
-	overlaps := make([]locationOverlap, len(r.stored))
-	for index, stored := range r.stored {
-		if overlaps[index], err = r.findOverlap(ctx, stored, merged.lastID.Version); err != nil {
-			return err
-		}
+	overlaps, err := r.findOverlaps(ctx, merged.lastID.Version)
+	if err != nil {
+		return err
+	}
+	for index := range overlaps {
 		switch locationLoss := overlaps[index].findLoss(ctx, merged.lastID.Version); {
 		case isOutage(locationLoss):
 			return locationLoss

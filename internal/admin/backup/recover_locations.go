@@ -19,11 +19,38 @@ type locationOverlap struct {
 	sharedVersion ledger.Version
 	// lastVersion is the highest version that a name or an intact frame of the location shows, if that exceeds sharedVersion.
 	lastVersion ledger.Version
+	// isConflicting is set if the location has an intact frame whose ID differs from that of the kept record of its version.
+	isConflicting bool
 }
 
-// findOverlap compares the intact frames of stored, also those after damage, with the recovered state, which ends at version kept.
-func (r *recovery) findOverlap(ctx context.Context, stored *storedLedger, kept ledger.Version) (locationOverlap, error) {
-	overlap := locationOverlap{stored: stored, sharedVersion: min(kept, max(r.getAuthenticatedVersion(), r.result.CommittedID.Version))}
+// findOverlaps returns the overlap of each location. Locations receive only committed records, so a record that
+// one of them confirms also stands for a damaged record of another, unless that one conflicts with the kept records.
+func (r *recovery) findOverlaps(ctx context.Context, kept ledger.Version) (_ []locationOverlap, err error) {
+	overlaps := make([]locationOverlap, len(r.stored))
+	baseVersion := min(kept, max(r.getAuthenticatedVersion(), r.result.CommittedID.Version))
+	committedVersion := baseVersion
+	for {
+		index := slices.IndexFunc(overlaps, func(overlap locationOverlap) bool {
+			return overlap.stored == nil || overlap.sharedVersion < committedVersion && !overlap.isConflicting
+		})
+		if index < 0 {
+			return overlaps, nil
+		}
+		// The first comparison ignores the other locations, so that it finds every conflict.
+		startVersion := committedVersion
+		if overlaps[index].stored == nil {
+			startVersion = baseVersion
+		}
+		if overlaps[index], err = r.findOverlap(ctx, r.stored[index], startVersion, kept); err != nil {
+			return nil, err
+		}
+		committedVersion = max(committedVersion, overlaps[index].sharedVersion)
+	}
+}
+
+// findOverlap compares the intact frames of stored after committedVersion, also those after damage, with the recovered state, which ends at version kept.
+func (r *recovery) findOverlap(ctx context.Context, stored *storedLedger, committedVersion, kept ledger.Version) (locationOverlap, error) {
+	overlap := locationOverlap{stored: stored, sharedVersion: committedVersion}
 	if overlap.sharedVersion == kept {
 		return overlap, nil
 	}
@@ -52,6 +79,9 @@ func (r *recovery) findOverlap(ctx context.Context, stored *storedLedger, kept l
 				var isShared bool
 				if isShared, statusErr = r.confirmsKeptRecords(id, overlap.sharedVersion+1); isShared {
 					overlap.sharedVersion = id.Version
+				} else if statusErr == nil && id.Version <= kept {
+					isShared, statusErr = r.confirmsKeptRecords(id, id.Version)
+					overlap.isConflicting = overlap.isConflicting || !isShared
 				}
 			}
 		})

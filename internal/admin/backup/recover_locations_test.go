@@ -145,3 +145,44 @@ func TestUnsignedRecordOfALaterTermConfirmsNoLoggedRecord(t *testing.T) {
 	_, err = shared.recoverDirectories(options, shared.writeLoggingSurvivor(0, loggedWrite{3, "damaged"}))
 	require.NoError(t, err, "one leader wrote both records")
 }
+
+func TestSecondLocationConfirmsADamagedLastRecord(t *testing.T) {
+	shared := newTestLedger(t).extendLedger(1, 'a')
+	later := shared.startNextTerm()
+	later.appendPut("archived")
+	later.appendCheckpoint(map[ledger.NodeID]*ledger.Signer{1: later.signer})
+	damaged := newTestLocation(later)
+	damaged.editTail(func(content []byte) []byte { return invertByte(content, len(content)-9) })
+	options, survivor := damaged.newHistoryOptions(), shared.writeLoggingSurvivor(0)
+	_, err := shared.recoverDirectories(options, survivor)
+	require.ErrorContains(t, err, "--accept-loss")
+
+	options.HistoryBuckets = append(options.HistoryBuckets, openTestBucket(t, newTestLocation(later).directory))
+	for range 2 {
+		result, err := shared.recoverDirectories(options, survivor)
+		require.NoError(t, err)
+		require.Equal(t, later.decodeLastRecord().ID, result.Parent.TransactionID)
+		slices.Reverse(options.HistoryBuckets)
+	}
+}
+
+func TestSecondLocationNeverHidesDamageOfAConflictingLocation(t *testing.T) {
+	shared := newTestLedger(t).extendLedger(1, 'a')
+	later, replaced := shared.startNextTerm(), shared.extendLedger(0, 'a')
+	later.appendPut("damaged")
+	later.appendRevocation()
+	later.appendCheckpoint(map[ledger.NodeID]*ledger.Signer{1: later.signer})
+	for range 3 {
+		replaced.appendPut("uncommitted")
+	}
+	damaged := newTestLocation(later)
+	damaged.editTail(invertDamagedValue)
+	options := replaced.writeHistory(shared)
+	options.HistoryBuckets, options.IncludeUnsigned = append(options.HistoryBuckets, openTestBucket(t, damaged.directory)), true
+	survivor := shared.writeLoggingSurvivor(0, slices.Repeat([]loggedWrite{{2, "uncommitted"}}, 3)...)
+	for range 2 {
+		_, err := shared.recoverDirectories(options, survivor)
+		require.ErrorContains(t, err, "are not known as committed")
+		slices.Reverse(options.HistoryBuckets)
+	}
+}

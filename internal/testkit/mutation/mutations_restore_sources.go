@@ -57,6 +57,8 @@ func init() {
 		backupPackage, "TestRecoverNeverChoosesBetweenConflictingLogs", "logs conflict")
 	register("uncommitted-log-hides-damage", "admin/backup/recover_locations.go", "min(kept, max(r.getAuthenticatedVersion(), r.result.CommittedID.Version))", "kept",
 		backupPackage, "TestUncommittedLogNeverHidesDamageOfALocation", "should have 1 item")
+	register("location-hides-conflicting-location", "admin/backup/recover_locations.go", " && !overlap.isConflicting", "",
+		backupPackage, "TestSecondLocationNeverHidesDamageOfAConflictingLocation", "An error is expected")
 	register("checkpoint-record-replaces-log", "admin/backup/recover_unsigned.go", "case isConflicting:", "case isConflicting && false:",
 		backupPackage, "TestUnsignedRecordReplacesALogOnlyWithIncludeUnsigned", "neither a signature")
 	register("included-records-decide-nothing", "admin/backup/recover_conflicts.go", "max(r.signedVersion, r.includedVersion)", "r.signedVersion",
