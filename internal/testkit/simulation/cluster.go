@@ -139,7 +139,7 @@ func NewCluster(reporter Reporter, config Config) *Cluster {
 
 		savedMinVersions: map[*memdisk.Disk]ledger.ClusterVersion{},
 	}
-	c.network = network{cluster: c, deliveryAt: map[streamKey]time.Duration{}}
+	c.network = network{cluster: c, deliveryAt: map[streamKey]time.Duration{}, changesByLogEnd: map[cluster.LogPosition]changeIndexes{}}
 	reporter.Cleanup(c.closeProcesses)
 	if err := c.createNodes(); err != nil {
 		reporter.Fatalf("create the cluster: %v", err)

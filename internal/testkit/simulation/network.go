@@ -52,6 +52,7 @@ type network struct {
 	// Each stream from or to one of slowNodes carries linkBytesPerSecond.
 	slowNodes          []*Node
 	linkBytesPerSecond int
+	changesByLogEnd    map[cluster.LogPosition]changeIndexes
 }
 
 type streamKey struct {
@@ -111,6 +112,7 @@ func (n *network) inspectMessage(message *Message) error {
 		return err
 	}
 	message.Raft = envelope.GetMessage()
+	err = n.checkCandidateMembership(message)
 	for _, entry := range message.Raft.Entries {
 		if message.Raft.GetType() == raftpb.MsgApp && err == nil {
 			payload, decodeErr := consensus.GetPayload(entry)
