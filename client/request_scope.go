@@ -21,7 +21,7 @@ const (
 )
 
 // actualPrincipalPattern matches a node's answer to a headerPrincipal of another principal.
-var actualPrincipalPattern = regexp.MustCompile(`the credential belongs to principal "([!#-~]+)"`)
+var actualPrincipalPattern = regexp.MustCompile(`the credential belongs to principal "([!#-~]*)"`)
 
 // requestMatching asks a node to look for attempts that an earlier process may have made in another scope.
 type requestMatching struct {

@@ -27,3 +27,13 @@ Commit 1b15435f adds the end marker of the WAL and the hash tree of each table. 
 The median CPU time is 2% higher in both loads. The median p99 lies within the old build's range in both.
 
 This load has a small state, no reads and no archive. So it does not measure the reads' deadlines, each node's read of a chunk before pruning, or the outbox's two further syncs.
+
+Commit ce71c08a adds the congestion meter of the peer streams. Its comparison ran on a contended host, where the virtual CPUs waited 13 to 126 s per pair of loads. All twelve runs exited with status 0.
+
+| Round | 1ef112a, calm | ce71c08a, calm | 1ef112a, kills | ce71c08a, kills |
+|---|---|---|---|---|
+| 1 | 2.51, 5.18, 293 | 2.42, 179, 276 | 2.61, 10.5, 288 | 2.83, 8.51, 299 |
+| 2 | 2.54, 44.5, 274 | 3.28, 130, 291 | 2.93, 21.3, 287 | 3.58, 47.6, 303 |
+| 3 | 2.69, 23.7, 278 | 2.65, 48.6, 282 | 3.36, 92.2, 292 | 3.02, 31.2, 298 |
+
+The median CPU time is 2% higher when calm, and 4% under kills. The calm p99 was worse in every pair. The old build's varied ninefold too, so these runs neither establish that cost nor exclude it.

@@ -21,7 +21,7 @@ from ._transport import FALLBACK_PRINCIPAL_QUERY, PRINCIPAL_QUERY, PROBE_REQUEST
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
 # Matches a node's answer to a Ledger-Principal header of another principal.
-_ACTUAL_PRINCIPAL_PATTERN = re.compile(r'the credential belongs to principal "([!#-~]+)"')
+_ACTUAL_PRINCIPAL_PATTERN = re.compile(r'the credential belongs to principal "([!#-~]*)"')
 
 
 class EncodedWrite:

@@ -123,3 +123,9 @@ func TestRelayingNodeConfirmsTheCallerOfWhoami(t *testing.T) {
 	_, _, failure = s.GetOwnPrincipal(call, true)
 	require.Equal(t, errUnknownCredential, failure)
 }
+
+func TestRelayingNodeNamesThePrincipalOfAWrite(t *testing.T) {
+	s, relay, call := startGateCall(t, OperationWrite)
+	s.backend = relayingBackend{relay: relay}
+	require.Contains(t, s.RequirePrincipal(call, "?").Message, `the credential belongs to principal "gate-old"`)
+}
