@@ -37,3 +37,11 @@ Commit ce71c08a adds the congestion meter of the peer streams. Its comparison ra
 | 3 | 2.69, 23.7, 278 | 2.65, 48.6, 282 | 3.36, 92.2, 292 | 3.02, 31.2, 298 |
 
 The median CPU time is 2% higher when calm, and 4% under kills. The calm p99 was worse in every pair. The old build's varied ninefold too, so these runs neither establish that cost nor exclude it.
+
+The calm load was therefore repeated with commit 4d89fc9f, on a host where the virtual CPUs waited under 10 s per run. No cost in p99 shows there.
+
+| Round | 1ef112a, calm | 4d89fc9f, calm |
+|---|---|---|
+| 1 | 2.77, 6.40, 306 | 2.77, 6.75, 289 |
+| 2 | 2.62, 6.27, 278 | 2.46, 4.83, 280 |
+| 3 | 2.53, 4.99, 276 | 2.53, 4.99, 284 |
