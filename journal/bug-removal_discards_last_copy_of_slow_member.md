@@ -1,4 +1,4 @@
-# A removal discards the last copy of a slow member
+# A removal discarded the last copy of a slow member
 
 Case: `removal_discards_last_copy_of_slow_member`. A model tester reproduced this limit of [an earlier fix](bug-removal_discards_briefly_unreadable_last_copy.md).
 
@@ -6,4 +6,8 @@ Case: `removal_discards_last_copy_of_slow_member`. A model tester reproduced thi
 
 **Cause.** By reading: `CopyCheck` takes a leaving member that misses the 2 s survey for a lost disk. A repair now queries the peer's holding before it requests the chunk, and the removal ends first.
 
-**Why it is open.** No time was left for an attempt. A fix could await a silent leaving member if no other voter has the chunk, as a replacement does.
+**Fix.** A leaving member that is connected to the checking node counts as a possible holder, even if it misses the survey. That matters only for a chunk that no other voter has.
+
+**Test.** `catchup/TestErrorIsNoProofThatAMemberLacksAChunk`, and the mutation `last-file-holder-slow`.
+
+**Cost.** Beside a chunk that all others lack, a member with a hung disk must be stopped before its removal. In the case, the command ends with a timeout and not with the refusal, and the repair gets the chunk.

@@ -28,8 +28,10 @@ type CopyCheck struct {
 	// Members keep their copies.
 	Members []Holder
 	// Leaving is the member whose copies go. It is nil if they are already lost, as after the wipe of a disk.
-	Leaving       Holder
-	RequiredCount int
+	Leaving Holder
+	// IsLeavingConnected shows that a silent Leaving is only slow, so it may have every chunk.
+	IsLeavingConnected bool
+	RequiredCount      int
 	// FirstAvailableVersion starts the ledger.
 	FirstAvailableVersion ledger.Version
 	// AcceptedLossVersion ends the versions that no member of an earlier release is assumed to have.
@@ -281,7 +283,7 @@ func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopie
 			mayExist = leaving.hasVerified(short.First) || isWellFormed || leaving.hasUnreadable(short.First)
 		} else if leaving != nil {
 			// Only a member that gave no answer at all counts as a lost disk.
-			mayExist = mayExist || !leaving.isSilent() || errors.Is(leaving.err, errPeerUnavailable)
+			mayExist = mayExist || c.IsLeavingConnected || !leaving.isSilent() || errors.Is(leaving.err, errPeerUnavailable)
 		}
 		if mayExist && short.copyCount < c.RequiredCount {
 			shortfalls = append(shortfalls, short)

@@ -200,6 +200,8 @@ func TestErrorIsNoProofThatAMemberLacksAChunk(t *testing.T) {
 	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "status 503 counts as a lost disk")
 	removal.Leaving = silentHolder{}
 	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+	removal.IsLeavingConnected = true
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "a slow member counts as a lost disk")
 }
 
 func TestRebuildCountsTheFilesThatALostChunkAuthenticates(t *testing.T) {
