@@ -49,7 +49,7 @@ func init() {
 			replaceText("replication/consensus/log_copy.go", "n.DrainReady(); n.state.LeaderID != 0 {", "n.DrainReady(); true {")),
 		newSimulationMutation("elections/copy-keeps-the-term", "TestCopyThatReplacesEntriesEndsTheTerm", "the term after the copy",
 			replaceText("replication/consensus/log_copy.go", "term++", "")),
-		newSimulationMutation("elections/copy-omits-the-commit-index", "TestNodeAppliesTheMembershipChangesOfACopiedLog", "the voters after the copy",
+		newSimulationMutation("elections/copy-omits-the-commit-index", "TestNodeAppliesTheMembershipChangesOfACopiedLog", "campaigns with outdated voters",
 			replaceText("replication/consensus/log_copy.go", ", Commit: part.Commit}", "}")),
 		newElectionUnitMutation("elections/copy-omits-the-salvaged-commit-index", "./internal/replication/consensus", "TestCopyStoresTheCommitIndexAndTermOfItsSource", "the commit index after a restart",
 			replaceText("replication/consensus/responder.go", "min(salvage.CommitIndex, disk.lastPosition.Index)", "0")),
