@@ -1,15 +1,20 @@
 # An import took a title for the header
 
-A lead of a model tester, seen with `--dry-run`. Partly fixed: the case `import_takes_title_for_header` shows the form that is still open.
+Case: `import_takes_title_for_header`. A lead of a model tester, seen with `--dry-run`.
 
-**How it showed.** With `--row-as-json --key-column container`, the title `Sorted by,Container` became the header, and the keys came from the wrong column.
+**How it showed.** With `--row-as-json --key-column container`, the title `Sorted by,Container` became the header, and the keys came from the wrong column. `--value-column` did the same if the title named both columns.
 
-**Cause.** The header is the first line that names the key column, and `--row-as-json` requires no second name.
+**Cause.** The header is the first line that names the key column, and nothing checked for a second such line.
 
-**Fix.** A later row that could equally be the header is an error, before anything is sent. No exact rule exists: `Type,Container` above `Container,a` is a valid table of the same form.
-A row counts as data if the name repeats in its column, or if it has a digit in its key and more digits than the header. A title is therefore still taken for the header in those two forms, such as `Sorted by,Container` above `Container,Address1`.
-Refusing them too would refuse every table with the key column `id` and one state `ID`.
+**Fix.** A later row that names the selected columns is an error with both line numbers, before anything is sent. Only other rows can show that it is data:
+three different keys with that name in one column, or ten earlier keys that have a digit, as its own has.
 
-**Test.** `TestTitleThatNamesTheKeyColumnIsRefused`, with the mutation `outcomes/title-is-the-header`.
+**Failed attempt.** The first fix judged the row by its own digits, and accepted any second occurrence. It still stored wrong keys for the header `Container,Address1`, and below two titles.
 
-**Cost.** A valid file of the ambiguous form needs `--columns` in place of its header.
+**Limit.** No rule is exact unless it refuses every table with the key column `id` and one state `ID`, since such a table and a file with titles can have the same bytes.
+A file is still misread if ten titles fill every column and have a digit in the same one as the header, or if two further lines have the key column's name in the header's column.
+
+**Tests.** `TestSecondPossibleHeaderIsRefusedWithBothLines`, `TestTitleThatNamesTheKeyColumnIsRefused` and `TestKeyColumnNameInOrdinaryRowsIsData`, with the mutations `outcomes/title-is-the-header` and `outcomes/header-with-digit-is-a-row`.
+`TestReorderedTableIsRefusedOrComplete` required that a table of up to four rows with a cell `key` is imported. It now also accepts this error for such a table, and for no other.
+
+**Cost.** A valid file needs `--columns` in place of its header if only one or two rows have the key column's name in a column, and one of them is among the first ten or has no digit in its key.

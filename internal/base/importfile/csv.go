@@ -18,11 +18,11 @@ type rowConverter interface {
 	takeLastRow() (Row, error)
 }
 
-func newRowConverter(header []string, options Options) (rowConverter, error) {
+func newRowConverter(line int, header []string, options Options) (rowConverter, error) {
 	if isExportHeader(header) {
 		return newExportTable(header, options)
 	}
-	return newCSVTable(header, options)
+	return newCSVTable(line, header, options)
 }
 
 func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(Row) error) error {
@@ -38,7 +38,7 @@ func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(
 	reader.ReuseRecord = true
 	var table rowConverter
 	if options.Columns != nil {
-		if table, err = newRowConverter(options.Columns, options); err != nil {
+		if table, err = newRowConverter(0, options.Columns, options); err != nil {
 			return fmt.Errorf("--columns: %w", err)
 		}
 	}
@@ -64,7 +64,7 @@ func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(
 		case slices.ContainsFunc(cells, options.isInvalidText):
 			err = errInvalidText
 		case table == nil:
-			table, err = newRowConverter(cells, options)
+			table, err = newRowConverter(line, cells, options)
 		default:
 			row, err = table.addCells(line, cells)
 		}

@@ -13,19 +13,37 @@ import (
 
 var totalLabels = []string{"total", "totals", "subtotal", "grand total", "sum"}
 
+const (
+	// maxTitleCount bounds the titles that have the form of a row, with a digit in the key column.
+	maxTitleCount = 10
+	// minDataKeyCount rows with different keys show that the key column's name is a value of their column.
+	minDataKeyCount = 3
+)
+
+// headerCandidate describes the rows that have the name of the key column in one column.
+type headerCandidate struct {
+	// line is that of the first such row that could be the header, or 0.
+	line int
+	// keys holds at most minDataKeyCount different keys.
+	keys []string
+}
+
 // csvTable converts the rows below one header.
 type csvTable struct {
 	mapping
 	// columns ends with a named column; spreadsheets pad rows with empty cells.
 	columns []string
 	object  []byte
-	// headerCandidates has an entry for each column in which a row holds the name of the key column.
-	// It is that row's line if the row could be the header, and otherwise 0.
-	headerCandidates map[int]int
+	// headerLine is 0 if the header is Options.Columns.
+	headerLine int
+	// headerCandidates has an entry for each column.
+	headerCandidates []headerCandidate
+	// digitKeyCount counts the rows whose key has a digit.
+	digitKeyCount int
 }
 
-func newCSVTable(header []string, options Options) (*csvTable, error) {
-	table := &csvTable{columns: trimColumns(header), headerCandidates: map[int]int{}}
+func newCSVTable(line int, header []string, options Options) (*csvTable, error) {
+	table := &csvTable{columns: trimColumns(header), headerLine: line, headerCandidates: make([]headerCandidate, len(header))}
 	names := map[string]bool{}
 	for _, column := range header {
 		name := trimCell(column)
@@ -64,35 +82,36 @@ func fitCells(cells, columns []string) ([]string, error) {
 	return cells[:len(columns)], nil
 }
 
-// recordHeaderCandidate applies to RowAsJSON, where one cell identifies the header, so that a title or a row can be
-// taken for it. A name that repeats in its column is data. So is a row with a digit in its key and more digits than the header.
+// recordHeaderCandidate records a row that names the selected columns, since the line that was taken for the header may be a title or a sorted row.
+// The text of one row never shows that it is data. Only the other rows do: see maxTitleCount and minDataKeyCount.
 func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
+	key := cells[t.key]
+	hasDigit := strings.ContainsFunc(key, unicode.IsDigit)
+	if hasDigit {
+		t.digitKeyCount++
+	}
+	if !t.options.RowAsJSON && !slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, t.options.ValueColumn) }) {
+		return
+	}
 	for index, cell := range cells {
 		if !isNamed(cell, t.options.getKeyColumn()) {
 			continue
 		}
-		_, isRepeated := t.headerCandidates[index]
-		t.headerCandidates[index] = line
-		if isRepeated || countDigits(cells[t.key]) > 0 && countDigits(cells...) > countDigits(t.columns...) {
-			t.headerCandidates[index] = 0
+		candidate := &t.headerCandidates[index]
+		if candidate.line == 0 && (!hasDigit || t.digitKeyCount <= maxTitleCount) {
+			candidate.line = line
+		}
+		if len(candidate.keys) < minDataKeyCount && !slices.Contains(candidate.keys, key) {
+			candidate.keys = append(candidate.keys, key)
 		}
 	}
-}
-
-func countDigits(cells ...string) (digitCount int) {
-	for _, character := range strings.Join(cells, "") {
-		if unicode.IsDigit(character) {
-			digitCount++
-		}
-	}
-	return digitCount
 }
 
 func (t *csvTable) takeLastRow() (Row, error) {
-	for index := range t.columns {
-		if line := t.headerCandidates[index]; line != 0 {
-			return Row{}, newLineError(line, fmt.Errorf("both this line and the earlier %s name the column %q, so either could be the header; "+
-				"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", formatColumns(t.columns), t.options.getKeyColumn()))
+	for _, candidate := range t.headerCandidates {
+		if candidate.line != 0 && len(candidate.keys) < minDataKeyCount {
+			return Row{}, newLineError(candidate.line, fmt.Errorf("both this line and line %d, %s, name the column %q, so either could be the header; "+
+				"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
 		}
 	}
 	return Row{}, nil
@@ -112,9 +131,9 @@ func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	row.Line = line
 	if t.options.RowAsJSON {
 		row.Value = t.encodeObject(cells)
-		if t.options.Columns == nil {
-			t.recordHeaderCandidate(line, cells)
-		}
+	}
+	if t.headerLine != 0 && (t.options.RowAsJSON || t.options.ValueColumn != "") {
+		t.recordHeaderCandidate(line, cells)
 	}
 	return row, cmp.Or(err, checkKey(row.Key, cells))
 }

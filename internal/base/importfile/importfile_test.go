@@ -205,7 +205,10 @@ func TestReorderedTableIsRefusedOrComplete(t *testing.T) {
 		var skippedText string
 		rows, _, err := formatRows(strings.NewReader(text.String()), Options{RowAsJSON: true, OnSkippedLine: func(_ int, line string) { skippedText += line }})
 		if err != nil {
-			require.NotEqual(t, header, records[0], "seed %d: %v", seed, err)
+			hasSecondHeader := slices.ContainsFunc(slices.Concat(records[1:]...), func(cell string) bool { return strings.TrimSpace(cell) == "key" })
+			if !hasSecondHeader || !strings.Contains(err.Error(), "either could be the header") {
+				require.NotEqual(t, header, records[0], "seed %d: %v", seed, err)
+			}
 			continue
 		}
 		var actualKeys []string
@@ -231,6 +234,45 @@ func TestTitleThatNamesTheKeyColumnIsRefused(t *testing.T) {
 	options.Columns = []string{"type", "container"}
 	_, _, err := formatRows(strings.NewReader("Container,a\nPallet,b\n"), options)
 	require.NoError(t, err)
+}
+
+func TestSecondPossibleHeaderIsRefusedWithBothLines(t *testing.T) {
+	rowAsJSON := Options{KeyColumn: "container", RowAsJSON: true}
+	rows := strings.Repeat("APZU4812090,1500\n", 20)
+	for _, test := range []struct {
+		text    string
+		options Options
+	}{
+		{"Sorted by,Container\nContainer,Address1\n" + rows, rowAsJSON},
+		{"Sorted by,Container\nContainer,2026\n", rowAsJSON},
+		{"Sorted by,Container\nContainer,list\nContainer,Owner\n" + rows, rowAsJSON},
+		{"Sorted by,Container\nContainer,Weight\n" + rows + "Container,20\n", rowAsJSON},
+		{"Sorted by,Container\n" + strings.Repeat("Container,Q1\n"+rows, 4), rowAsJSON},
+		{"Sorted by,Container,Owner\nContainer,Owner,Type\nA1,x,y\n", Options{KeyColumn: "container", ValueColumn: "owner"}},
+	} {
+		_, _, err := formatRows(strings.NewReader("\n"+test.text), test.options)
+		require.ErrorContains(t, err, `line 3: both this line and line 2, ["Sorted by" "Container"`, test.text)
+	}
+}
+
+func TestKeyColumnNameInOrdinaryRowsIsData(t *testing.T) {
+	var customers strings.Builder
+	for index := range 10 {
+		fmt.Fprintf(&customers, "%d,Pier %d,WA\n", index, index)
+	}
+	for _, test := range []struct {
+		text    string
+		options Options
+	}{
+		{"id,address1,state\n" + customers.String() + "10,Pier,ID\n", Options{KeyColumn: "id", RowAsJSON: true}},
+		{"Container,Type\na,Container\nb,Pallet\nc,Container\nd,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
+		{"id,name,state\n1,Alice,ID\n", Options{KeyColumn: "id", ValueColumn: "name"}},
+		{"key,value\na,key\n", Options{}},
+	} {
+		rows, _, err := formatRows(strings.NewReader(test.text), test.options)
+		require.NoError(t, err, test.text)
+		require.Len(t, rows, strings.Count(test.text, "\n")-1)
+	}
 }
 
 func TestEverySkippedLineIsReported(t *testing.T) {

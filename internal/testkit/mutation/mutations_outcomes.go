@@ -89,6 +89,8 @@ func init() {
 		"internal/base/importfile/csv_layout.go", "{record, lineCells}", "{record[:0], lineCells}")
 	register("title-is-the-header", "./internal/base/importfile", "TestTitleThatNamesTheKeyColumnIsRefused", "An error is expected",
 		"internal/base/importfile/csv_table.go", "t.recordHeaderCandidate(line, cells)", "")
+	register("header-with-digit-is-a-row", "./internal/base/importfile", "TestSecondPossibleHeaderIsRefusedWithBothLines", "An error is expected",
+		"internal/base/importfile/csv_table.go", "t.digitKeyCount <= maxTitleCount", "t.digitKeyCount <= 0")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
 	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",
