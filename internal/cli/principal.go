@@ -169,7 +169,12 @@ func newPrincipalUpdateCommand() *cobra.Command {
 				principal.Credentials = principal.Credentials[max(len(principal.Credentials)-1, 0):]
 			}
 			if len(*grants) > 0 || *dropsGrants {
-				principal.Grants = *grants
+				previous := principal
+				if principal.Grants = *grants; !isClusterAdmin(principal) {
+					if err := checkRemainingAdmin(command, connection, previous, ""); err != nil {
+						return err
+					}
+				}
 			}
 			id, err := connection.PutPrincipal(command.Context(), principal)
 			return printer.printCommit(client.Result{TransactionID: id}, err)
@@ -190,6 +195,13 @@ ledger, and its name is never issued again. To replace a lost secret, use rotate
 	flags := addClientFlags(command, defaultRequestTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			principal, err := connection.GetPrincipal(command.Context(), arguments[0])
+			if err == nil {
+				err = checkRemainingAdmin(command, connection, principal, "")
+			}
+			if err != nil && !errors.Is(err, client.ErrNotFound) {
+				return err
+			}
 			id, err := connection.RevokePrincipal(command.Context(), arguments[0])
 			return printer.printCommit(client.Result{TransactionID: id}, err)
 		})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -107,25 +108,42 @@ func findOwnCredential(options client.Options, credentials []client.Credential) 
 	return slices.Index(credentials, client.Credential{CommonName: certificate.Leaf.Subject.CommonName})
 }
 
-// checkNewestCredential returns an error if principal is the only admin, and the command does not authenticate with
-// its newest credential. The cluster has only a hash, so nothing else shows that the secret exists and is valid now.
-func checkNewestCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, principal client.Principal) error {
-	if len(principal.Credentials) < 2 || !isClusterAdmin(principal) {
+// checkRemainingAdmin precedes a change after which principal may have no usable access as an admin. It returns an error
+// if principal is the caller and no other admin has a token: a common name can be mistyped, and a certificate can expire or lack its key.
+// remedy is empty for a change that removes the right admin.
+func checkRemainingAdmin(command *cobra.Command, connection *client.Client, principal client.Principal, remedy string) error {
+	if !isClusterAdmin(principal) {
 		return nil
 	}
 	if own, err := connection.GetOwnPrincipal(command.Context()); err != nil || own.Name != principal.Name {
 		return err
 	}
-	newestIndex := len(principal.Credentials) - 1
-	if findOwnCredential(flags.loadedOptions, principal.Credentials) == newestIndex {
-		return nil
-	}
 	principals, err := connection.ListPrincipals(command.Context())
-	if err != nil || slices.ContainsFunc(principals, func(other client.Principal) bool { return other.Name != principal.Name && isClusterAdmin(other) }) {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf(`principal %q is the only admin, so run --drop-old-credentials with its newest credential, %s; if that is lost, repeat "principal rotate"; nothing was changed`,
-		principal.Name, describeCredential(principal.Credentials[newestIndex]))
+	others := slices.DeleteFunc(principals, func(other client.Principal) bool { return other.Name == principal.Name || !isClusterAdmin(other) })
+	if len(others) == 0 && remedy == "" {
+		return nil // The cluster refuses to remove its last admin.
+	}
+	for _, other := range others {
+		if slices.ContainsFunc(other.Credentials, func(credential client.Credential) bool { return credential.TokenSHA256 != "" }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("principal %q is the only admin whose credential is known to work, so %s; nothing was changed",
+		principal.Name, cmp.Or(remedy, "run this command as another admin"))
+}
+
+// checkNewestCredential returns an error if principal is the only admin, and the command does not authenticate with
+// its newest credential. The cluster has only a hash, so nothing else shows that the secret exists and is valid now.
+func checkNewestCredential(command *cobra.Command, flags *clientFlags, connection *client.Client, principal client.Principal) error {
+	newestIndex := len(principal.Credentials) - 1
+	if newestIndex < 1 || findOwnCredential(flags.loadedOptions, principal.Credentials) == newestIndex {
+		return nil
+	}
+	return checkRemainingAdmin(command, connection, principal, fmt.Sprintf(`run --drop-old-credentials with its newest credential, %s; if that is lost, repeat "principal rotate"`,
+		describeCredential(principal.Credentials[newestIndex])))
 }
 
 // createCredential returns the credential to register, and its secrets if it is new.
@@ -184,6 +202,12 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 	credential, secrets, err := f.createCredential(command, &principal, dropsCurrent)
 	if err != nil {
 		return err
+	}
+	if isExternal := secrets.Token == "" && !f.createsCertificate; dropsCurrent && isExternal {
+		remedy := fmt.Sprintf(`add --keep-current, and then run "principal update %s --drop-old-credentials" with the new certificate`, principal.Name)
+		if err := checkRemainingAdmin(command, connection, principal, remedy); err != nil {
+			return err
+		}
 	}
 	if f.outputDirectory != "" {
 		if err := f.writeDirectory(flags, secrets); errors.Is(err, os.ErrExist) {

@@ -153,7 +153,7 @@ func TestOnlyAdminKeepsItsOwnCredential(t *testing.T) {
 		token, otherPrefix string
 		expectedStatus     int
 	}{{oldToken, "gate/", exitFailure}, {newToken, "gate/", exitSuccess}, {oldToken, "", exitSuccess}} {
-		other := client.Principal{Name: "other", Grants: []client.Grant{{Prefix: test.otherPrefix, Rights: admin.Grants[0].Rights}}, Credentials: []client.Credential{{CommonName: "other"}}}
+		other := client.Principal{Name: "other", Grants: []client.Grant{{Prefix: test.otherPrefix, Rights: admin.Grants[0].Rights}}, Credentials: []client.Credential{{TokenSHA256: "other"}}}
 		useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
 			if request.Method == http.MethodPut {
 				assert.Equal(t, exitSuccess, test.expectedStatus, "the credentials changed")
@@ -172,5 +172,57 @@ func TestOnlyAdminKeepsItsOwnCredential(t *testing.T) {
 		status, stderr := runForDiagnostics("principal", "update", "admin", "--drop-old-credentials", "--token-file", path)
 		require.Equal(t, test.expectedStatus, status, stderr)
 		require.Equal(t, status == exitFailure, strings.Contains(stderr, "is the only admin"), stderr)
+	}
+}
+
+func TestAdminKeepsAccessUnlessAnotherAdminHasAToken(t *testing.T) {
+	pair, err := pki.CreateSelfSignedClientCertificate("admin", time.Hour)
+	require.NoError(t, err)
+	token, credential := client.GenerateToken()
+	tokenPath := filepath.Join(t.TempDir(), client.TokenFileName)
+	require.NoError(t, os.WriteFile(tokenPath, []byte(token), 0o600))
+	grants := []client.Grant{{Rights: []client.Right{client.RightAdmin}}}
+	admin := client.Principal{Name: "admin", Grants: grants, Credentials: []client.Credential{credential, {CommonName: "amdin"}}}
+	for arguments, endsAccess := range map[string]bool{
+		"rotate admin --common-name typo":                                      true,
+		"rotate admin --pin-cert " + writePEMFile(t, string(pair.Certificate)): true,
+		"update admin --drop-old-credentials":                                  true,
+		"update admin --drop-grants":                                           true,
+		"update admin --grant admin:gate/":                                     true,
+		"revoke admin":                                                         true,
+		"rotate admin --common-name typo --keep-current":                       false,
+		"rotate admin":                                                         false,
+		"update admin --grant admin,read":                                      false,
+	} {
+		for _, test := range []struct {
+			callerName      string
+			otherCredential client.Credential
+			isProtected     bool
+		}{
+			{"admin", client.Credential{CommonName: "other"}, true},
+			{"admin", client.Credential{TokenSHA256: "other"}, false},
+			{"other", client.Credential{CommonName: "other"}, false},
+		} {
+			isRefused := endsAccess && test.isProtected
+			other := client.Principal{Name: "other", Grants: grants, Credentials: []client.Credential{test.otherCredential}}
+			useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
+				if request.Method != http.MethodGet {
+					assert.False(t, isRefused, "the admin was changed by %s", arguments)
+					return http.StatusOK, mockCommitted
+				}
+				var response any = admin
+				if request.URL.Path == "/v1/principals" {
+					response = map[string]any{"items": []client.Principal{admin, other}}
+				} else if request.URL.Path == "/v1/whoami" && test.callerName == other.Name {
+					response = other
+				}
+				encoded, err := json.Marshal(response)
+				assert.NoError(t, err)
+				return http.StatusOK, string(encoded)
+			})
+			status, stderr := runForDiagnostics(append(strings.Fields("principal "+arguments), "--token-file", tokenPath)...)
+			require.Equal(t, isRefused, status != exitSuccess, "%s: %s", arguments, stderr)
+			require.Equal(t, isRefused, strings.Contains(stderr, "is the only admin"), "%s: %s", arguments, stderr)
+		}
 	}
 }

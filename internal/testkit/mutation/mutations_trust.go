@@ -21,6 +21,8 @@ func init() {
 			replaceText("server/httpapi/certificate.go", ", majorityTime.After(v.expiresAt)", "")),
 		newMutation("trust/only-admin-drops-own-credential", "./internal/cli", "TestOnlyAdminKeepsItsOwnCredential", "the credentials changed",
 			replaceText("cli/principal_issue.go", "== newestIndex", "<= newestIndex")),
+		newMutation("trust/common-name-counts-as-remaining-admin", "./internal/cli", "TestAdminKeepsAccessUnlessAnotherAdminHasAToken", "the admin was changed",
+			replaceText("cli/principal_issue.go", `credential.TokenSHA256 != ""`, "true")),
 		newMutation("trust/pins-expired-certificate", "./internal/cli", "TestRotationRefusesAnUnusableCertificate", "the credentials changed",
 			replaceText("cli/principal_issue.go", "now.After(pinned.NotAfter)", "false")),
 		newMutation("trust/skips-truncated-pem-block", "./client", "TestPEMFilesLoseNoBlock", "An error is expected",

@@ -1,4 +1,4 @@
-"""Input: the only admin runs "principal rotate admin --pin-cert FILE", and FILE holds a certificate that has expired.
+"""Input: an admin runs "principal rotate admin --pin-cert FILE", and FILE holds a certificate that has expired.
 Expected: the command refuses a change that leaves no admin with a usable credential, and the token stays valid.
 Actual: it drops the token and exits with status 0. Both credentials get 401.
 With CASE_CONTROL=1 the certificate is valid."""
@@ -10,6 +10,7 @@ from harness import CLIENT_AUTH, Certificate, create_tls_context, format_result,
 def check_behavior():
     cluster = start_cluster(1)
     certificate = Certificate("admin", Certificate("company CA"), [CLIENT_AUTH], lifetime_seconds=3600 if os.environ.get("CASE_CONTROL") else -3600)
+    cluster.add_principal("second", "admin")  # The only admin would need --keep-current for any certificate.
     result = cluster.run_client("principal", "rotate", "admin", "--pin-cert", certificate.path, check=False)
     tls_context = create_tls_context(cluster.config_directory / "admin/ca.crt", certificate.path, certificate.key_path)
     certificate_status = send_http_request(cluster.client_ports[1], "GET", "/v1/whoami", tls_context=tls_context)[0]
