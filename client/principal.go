@@ -7,8 +7,11 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/hex"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 )
@@ -104,26 +107,56 @@ func (c *Client) GetPrincipal(ctx context.Context, name string) (Principal, erro
 func (c *Client) ListPrincipals(ctx context.Context) ([]Principal, error) {
 	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
 	defer cancel()
-	var principals []Principal
-	var changedAt TransactionID
-	for startAfter := ""; ; {
-		var page struct {
-			Items     []Principal   `json:"items"`
-			HasMore   bool          `json:"has_more"`
-			ChangedAt TransactionID `json:"changed_at"`
-		}
-		target := principalsPath + "?limit=10000&start_after=" + url.QueryEscape(startAfter)
-		if failure := c.fetchJSON(ctx, request{target: target, class: classBulk}, &page); failure != nil {
+	byName := map[string]Principal{}
+	// Invariant: byName has the current record of each managed principal that has not changed after changedAfter.
+	var changedAfter TransactionID
+	for supportsChanges := true; ; {
+		first, isOneVersion, failure := c.mergePrincipalPages(ctx, changedAfter, byName)
+		switch {
+		case failure != nil && !changedAfter.IsZero() && isUnsupportedParameter(failure):
+			supportsChanges = false
+		case failure != nil:
 			return nil, failure
-		}
-		if startAfter != "" && page.ChangedAt != changedAt {
-			principals, startAfter = nil, ""
+		case isOneVersion && (changedAfter.IsZero() || len(byName) == first.ManagedCount):
+			return slices.SortedFunc(maps.Values(byName), func(a, b Principal) int { return strings.Compare(a.Name, b.Name) }), nil
+		case !isOneVersion && supportsChanges && !first.ChangedAt.IsZero():
+			changedAfter = first.ChangedAt
 			continue
 		}
-		if principals = append(principals, page.Items...); !page.HasMore || len(page.Items) == 0 {
-			return principals, nil
+		// No node lists changes, or byName has a principal that the caller no longer manages.
+		clear(byName)
+		changedAfter = TransactionID{}
+	}
+}
+
+type principalPage struct {
+	Items        []Principal   `json:"items"`
+	HasMore      bool          `json:"has_more"`
+	ChangedAt    TransactionID `json:"changed_at"`
+	ManagedCount int           `json:"managed_count"`
+}
+
+// mergePrincipalPages adds every page to byName, and returns the first. A zero changedAfter selects all principals.
+func (c *Client) mergePrincipalPages(ctx context.Context, changedAfter TransactionID, byName map[string]Principal) (first principalPage, isOneVersion bool, _ *Error) {
+	target := principalsPath + "?limit=10000"
+	if !changedAfter.IsZero() {
+		target += "&changed_after=" + changedAfter.String()
+	}
+	for startAfter := ""; ; {
+		var page principalPage
+		if failure := c.fetchJSON(ctx, request{target: target + "&start_after=" + url.QueryEscape(startAfter), class: classBulk}, &page); failure != nil {
+			return first, false, failure
 		}
-		changedAt, startAfter = page.ChangedAt, principals[len(principals)-1].Name
+		if startAfter == "" {
+			first, isOneVersion = page, true
+		}
+		isOneVersion = isOneVersion && page.ChangedAt == first.ChangedAt
+		for _, principal := range page.Items {
+			byName[principal.Name], startAfter = principal, principal.Name
+		}
+		if !page.HasMore || len(page.Items) == 0 {
+			return first, isOneVersion, nil
+		}
 	}
 }
 

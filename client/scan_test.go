@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -17,6 +19,9 @@ func newScriptedClient(t *testing.T, exchanges ...[2]string) *Client {
 	return newMockClient(t, Options{}, startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
 		exchange := exchanges[requestCount.Add(1)-1]
 		assert.Contains(t, request.URL.RawQuery+"&", exchange[0]+"&")
+		if strings.HasPrefix(exchange[1], `{"error"`) {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
 		fmt.Fprint(writer, exchange[1])
 	}))
 }
@@ -45,15 +50,30 @@ func TestScanAllContinuesAtTheFirstVersionAcrossEmptyPages(t *testing.T) {
 	}
 }
 
-func TestListPrincipalsStartsAgainAfterAChange(t *testing.T) {
-	principals, err := newScriptedClient(t,
-		[2]string{"start_after=", `{"items":[{"name":"b"}],"has_more":true,"changed_at":"2.7"}`},
-		[2]string{"start_after=b", `{"items":[{"name":"c"}],"changed_at":"2.9"}`},
-		[2]string{"start_after=", `{"items":[{"name":"a"}],"has_more":true,"changed_at":"2.9"}`},
-		[2]string{"start_after=a", `{"items":[{"name":"b"},{"name":"c"}],"changed_at":"2.9"}`},
-	).ListPrincipals(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, []Principal{{Name: "a"}, {Name: "b"}, {Name: "c"}}, principals)
+func TestListPrincipalsReturnsOneVersionAfterAChange(t *testing.T) {
+	const changesQuery = "changed_after=2.7&start_after="
+	mixedPages := [][2]string{
+		{"10000&start_after=", `{"items":[{"name":"b","revoked":true}],"has_more":true,"changed_at":"2.7"}`},
+		{"10000&start_after=b", `{"items":[{"name":"c"}],"changed_at":"2.9"}`},
+	}
+	repeatedPages := [][2]string{
+		{"10000&start_after=", `{"items":[{"name":"a"}],"has_more":true,"changed_at":"2.9"}`},
+		{"10000&start_after=a", `{"items":[{"name":"b"},{"name":"c"}],"changed_at":"2.9"}`},
+	}
+	for name, exchanges := range map[string][][2]string{
+		"one page of changes": {{changesQuery, `{"items":[{"name":"a"},{"name":"b"}],"changed_at":"2.10","managed_count":3}`}},
+		"changes between pages of changes": {
+			{changesQuery, `{"items":[{"name":"a"}],"has_more":true,"changed_at":"2.10","managed_count":3}`},
+			{changesQuery + "a", `{"items":[],"changed_at":"2.11","managed_count":3}`},
+			{"changed_after=2.10&start_after=", `{"items":[{"name":"b"}],"changed_at":"2.12","managed_count":3}`},
+		},
+		"a principal is no longer managed": append([][2]string{{changesQuery, `{"items":[{"name":"d"}],"changed_at":"2.9","managed_count":2}`}}, repeatedPages...),
+		"earlier node":                     append([][2]string{{changesQuery, `{"error":{"code":"invalid_request","message":"unknown query parameter"}}`}}, repeatedPages...),
+	} {
+		principals, err := newScriptedClient(t, slices.Concat(mixedPages, exchanges)...).ListPrincipals(t.Context())
+		require.NoError(t, err, name)
+		require.Equal(t, []Principal{{Name: "a"}, {Name: "b"}, {Name: "c"}}, principals, name)
+	}
 }
 
 func TestReadAsOfSkipsNodesThatLackTheParameter(t *testing.T) {

@@ -453,6 +453,10 @@ paths:
       description: Needs `admin`. A cluster without authentication answers 400.
       parameters:
         - $ref: "#/components/parameters/StartAfter"
+        - name: changed_after
+          in: query
+          description: The `changed_at` of an earlier page. Omits the principals that have not changed since, unless the caller itself has.
+          schema: {$ref: "#/components/schemas/TransactionID"}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Timeout"
       responses:
@@ -469,6 +473,9 @@ paths:
                   changed_at:
                     description: The last change of any principal. Pages that agree on it show one version.
                     allOf: [{$ref: "#/components/schemas/TransactionID"}]
+                  managed_count:
+                    description: With `changed_after`, the number of all principals that the caller manages. An earlier list that has more after these changes is outdated.
+                    type: integer
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/access"
@@ -133,4 +134,29 @@ type joinedMembers struct{ service.MemberBackend }
 
 func (joinedMembers) ListLoggedAdmins(context.Context) []transaction.Item {
 	return nil
+}
+
+func TestPrincipalListHasTheChangesAfterAVersion(t *testing.T) {
+	grant := access.Grant{Prefix: "yard/", Rights: access.AllRights}
+	f := startSharedFixture(t, func(*testLimits) {})
+	for _, name := range []string{"manager", "kept", "moved"} {
+		f.applyRecord(newTokenRecord(name, grant))
+	}
+	changedAfter := ledger.TransactionID{Term: 2, Version: f.principals.GetVersion()}
+	requireChanges := func(expectedNames ...string) {
+		var page service.PrincipalPage
+		require.NoError(t, json.Unmarshal([]byte(f.sendAs("manager", "GET", "/v1/principals?changed_after="+changedAfter.String(), "").body), &page))
+		var names []string
+		for _, item := range page.Items {
+			names = append(names, item.Name)
+		}
+		require.Equal(t, expectedNames, names, "changed principals")
+		require.Equal(t, 3, page.ManagedCount)
+	}
+	requireChanges()
+	f.applyRecord(newTokenRecord("added", grant))
+	f.applyRecord(newTokenRecord("moved", access.Grant{Prefix: "gate/", Rights: access.Read}))
+	requireChanges("added")
+	f.applyRecord(newTokenRecord("manager", grant))
+	requireChanges("added", "kept", "manager")
 }

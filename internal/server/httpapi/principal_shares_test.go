@@ -165,7 +165,7 @@ func TestPrincipalListIsReservedBeforeItIsEncoded(t *testing.T) {
 	call.RestartTimeout(testTimeout)
 	call.Credentials[0] = newTokenRecord("first").Credentials[0]
 	require.Nil(t, f.server.service.Authorize(call, service.OperationManagePrincipals))
-	_, failure := f.server.service.ListPrincipals(call, "", 100)
+	_, failure := f.server.service.ListPrincipals(call, "", 0, 100)
 	require.Nil(t, failure)
 	require.Greater(t, f.server.admission.GetReservedBytes(), 40_000, "reserved bytes")
 }

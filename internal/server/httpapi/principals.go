@@ -48,7 +48,7 @@ func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
 }
 
 func (s *Server) handleListPrincipals(e *exchange) *service.Error {
-	page, failure := s.service.ListPrincipals(e.call, string(e.query.startAfter), e.query.limit)
+	page, failure := s.service.ListPrincipals(e.call, string(e.query.startAfter), e.query.changedAfter.Version, e.query.limit)
 	if failure != nil {
 		return failure
 	}

@@ -26,6 +26,8 @@ const (
 	parameterBefore      = "before"
 	parameterAfter       = "after"
 	parameterFrom        = "from"
+
+	parameterChangedAfter = "changed_after"
 )
 
 // query holds the validated query parameters of a request, or their defaults.
@@ -37,6 +39,7 @@ type query struct {
 	prefix       []byte
 	startAfter   []byte
 	limit        int
+	changedAfter ledger.TransactionID
 	// boundID is as_of, before or after; no route accepts two of them.
 	boundID *ledger.TransactionID
 	// boundTime and minTime, unless zero, stand for boundID and consistency.MinID until resolveTimes.
@@ -118,6 +121,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		if name == parameterBefore && !q.boundTime.IsZero() {
 			q.boundTime = q.boundTime.Add(-time.Nanosecond)
 		}
+	case parameterChangedAfter:
+		q.changedAfter, failure = parseTransactionID(value)
 	case parameterFrom:
 		q.fromVersion, failure = parseTreeSize(value)
 	case parameterOffset:

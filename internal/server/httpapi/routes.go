@@ -53,7 +53,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/v1/watch", parameters: []string{parameterPrefix, parameterAfter, parameterTimeout}, operation: service.OperationReadLedger, handle: (*Server).handleWatch},
 		{method: http.MethodGet, pattern: "/v1/checkpoint/consistency", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationInspectCluster, handle: (*Server).handleConsistencyProof},
 		{method: http.MethodGet, pattern: "/v1/checkpoint", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleCheckpoint},
-		{method: http.MethodGet, pattern: "/v1/principals", parameters: []string{parameterStartAfter, parameterLimit, parameterTimeout}, operation: service.OperationManagePrincipals, handle: (*Server).handleListPrincipals},
+		{method: http.MethodGet, pattern: "/v1/principals", parameters: []string{parameterStartAfter, parameterChangedAfter, parameterLimit, parameterTimeout}, operation: service.OperationManagePrincipals, handle: (*Server).handleListPrincipals},
 		{method: http.MethodGet, pattern: "/v1/principals/{name}", parameters: timeoutParameters, operation: service.OperationManagePrincipals, handle: (*Server).handleGetPrincipal},
 		{method: http.MethodPut, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handlePutPrincipal},
 		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handleRevokePrincipal},

@@ -32,6 +32,8 @@ type PrincipalPage struct {
 	HasMore bool                 `json:"has_more"`
 	// ChangedAt is the last change of any principal. Pages that agree on it are of one version.
 	ChangedAt ledger.TransactionID `json:"changed_at,omitzero"`
+	// ManagedCount is the number of all principals that the caller manages at ChangedAt. It is set only in a list of changes.
+	ManagedCount int `json:"managed_count,omitzero"`
 }
 
 // GetOwnPrincipal is the one linearizable read that needs no right. With allowsRelay, a relaying node takes the principals from its relay, and readAt is zero.
@@ -65,7 +67,8 @@ func (s *Service) syncAdmin(call *Call) *Error {
 }
 
 // ListPrincipals returns the principals after the name startAfter that the caller manages.
-func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (page PrincipalPage, failure *Error) {
+// A changedAfter above 0 omits those that have not changed since that version, unless the caller itself has.
+func (s *Service) ListPrincipals(call *Call, startAfter string, changedAfter ledger.Version, itemLimit int) (page PrincipalPage, failure *Error) {
 	if failure := s.syncAdmin(call); failure != nil {
 		return page, failure
 	}
@@ -73,7 +76,7 @@ func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (
 		if failure := call.AcquireWorker(MaxPageBytes); failure != nil {
 			return page, failure
 		}
-		listed, pageBytes := s.buildPrincipalPage(call, startAfter, itemLimit)
+		listed, pageBytes := s.buildPrincipalPage(call, startAfter, changedAfter, itemLimit)
 		if call.tryReserveMemory(pageMemoryFactor * pageBytes) {
 			return listed, nil
 		}
@@ -83,12 +86,21 @@ func (s *Service) ListPrincipals(call *Call, startAfter string, itemLimit int) (
 	}
 }
 
-func (s *Service) buildPrincipalPage(call *Call, startAfter string, itemLimit int) (page PrincipalPage, pageBytes int) {
+func (s *Service) buildPrincipalPage(call *Call, startAfter string, changedAfter ledger.Version, itemLimit int) (page PrincipalPage, pageBytes int) {
 	for _, principal := range s.principals.ListPrincipals() {
 		if principal.ID.Version > page.ChangedAt.Version {
 			page.ChangedAt = principal.ID
 		}
-		if principal.Name <= startAfter || !call.principal.CanManage(&principal.Record) {
+		if !call.principal.CanManage(&principal.Record) {
+			continue
+		}
+		if changedAfter > 0 {
+			page.ManagedCount++
+			if max(principal.ID.Version, call.principal.ID.Version) <= changedAfter {
+				continue
+			}
+		}
+		if principal.Name <= startAfter {
 			continue
 		}
 		if page.HasMore = len(page.Items) == itemLimit || pageBytes >= MaxPageBytes; page.HasMore {
