@@ -1,10 +1,16 @@
-# Reads delay the relaying of a stalled data stream (open)
+# Reads delayed the relaying of a stalled data stream
 
-- **Found by:** a model tester, with real processes. Release 0.2.0-dev has it too.
-- **Symptom:** the round trip is 100 ms, only the data connections between a follower and the leader stall, and a client reads on that follower. Its first write gets 504 after 3 s. With writes through the leader too, the tester saw none succeed for 10 s. No data is lost.
-- **Cause:** writes and reads share one timer, `router.waitingSince`, whose expiry starts the queries for a relay. Each confirmed read resets it through `RecordReply`, in `consensus/outbound.go` and `consensus/read_quorum.go`. Those confirmations use the control stream, which still works, so the writes on the data stream do not become overdue.
-- **Evidence:** the case failed in 3 of 3 runs, and passed in 3 of 3 with an experimental build without those two calls.
-- **Role of the delay, from the code only:** the timer lasts at least twice the commit latency, so it then exceeds the interval between the case's reads. Also, a held read starts a round every 20 ms while the last is unconfirmed, so confirmations keep arriving if the round trip is longer.
-- **Proposed fix:** keep one timer for held writes, reset only by `handleReplies`, and one for reads, reset by their confirmations. Query the peers when either is overdue. Deleting the two calls is not enough: continuous reads without writes would then count as overdue, and a node that queries offers itself as no relay.
-- **Why it is open:** no time remained for a tester to check a change of the failure detector.
-- **Test:** the case of this name, as an expected failure.
+**Found by** a model tester, in `tests/cases/04-elections/stalled_data_stream_on_delayed_links_is_not_relayed.py`. Release 0.2.0-dev has it too.
+
+**How it showed.** The round trip was 100 ms, only the data connections between a follower and the leader stalled, and a client read on that follower.
+Its first write got 504 after 3 s. With writes through the leader too, none succeeded for 10 s. No data was lost.
+
+**Cause.** Writes and reads shared the timer whose expiry starts the queries for a relay. Each confirmed read restarted it.
+Those confirmations use the control stream, which still worked, so the writes on the data stream never became overdue.
+
+**Fix.** Writes have their own timer, which only a reply to a write restarts. The node queries its peers when either timer expires.
+To ignore the confirmations would not do: continuous reads would then count as overdue, and a node that queries offers itself as no relay.
+
+**Tests.** The case, `TestConfirmedReadsDoNotDelayTheRelayingOfWrites` with the mutation `detector/reads-restart-timer-of-writes`, and `TestNodeWhoseReadsAreConfirmedQueriesNoRoute`.
+
+**Cost.** A node with continuous reads now treats slow writes as a node without reads does: it queries its peers, and if it then relays for 200 ms or more, it may refuse linearizable reads.

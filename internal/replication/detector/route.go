@@ -75,24 +75,31 @@ type router struct {
 	detector *Detector
 	route    Route
 	// Each of these is zero while its condition does not hold.
-	waitingSince, probingSince, relayingSince, routelessSince time.Time
-	queryAt, relayUntil, backlogEndAt                         time.Time
+	readsWaitingSince, writesWaitingSince       time.Time
+	probingSince, relayingSince, routelessSince time.Time
+	queryAt, relayUntil, backlogEndAt           time.Time
 }
 
-// RecordReply notes that the leader has answered a request or confirmed a read.
+// RecordReply notes that the leader has confirmed a read. That uses the control stream, so it leaves the timer of the writes running.
 func (d *Detector) RecordReply() {
-	d.router.waitingSince = time.Time{}
+	d.router.readsWaitingSince = time.Time{}
 }
 
-// SelectRoute returns the current route. isWaiting is set while a request or a read waits
-// for the leader. dueAt is when to call it again, or the zero time.
-func (d *Detector) SelectRoute(isWaiting bool) (_ Route, _ Reachability, dueAt time.Time) {
+// RecordWriteReply notes that the leader has answered a write.
+func (d *Detector) RecordWriteReply() {
+	d.router.readsWaitingSince, d.router.writesWaitingSince = time.Time{}, time.Time{}
+}
+
+// SelectRoute returns the current route. hasWaitingWrites and hasWaitingReads are set while such
+// requests wait for the leader. dueAt is when to call it again, or the zero time.
+func (d *Detector) SelectRoute(hasWaitingWrites, hasWaitingReads bool) (_ Route, _ Reachability, dueAt time.Time) {
 	r, now := &d.router, d.round.now
-	trackCondition(&r.waitingSince, isWaiting, now)
+	trackCondition(&r.writesWaitingSince, hasWaitingWrites, now)
+	trackCondition(&r.readsWaitingSince, hasWaitingReads, now)
 	if !r.needsProbe() {
 		r.route, r.probingSince, r.routelessSince = Route{Term: d.term, LeaderID: d.leaderID}, time.Time{}, time.Time{}
-		if isWaiting {
-			dueAt = r.waitingSince.Add(r.getOverdueDelay())
+		if waitingSince := r.getWaitingSince(); !waitingSince.IsZero() {
+			dueAt = waitingSince.Add(r.getOverdueDelay())
 		}
 		return r.route, Reachable, dueAt
 	}
@@ -120,6 +127,11 @@ func (d *Detector) RecordRequests(sizeBytes int) {
 	d.router.backlogEndAt = d.round.now.Add(min(backlog, maxSendBacklog))
 }
 
+// getWaitingSince returns the start of the longer wait for the leader, or the zero time.
+func (r *router) getWaitingSince() time.Time {
+	return SelectEarlier(r.readsWaitingSince, r.writesWaitingSince)
+}
+
 func (r *router) getOverdueDelay() time.Duration {
 	return max(min(missedIntervalCount*r.detector.pacer.interval, maxOverdueDelay), 2*r.detector.commitLatency)
 }
@@ -139,7 +151,7 @@ func (r *router) isOverdue(since time.Time) bool {
 // needsProbe keeps a probe running until the leader, or on the leader a majority, has answered.
 func (r *router) needsProbe() bool {
 	d := r.detector
-	if d.leaderID == 0 || r.route.RelayID != 0 || r.isOverdue(r.waitingSince) {
+	if d.leaderID == 0 || r.route.RelayID != 0 || r.isOverdue(r.getWaitingSince()) {
 		return true
 	}
 	if r.probingSince.IsZero() {

@@ -27,7 +27,7 @@ type routing struct {
 
 func (r *Replica) advanceRoute() {
 	state := &r.routing
-	route, reachability, dueAt := r.detector.SelectRoute(r.forwarder.GetHeldCount() > 0 || r.reads.waitsForLeader())
+	route, reachability, dueAt := r.detector.SelectRoute(r.forwarder.GetHeldCount() > 0, r.reads.waitsForLeader())
 	r.wakeBy(dueAt)
 	state.route, state.reachability = route, reachability
 	// A condition that comes and goes is logged once per refusalLogInterval.
@@ -57,7 +57,7 @@ func (r *Replica) describeRefusal() string {
 }
 
 func (r *Replica) handleReplies(replies []forward.Reply) {
-	r.detector.RecordReply()
+	r.detector.RecordWriteReply()
 	r.forwarder.HandleReplies(replies)
 }
 

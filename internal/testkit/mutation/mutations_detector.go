@@ -37,6 +37,8 @@ func init() {
 			replaceText("replication/replica/routing.go", "r.detector.RecordRequests(len(message))", "")),
 		newSimulationMutation("detector/no-relay", faults+"link_cut_to_leader", refusals,
 			replaceText(route, "answer.LeaderID = d.leaderID", "")),
+		newSimulationMutation("detector/reads-restart-timer-of-writes", "TestConfirmedReadsDoNotDelayTheRelayingOfWrites", "whether the write is answered",
+			replaceText(route, "d.router.readsWaitingSince = time.Time{}", "d.RecordWriteReply()")),
 		newSimulationMutation("detector/isolated-node-holds-requests", "TestIdleNodeThatIsCutOffAnswersWithinTheAttemptTimeout", "holds the request",
 			replaceText(route, "!d.isMajority(true, isReachable), ", "")),
 		newSimulationMutation("detector/slow-disk-keeps-leading", faults+"leader_slow_disk", elections,

@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+func TestConfirmedReadsDoNotDelayTheRelayingOfWrites(t *testing.T) {
+	t.Parallel()
+	const readInterval, readCount = 5 * time.Millisecond, 100
+	s := startLeaderScript(t, Config{})
+	s.HoldMessages(Across(s.leader), Across(s.successor), func(message *Message) bool { return message.StreamType == cluster.DataStream })
+	submission := s.successor.SubmitRequests(NewRequest("", 0, Put("key", "relayed")))
+	for range readCount {
+		s.successor.ReadKeys("key")
+		s.RunFor(readInterval)
+	}
+	require.True(t, submission.IsDone(), "whether the write is answered")
+	s.requireResult(transaction.Committed, submission)
+	s.CheckInvariants()
+}
+
+func TestNodeWhoseReadsAreConfirmedQueriesNoRoute(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{})
+	queries := s.WatchMessages(OfKind(cluster.DetectorMessage))
+	for range 2000 {
+		// The reads overlap, so the node always holds some.
+		s.successor.ReadKeys("key")
+		s.RunFor(s.config.NetworkLatency / 2)
+	}
+	require.Empty(t, queries.Matched, "route queries")
+}
