@@ -148,6 +148,9 @@ func (n *Node) getReplicaStatus() replica.Status {
 			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
 		}
 		status.Detail = cmp.Or(status.Detail, current.describeStall())
+		if needsClockConfirmation(status.ClockOffset) && !current.isClockOffsetConfirmed.Load() {
+			status.ClockOffset = 0
+		}
 		return status
 	}
 	var status replica.Status

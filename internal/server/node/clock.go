@@ -3,17 +3,49 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxClockOffset is well above any message delay of a working cluster. deploy/alerts.yml repeats it.
-const maxClockOffset = 2 * time.Second
+const (
+	// deploy/alerts.yml repeats maxClockOffset.
+	maxClockOffset = 2 * time.Second
+	// A reading travels one way, so its delay adds to the clock offset. An offset above maxReadingDelay is not attributed to that.
+	maxReadingDelay          = time.Minute
+	clockConfirmationTimeout = 15 * time.Second
+)
+
+// needsClockConfirmation reports whether offset would raise an alarm, although delayed readings can explain it.
+func needsClockConfirmation(offset time.Duration) bool {
+	return offset > maxClockOffset && offset <= maxReadingDelay
+}
+
+// isClockAheadOfPeer reports whether a round trip to one of members proves that the local clock is ahead of that member's.
+func isClockAheadOfPeer(ctx context.Context, members []ledger.Node, requestBounds func(context.Context, ledger.NodeID, time.Duration) (ledgerclock.Bounds, error)) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var requests sync.WaitGroup
+	var isAhead atomic.Bool
+	for _, member := range members {
+		requests.Go(func() {
+			bounds, err := requestBounds(ctx, member.ID, clockConfirmationTimeout)
+			if err == nil && ledger.NewTimestamp(bounds.At).Subtract(bounds.Earliest) > bounds.Width+ledgerclock.Tolerance {
+				isAhead.Store(true)
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+	return isAhead.Load()
+}
 
 func listClockAlarms(status replica.Status) (alarms []string) {
 	if status.ClockOffset.Abs() > maxClockOffset {
@@ -30,7 +62,8 @@ func listClockAlarms(status replica.Status) (alarms []string) {
 func (m *maintainer) logClockAlarms(ctx context.Context) {
 	limiter := rate.Sometimes{Interval: time.Minute}
 	for timing.SleepUntilTick(ctx, maxClockOffset) {
-		if alarms := listClockAlarms(m.current.getStatus()); len(alarms) > 0 {
+		m.current.isClockOffsetConfirmed.Store(needsClockConfirmation(m.current.getStatus().ClockOffset) && isClockAheadOfPeer(ctx, m.members.list(), m.requestClockBounds))
+		if alarms := listClockAlarms(m.getReplicaStatus()); len(alarms) > 0 {
 			limiter.Do(func() { m.logger.Error("clock alarm", "alarms", alarms) })
 		}
 	}
