@@ -15,3 +15,7 @@ The latency of heartbeats would not distinguish the causes, because they use ano
 Variants of the case with syncs of 0.6, 1.3 and 3 s, on one follower or both, got only status 200. A first simulator test with random sync times passed without the fix, because one short sync restarts the timeout.
 
 **Cost.** One more flag in Raft's messages, which earlier builds ignore and never send. A leader with saturated links stays unless a majority without it is healthy and sends that flag.
+
+**On an overloaded machine** the case can fail with 503s for another reason, and then reports 0 requests for an election. If the only running follower stalls before two slow commits have raised the commit latency,
+the leader loses its majority, and an election with syncs of 1.3 s [takes several terms](../docs/failure-detection.md#elections). A pause of that follower for 1.5 s caused this
+in 2 of 2 runs when it came 0.5 s after the syncs became slow, and in 0 of 2 when it came after 12 s.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -13,6 +14,8 @@ const (
 	congestionDelay    = 750 * time.Millisecond
 	minCongestionBytes = 16 << 10
 )
+
+var errQueueDiscarded = errors.New("this node discarded the stream's queue, which held the entries of its earlier leadership")
 
 // congestionMeter times one message of a stream at a time. Its offsets count the bytes of frames.
 type congestionMeter struct {
@@ -53,4 +56,13 @@ func (t *Transport) IsCongested(peer ledger.NodeID) bool {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	return stream.congestion.checkCongestion(stream.acknowledgedBytes.Load())
+}
+
+// ResetDataStream replaces the data stream to peer. Its undelivered messages are lost, including those in the kernel's buffer.
+func (t *Transport) ResetDataStream(peer ledger.NodeID) {
+	if state := t.getPeer(peer); state != nil {
+		if stream := state.links[cluster.DataStream].stream.Load(); stream != nil {
+			stream.abortConnection(errQueueDiscarded)
+		}
+	}
 }

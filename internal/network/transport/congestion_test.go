@@ -40,3 +40,15 @@ func TestStreamIsCongestedUntilItsQueueIsDelivered(t *testing.T) {
 	second.receiveSequence(t, messageCount)
 	waitUntil(t, "the congestion has ended", func() bool { return !first.IsCongested(2) })
 }
+
+func TestResetDataStreamDiscardsItsQueue(t *testing.T) {
+	firstOptions, secondOptions := newPairOptions(t)
+	first, _ := startPair(t, firstOptions, secondOptions)
+	// The Handler of the second node blocks, so only the reset can end the congestion.
+	for number := range 8 {
+		require.True(t, first.Send(2, cluster.DataStream, newNumberedMessage(number, 64<<10)))
+	}
+	waitUntil(t, "the stream is congested", func() bool { return first.IsCongested(2) })
+	first.ResetDataStream(2)
+	waitUntil(t, "a stream without a queue is open", func() bool { return first.getPeer(2).links[cluster.DataStream].isConnected() && !first.IsCongested(2) })
+}

@@ -17,6 +17,16 @@ func (r *Replica) resubmitHeldRequests() {
 	r.reads.restartRounds()
 }
 
+// resetCongestedStreams runs when another node has succeeded this leader. The peers ignore the entries
+// that are still queued, and this node's requests would wait behind them. Its acknowledgements use the control stream.
+func (r *Replica) resetCongestedStreams() {
+	for _, member := range r.verifier.GetMembership().Nodes {
+		if member.ID != r.nodeID && r.options.IsCongested(member.ID) {
+			r.options.ResetDataStream(member.ID)
+		}
+	}
+}
+
 // Submit takes ownership of submission, and completes it by its deadline.
 func (r *Replica) Submit(submission *forward.Submission) {
 	if r.stopped || r.consensus.GetState().Role == cluster.RoleRecovering || r.detector.IsStarved() {

@@ -65,6 +65,9 @@ func (r *Replica) handleStateChange() {
 	}
 	if current := (leaderTerm{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.loggedLeader {
 		r.options.Logger.Info("leader changed", "leader_id", state.LeaderID, "term", state.Term)
+		if r.loggedLeader.leaderID == r.nodeID && state.LeaderID != r.nodeID {
+			r.resetCongestedStreams()
+		}
 		r.loggedLeader = current
 	}
 }

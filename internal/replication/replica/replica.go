@@ -65,7 +65,9 @@ type Options struct {
 	GetPeerBuild func(ledger.NodeID) cluster.Build
 	// IsCongested reports whether the data stream to a peer has a lasting queue.
 	IsCongested func(ledger.NodeID) bool
-	Build       cluster.Build
+	// ResetDataStream discards that queue. HandleConnect follows when the stream is replaced.
+	ResetDataStream func(ledger.NodeID)
+	Build           cluster.Build
 	// MinVersion must be the one that Network passes to the peers.
 	MinVersion cluster.MinClusterVersion
 	Scheduler  stage.Scheduler

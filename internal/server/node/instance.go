@@ -93,6 +93,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		Network:           n.transport,
 		GetPeerBuild:      n.transport.GetPeerBuild,
 		IsCongested:       n.transport.IsCongested,
+		ResetDataStream:   n.transport.ResetDataStream,
 		Build:             cluster.OwnBuild,
 		MinVersion:        n.directory.identity,
 		Random:            rand.New(rand.NewChaCha8(seed)),

@@ -14,6 +14,8 @@ func init() {
 			replaceText("replication/replica/routing.go", "r.options.IsCongested(relay.DestinationID)", "false")),
 		newMutation("congestion/leader-keeps-proposing", "TestProposalsDoNotAccumulateOnCongestedLinks",
 			replaceText("replication/replica/sequencing.go", " && !r.checkMajorityCongestion()", "")),
+		newMutation("congestion/former-leader-keeps-queue", "TestFormerLeaderDoesNotForwardBehindItsOldEntries",
+			replaceText("replication/replica/forwarding.go", "r.options.ResetDataStream(member.ID)", "")),
 		newSimulationMutation("congestion/hold-hides-saturation", "TestHeldProposalsDoNotHideSaturatedLinks", "the leader's ID",
 			replaceText("replication/replica/sequencing.go", " || r.detector.NeedsProposals()", "")),
 		newSimulationMutation("congestion/query-waits-behind-requests", "TestBusyLinkDoesNotCountAsLostMajority", "the number of refusals",

@@ -52,7 +52,9 @@ type network struct {
 	// Each stream from or to one of slowNodes carries linkBytesPerSecond.
 	slowNodes          []*Node
 	linkBytesPerSecond int
-	changesByLogEnd    map[cluster.LogPosition]changeIndexes
+	// resetCounts counts the calls of resetDataStream.
+	resetCounts     map[streamKey]int
+	changesByLogEnd map[cluster.LogPosition]changeIndexes
 }
 
 type streamKey struct {
@@ -75,6 +77,16 @@ func (p *process) isCongested(peerID ledger.NodeID) bool {
 	const congestionDelay = 750 * time.Millisecond
 	c := p.node.cluster
 	return len(c.network.slowNodes) > 0 && c.network.deliveryAt[streamKey{p.node.ID, peerID, cluster.DataStream}]-c.timeline.now >= congestionDelay
+}
+
+func (p *process) resetDataStream(peerID ledger.NodeID) {
+	c, link := p.node.cluster, streamKey{p.node.ID, peerID, cluster.DataStream}
+	if c.network.resetCounts == nil {
+		c.network.resetCounts = map[streamKey]int{}
+	}
+	c.network.resetCounts[link]++
+	c.network.deliveryAt[link] = c.timeline.now
+	c.network.reportConnect(p.node, c.GetNode(peerID))
 }
 
 func (n *network) sendMessage(message *Message) {
@@ -128,7 +140,12 @@ func (n *network) transmitMessage(message *Message) {
 	if len(n.slowNodes) > 0 && (From(n.slowNodes...)(message) || To(n.slowNodes...)(message)) {
 		n.deliveryAt[link] = max(n.deliveryAt[link], n.cluster.timeline.now) + time.Duration(len(message.payload))*time.Second/time.Duration(n.linkBytesPerSecond)
 	}
-	n.scheduleInOrder(link, func() { n.deliverMessage(message) })
+	resetCount := n.resetCounts[link]
+	n.scheduleInOrder(link, func() {
+		if n.resetCounts[link] == resetCount {
+			n.deliverMessage(message)
+		}
+	})
 }
 
 func (n *network) scheduleInOrder(link streamKey, deliver func()) {

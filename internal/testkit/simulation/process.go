@@ -123,15 +123,16 @@ func (p *process) getReplicaOptions() replica.Options {
 			}
 			return nil
 		},
-		GetAddresses: getAddresses,
-		Network:      p,
-		GetPeerBuild: p.getPeerBuild,
-		IsCongested:  p.isCongested,
-		Build:        n.getBuild(),
-		MinVersion:   p,
-		Scheduler:    p,
-		Random:       rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
-		Logger:       slog.New(logHandler{p}),
+		GetAddresses:    getAddresses,
+		Network:         p,
+		GetPeerBuild:    p.getPeerBuild,
+		IsCongested:     p.isCongested,
+		ResetDataStream: p.resetDataStream,
+		Build:           n.getBuild(),
+		MinVersion:      p,
+		Scheduler:       p,
+		Random:          rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64())),
+		Logger:          slog.New(logHandler{p}),
 	}
 }
 

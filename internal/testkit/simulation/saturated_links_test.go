@@ -161,6 +161,28 @@ func TestProposalsDoNotAccumulateOnCongestedLinks(t *testing.T) {
 	c.CheckInvariants()
 }
 
+func TestFormerLeaderDoesNotForwardBehindItsOldEntries(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	c.RunFor(time.Second)
+	slowNode := c.Nodes[0]
+	c.LimitLinkRate(40_000, slowNode)
+	// The load is ten times the rate of a link, until another node leads.
+	for index := 0; index < 1200 && (c.GetLeader() == nil || c.GetLeader() == slowNode); index++ {
+		slowNode.SubmitWithOptions(SubmitOptions{Timeout: time.Second}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 20_000))))
+		c.RunFor(50 * time.Millisecond)
+	}
+	leader := c.GetLeader()
+	require.NotEqual(t, slowNode.ID, leader.ID, "the leader's ID")
+	c.RunFor(2 * time.Second)
+	queueDelay := c.network.deliveryAt[streamKey{slowNode.ID, leader.ID, cluster.DataStream}] - c.timeline.now
+	require.Less(t, queueDelay, 10*time.Second, "the queue from the former leader")
+	c.LimitLinkRate(0)
+	c.RunFor(time.Minute) // The queued messages arrive.
+	commitWrites(slowNode, 1)
+	c.CheckInvariants()
+}
+
 func TestHeldProposalsDoNotHideSaturatedLinks(t *testing.T) {
 	t.Parallel()
 	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
