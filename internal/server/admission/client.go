@@ -67,6 +67,14 @@ func (c *Client) StartRequest(principal string) {
 	}
 }
 
+// GetPrincipal returns the principal of the current request, which is empty for the node's own work.
+func (c *Client) GetPrincipal() string {
+	if c == nil {
+		return ""
+	}
+	return c.principal
+}
+
 // HasWaited reports whether the current request has waited for a resource that no small request uses.
 func (c *Client) HasWaited() bool {
 	return c.isHeavy.Load()

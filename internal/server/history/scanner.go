@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -33,6 +34,8 @@ type Snapshot interface {
 
 // Replica is the store and the ledger for one request. The store is not behind the scan's version.
 type Replica struct {
+	// Principal is the caller's name.
+	Principal    string
 	State        State
 	OpenSnapshot func() (Snapshot, error)
 	// OpenEarlierState, unless nil, returns a state from shortly before the scan's version, or nil.
@@ -99,6 +102,8 @@ type session struct {
 	userCount         int
 	createdAt, usedAt time.Time
 	isFinished        bool
+	// principal has read the newest page.
+	principal string
 	// mustEndSnapshot is set by EndSnapshotSessions during a page.
 	mustEndSnapshot bool
 }
@@ -112,7 +117,7 @@ func NewScanner(options ScannerOptions) *Scanner {
 // progress, it ends the page, which may then be empty. The scan continues at NextStartAfter.
 func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transaction.ScanRange, asOf ledger.TransactionID, pageEnd time.Time) (page transaction.Page, err error) {
 	key := sessionKey{asOf.Version, string(scan.Prefix)}
-	current, err := s.acquireSession(key, scan.StartAfter)
+	current, err := s.acquireSession(key, scan.StartAfter, replica.Principal)
 	if err != nil {
 		return page, err
 	}
@@ -166,7 +171,7 @@ func (s *Scanner) adjustSnapshotCount(change int) bool {
 	return true
 }
 
-func (s *Scanner) acquireSession(key sessionKey, startAfter []byte) (*session, error) {
+func (s *Scanner) acquireSession(key sessionKey, startAfter []byte, principal string) (*session, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sessions == nil {
@@ -182,6 +187,7 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte) (*session, e
 		s.sessions[key] = current
 	}
 	current.userCount++
+	current.principal = principal
 	s.pages.Add(1)
 	return current, nil
 }
@@ -217,12 +223,17 @@ func (s *Scanner) endSnapshotSessionLocked(key sessionKey, current *session) {
 	current.mustEndSnapshot = false
 }
 
-// evictSessionLocked ends the unused session that would expire first, if there is one.
+// evictSessionLocked ends an unused session, if there is one: of the principal with the most sessions, the one that would expire first.
 func (s *Scanner) evictSessionLocked() bool {
+	sessionCounts := map[string]int{}
+	for _, current := range s.sessions {
+		sessionCounts[current.principal]++
+	}
 	var first *session
 	var firstKey sessionKey
 	for key, candidate := range s.sessions {
-		if candidate.userCount == 0 && (first == nil || s.getExpiryLocked(candidate).Before(s.getExpiryLocked(first))) {
+		if candidate.userCount == 0 && (first == nil ||
+			cmp.Or(sessionCounts[first.principal]-sessionCounts[candidate.principal], s.getExpiryLocked(candidate).Compare(s.getExpiryLocked(first))) < 0) {
 			first, firstKey = candidate, key
 		}
 	}

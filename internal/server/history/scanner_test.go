@@ -236,6 +236,33 @@ func TestScanReadsTheLedgerOnceHoweverOftenKeysAreWritten(t *testing.T) {
 	require.Zero(t, r.snapshotCount)
 }
 
+func TestScansOfOnePrincipalKeepTheIndexOfAnother(t *testing.T) {
+	const blockCount = 10
+	r, limits := newModelReplica(), DefaultScanLimits
+	r.commitKeys("gate-%d", 1, []byte("old"))
+	limits.SessionCount = 4
+	earlier, scanner := r.copyState(), r.newScanner(t, limits)
+	for range blockCount * ledger.BlockVersions {
+		r.commitKeys("yard-%d", 1, []byte("new"))
+	}
+	// Each page indexes one block.
+	readPage := func(principal, prefix string) transaction.Page {
+		replica := Replica{Principal: principal, State: r, OpenSource: r.openSource, OpenSnapshot: func() (Snapshot, error) {
+			r.snapshotCount++
+			return r.copyState(), nil
+		}}
+		page, err := scanner.ScanItems(t.Context(), replica, transaction.ScanRange{Prefix: []byte(prefix), Limit: 10, MaxBytes: 1 << 20}, earlier.id, time.Time{})
+		require.NoError(t, err)
+		return page
+	}
+	for pageCount := 0; len(readPage("gate", "gate-").Items) == 0; pageCount++ {
+		require.Less(t, pageCount, 2*blockCount, "empty pages of principal gate")
+		for index := range limits.SessionCount {
+			readPage("reports", fmt.Sprintf("yard-%d-%d", pageCount, index))
+		}
+	}
+}
+
 func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
 	r := newModelReplica()
 	r.commitKeys("key-%d", 10, []byte("old"))
@@ -347,7 +374,7 @@ func TestScanContinuesAfterItsSnapshotWasEnded(t *testing.T) {
 		scan.StartAfter = page.NextStartAfter
 		require.Equal(t, 1, scanner.snapshotCount)
 		if key := (sessionKey{asOf: earlier.id.Version}); isInUse {
-			current, err := scanner.acquireSession(key, nil)
+			current, err := scanner.acquireSession(key, nil, "")
 			require.NoError(t, err)
 			scanner.EndSnapshotSessions()
 			require.Equal(t, 1, scanner.snapshotCount)

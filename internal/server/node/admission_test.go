@@ -30,7 +30,7 @@ func TestScanSessionsAreAdmitted(t *testing.T) {
 	limits, err := admission.ComputeLimits(1<<30, admission.MinDescriptorLimit, 8)
 	require.NoError(t, err)
 	client := admission.NewController(limits, func() int { return 0 }).AdmitConnection(nil)
-	require.True(t, client.TryAcquire(admission.ScanSessions, limits.ScanCount-1))
+	require.True(t, client.TryAcquire(admission.ScanSessions, limits.ScanCount/2-1))
 	ctx, cancel := context.WithTimeout(client, time.Millisecond)
 	defer cancel()
 	backend, closed := &ledgerService{node: &Node{}}, &instance{replica: &replica.Replica{}, scanner: &history.Scanner{}}

@@ -81,6 +81,7 @@ func (s *ledgerService) scanCommittedItems(ctx context.Context, current *instanc
 	}
 	defer client.Release(admission.ScanSessions, 1)
 	return current.scanner.ScanItems(ctx, history.Replica{
+		Principal:        client.GetPrincipal(),
 		State:            guardedState{current, current.replica.GetStore()},
 		OpenSnapshot:     current.openReadSnapshot,
 		OpenEarlierState: func() (history.Snapshot, ledger.Version) { return current.openScanState(ctx, asOf.Version) },

@@ -33,6 +33,10 @@ func init() {
 		"server/service/principals.go", "Acquire(call, admission.PrincipalChanges, 1)", "Acquire(call, admission.PrincipalChanges, 0)")
 	register("scan-sessions-are-not-counted", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
 		"server/node/as_of.go", "Acquire(ctx, admission.ScanSessions, 1)", "Acquire(ctx, admission.ScanSessions, 0)")
+	register("scan-eviction-ignores-principal", "server/history", "TestScansOfOnePrincipalKeepTheIndexOfAnother", "empty pages",
+		"server/history/scanner.go", "current.principal = principal", "current.principal = principal[:0]")
+	register("pages-take-every-scan-session", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
+		"server/admission/limits.go", "scanCount / 2", "scanCount")
 	register("revocation-conflicts-with-every-change", "model/access", "TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin", "conditions for manager",
 		"model/access/change.go", "if record.Revoked && previous != nil", "if false && previous != nil")
 	register("redo-states-have-no-total", "server/history", "TestRedoStatesShareOneLimit", "result of the redo",
