@@ -16,6 +16,8 @@ import (
 var (
 	errNoResponse     = errors.New("no response")
 	errProxyBodyLimit = errors.New("the request exceeds the body size limit of a proxy")
+	// errProxyUnauthorized is status 401 without a node's body, which may have named another principal.
+	errProxyUnauthorized = errors.New("a proxy answered with status 401")
 )
 
 // attempt is one transmission of a request to one endpoint.
@@ -125,9 +127,6 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	now, link := time.Now(), a.connection
 	if link != nil && link.probeTarget != "" && result.statusCode >= http.StatusInternalServerError {
 		a.endpoint.avoidsProbePath.Store(link.probeTarget == probePath)
-	}
-	if r.isPrincipalQuery && (result.statusCode >= http.StatusInternalServerError || result.statusCode == http.StatusBadRequest) {
-		a.endpoint.avoidsWhoamiPath.Store(!link.usesFallbackQuery)
 	}
 	var failure *Error
 	switch {
@@ -241,7 +240,11 @@ func decodeFailure(source *endpoint, result response) *Error {
 	case result.statusCode >= http.StatusInternalServerError || result.statusCode == http.StatusRequestTimeout:
 		code = ErrUnavailable
 	}
-	return newError(code, "%s: HTTP status %d with body %.128q", source.url, result.statusCode, result.body)
+	failure := newError(code, "%s: HTTP status %d with body %.128q", source.url, result.statusCode, result.body)
+	if result.statusCode == http.StatusUnauthorized {
+		failure.causes = []error{errProxyUnauthorized}
+	}
+	return failure
 }
 
 func decodeBody(body []byte, result any) *Error {

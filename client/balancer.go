@@ -40,8 +40,6 @@ type endpoint struct {
 	discovery *endpointDiscovery
 	// avoidsProbePath changes when a probe gets a 5xx status, as from a proxy that does not route its path.
 	avoidsProbePath *atomic.Bool
-	// avoidsWhoamiPath is the same for the query of the principal. Status 400, from an earlier release, changes it too.
-	avoidsWhoamiPath *atomic.Bool
 
 	// Guarded by balancer.mutex.
 	attemptCount   int // in flight
@@ -63,10 +61,9 @@ func parseEndpoint(text string) (*endpoint, error) {
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])),
 		useTLS:  parsed.Scheme == "https",
 
-		dialer:           &rotatingDialer{lookupHost: net.DefaultResolver.LookupHost},
-		tlsConfig:        new(atomic.Pointer[tls.Config]),
-		avoidsProbePath:  new(atomic.Bool),
-		avoidsWhoamiPath: new(atomic.Bool),
+		dialer:          &rotatingDialer{lookupHost: net.DefaultResolver.LookupHost},
+		tlsConfig:       new(atomic.Pointer[tls.Config]),
+		avoidsProbePath: new(atomic.Bool),
 	}, nil
 }
 

@@ -60,9 +60,6 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		c.discovery.hasRecentCall.Store(true)
 	}
 	r.ledgerID = c.getLedgerID()
-	if name := c.principalName.Load(); name != nil && r.principalName == "" {
-		r.principalName = *name
-	}
 	hedgeDelay := c.hedging.beginCall(r.class)
 	if r.isUnrepeatable {
 		hedgeDelay = hedgingDisabled
@@ -190,12 +187,18 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			h.startDueAttempt()
 		case a := <-h.completed:
 			h.releaseAttempt(a)
-			if a.isFinal() {
+			if a.failure.isPrincipalMismatch() && !h.maybeSubmitted && len(h.inFlight) > 0 {
+				h.timer.Stop() // The request can pass to the new principal if the other attempts are refused too.
+				continue
+			} else if a.isFinal() {
 				return a
 			}
 			isLinkSuspected := h.recordLinkTimeout(a)
 			h.scheduleRetry(a)
 			if h.postponeNextCopy(a); h.recordUnsuitable(a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
+				return a
+			}
+			if h.request.hasAlternative && a.sent && !isForeign(a.failure) && h.failureCount >= len(h.client.balancer.listEndpoints()) {
 				return a
 			}
 		}

@@ -95,8 +95,9 @@ type Client struct {
 	// ledgerID is nil until Options or a response names the ledger, and then constant.
 	ledgerID            atomic.Pointer[string]
 	hasAskedForLedgerID atomic.Bool
-	// principalName is nil until bindPrincipal sets it, and then constant.
-	principalName atomic.Pointer[string]
+	principals          principalBindings
+	// firstPrincipalQuery is an index of principalQueries. It changes when a query outlasts its call.
+	firstPrincipalQuery atomic.Int64
 	// supportsAdditions is set once every node is known to decode an addition.
 	supportsAdditions atomic.Bool
 

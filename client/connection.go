@@ -38,8 +38,10 @@ type request struct {
 	matching      requestMatching
 	// asksForMembers requests the members from an endpoint that takes no part in discovery.
 	asksForMembers bool
-	// isPrincipalQuery lets an attempt send the result of newFallbackPrincipalQuery instead.
-	isPrincipalQuery bool
+	// hasAlternative ends the call once it has had as many failures as endpoints, so that the caller can send another request.
+	hasAlternative bool
+	// hasNewRequestID is set if the call has assigned the request ID, so that no earlier one has sent it.
+	hasNewRequestID bool
 	// isUnrepeatable ends the call with the first attempt that may have been submitted.
 	isUnrepeatable bool
 	// isDivisible ends the call with the first attempt that the link may have failed to carry.
@@ -75,8 +77,6 @@ type connection struct {
 	rotationCount uint64
 	// probeTarget is the path of the latest request if that is a probe, and otherwise empty.
 	probeTarget string
-	// usesFallbackQuery is set if the latest request was replaced because of endpoint.avoidsWhoamiPath.
-	usesFallbackQuery bool
 	// buffer holds the request while it is written, then the first bytes of the response.
 	buffer []byte
 }
@@ -121,6 +121,11 @@ func (c *connection) isCertificateAccepted() bool {
 	return discovery.checkCertificateURIs(secured.ConnectionState().PeerCertificates[0].URIs) == nil
 }
 
+// isClosedByPeer applies to an idle connection, on which a server sends nothing but its end.
+func (c *connection) isClosedByPeer() bool {
+	return isReadable(cmp.Or(c.monitored.Conn, c.socket))
+}
+
 func (c *connection) close() {
 	socket := c.socket
 	// The alert that closes a TLS connection can block for seconds on a paused node.
@@ -131,9 +136,6 @@ func (c *connection) close() {
 }
 
 func (c *connection) writeRequest(r *request) error {
-	if c.usesFallbackQuery = r.isPrincipalQuery && c.endpoint.avoidsWhoamiPath.Load(); c.usesFallbackQuery {
-		r = newFallbackPrincipalQuery(*r)
-	}
 	method := "GET"
 	if r.contentType != "" {
 		method = "POST"

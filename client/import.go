@@ -65,11 +65,12 @@ func (r ImportResult) GetFinishedCount() int {
 // The rows' request IDs follow from their content, so calling Import again as the
 // same principal, after any interruption, executes exactly the remaining rows.
 func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOptions) (result ImportResult, err error) {
-	own, err := c.fetchWritingPrincipal(ctx)
+	own, err := c.fetchOwnPrincipal(ctx)
 	if err != nil {
 		return result, err
 	}
-	run := &importRun{options: options, committedBefore: own.ReadAt}
+	c.principals.setName(own.Name)
+	run := &importRun{options: options, principalName: own.Name, committedBefore: own.ReadAt}
 	spool, err := createImportSpool(options.Name)
 	if err != nil {
 		return result, err
@@ -115,6 +116,8 @@ func (c *Client) checkAdditionSupport(ctx context.Context) error {
 type importRun struct {
 	options ImportOptions
 	result  ImportResult
+	// principalName is that of every row, since an earlier call may have executed any of them.
+	principalName string
 	// committedBefore tells the rows of an earlier call from those of this one.
 	committedBefore TransactionID
 	// pending holds the rows that await their results.
@@ -143,6 +146,7 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 			cancel()
 		}
 	}}
+	stream.matching.principalName = r.principalName
 	for r.failure == nil && r.result.GetFinishedCount() < r.result.RowCount {
 		r.reportProgress()
 		var batch []streamEntry
@@ -170,7 +174,7 @@ func (s *Stream) findExecutedRows(ctx context.Context, batch []streamEntry) {
 		var body struct {
 			HasExecuted bool `json:"request_executed"`
 		}
-		r := request{target: whoamiPath, class: classLinearizableRead, deadline: deadline, matching: s.matching}
+		r := request{target: whoamiPath, principalName: s.matching.principalName, class: classLinearizableRead, deadline: deadline, matching: s.matching}
 		r.matching.soughtNumber = assigned[index].requestID.Number
 		result := s.client.executeRequest(ctx, r)
 		return result.failure != nil || decodeBody(result.body, &body) != nil || !body.HasExecuted

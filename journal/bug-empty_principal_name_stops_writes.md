@@ -10,4 +10,4 @@ Case: `empty_principal_name_stops_writes`. Found by a model tester. It was a reg
 
 **Test.** The case, which CI requires.
 
-**Left.** The tester saw once that a proxy which replaces the body of a 401 keeps a Python client on the fallback query.
+**Related.** A proxy which replaced the body of a 401 kept a Python client on the fallback query, until [a later fix](bug-closed_principal_query_blocks_writes.md).

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,7 +45,8 @@ func TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced(t *testing.T) {
 		},
 	} {
 		directory := c.addPrincipal(name, "--certificate", "--grant", "read,write")
-		err := send(c.newClient(c.loadOptions(directory, node)), func() {
+		connection := c.newClient(c.loadOptions(directory, node))
+		err := send(connection, func() {
 			for _, fileName := range []string{client.CertificateFileName, client.KeyFileName} {
 				content, err := os.ReadFile(filepath.Join(other, fileName))
 				require.NoError(t, err)
@@ -54,5 +56,13 @@ func TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced(t *testing.T) {
 			replaceBinaries(c.ctx, t, c.Cluster, binaryPath, node)
 		})
 		require.ErrorIs(t, err, client.ErrUnauthenticated, name)
+
+		_, err = connection.Put(c.ctx, "new", nil)
+		require.NoError(t, err, "new request after %s", name)
+		stream := connection.NewStream(c.ctx, func(client.Result, error) {})
+		require.NoError(t, stream.Send(client.Transaction{Writes: []client.Write{{Key: "new"}}}))
+		require.NoError(t, stream.Close(), "new stream after %s", name)
+		_, err = connection.Import(c.ctx, strings.NewReader(formatRows(`{"key":"row/%d","value":""}`)), client.ImportOptions{})
+		require.Equal(t, name == "import", errors.Is(err, client.ErrUnauthenticated), "import after %s has error %v", name, err)
 	}
 }

@@ -21,7 +21,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const mockCommitBody = `{"transaction_id":"2.2","status":"committed"}`
+// mockCommitBody answers /v1/whoami too.
+const mockCommitBody = `{"name":"gate","transaction_id":"2.2","status":"committed"}`
 
 // startMockLedger serves ledgerID. It passes each transaction that it accepts to handleWrite, and holds no key.
 func startMockLedger(t *testing.T, ledgerID string, handleWrite http.HandlerFunc) (url string) {

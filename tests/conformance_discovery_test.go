@@ -101,7 +101,7 @@ func startMockMemberWithID(t *testing.T, certifiedLedgerID string, nodeID ledger
 		if m.isUnavailable.Load() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {
-			fmt.Fprint(writer, `{"transaction_id":"2.2","status":"committed"}`)
+			fmt.Fprint(writer, mockCommitBody)
 		}
 	}))
 	t.Cleanup(m.Close)

@@ -10,10 +10,13 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
@@ -21,15 +24,37 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
-// startLossyProxy discards the response to the first write, closes executed, and ends that connection when resumed is closed.
-// Unless whoamiStatus is 200, it routes only writes, and answers /v1/whoami with that status.
-func startLossyProxy(t *testing.T, node client.Options, whoamiStatus int, executed, resumed chan struct{}) string {
+func newReverseProxy(t *testing.T, node client.Options) *httputil.ReverseProxy {
 	upstream, err := url.Parse(node.Endpoints[0])
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(upstream)
 	config := node.TLSConfig.Clone()
 	config.Certificates, config.GetClientCertificate = nil, nil
 	proxy.Transport = &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}
+	return proxy
+}
+
+func addTokenPrincipal(ctx context.Context, t *testing.T, admin client.Options, name, token string) {
+	body := fmt.Sprintf(`{"grants":[{"prefix":"","rights":["read","write"]}],"credentials":[{"token_sha256":"%x"}]}`, sha256.Sum256([]byte(token)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, admin.Endpoints[0]+"/v1/principals/"+name, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := admin.NewHTTPClient(0).Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+func writeTokenDirectory(t *testing.T, token string) string {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte(token), 0o600))
+	return directory
+}
+
+// startLossyProxy discards the response to the first write, closes executed, and ends that connection when resumed is closed.
+// Unless whoamiStatus is 200, it routes only writes, and answers /v1/whoami with that status.
+func startLossyProxy(t *testing.T, node client.Options, whoamiStatus int, executed, resumed chan struct{}) string {
+	proxy := newReverseProxy(t, node)
 	var hasDiscarded atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
@@ -56,16 +81,7 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		options := cluster.GetClientOptions()
 		admin := connectToCluster(t, options)
-		addPrincipal := func(name, token string) {
-			body := fmt.Sprintf(`{"grants":[{"prefix":"","rights":["read","write"]}],"credentials":[{"token_sha256":"%x"}]}`, sha256.Sum256([]byte(token)))
-			request, err := http.NewRequestWithContext(ctx, http.MethodPut, options.Endpoints[0]+"/v1/principals/"+name, strings.NewReader(body))
-			require.NoError(t, err)
-			request.Header.Set("Content-Type", "application/json")
-			response, err := options.NewHTTPClient(0).Do(request)
-			require.NoError(t, err)
-			defer response.Body.Close()
-			require.Equal(t, http.StatusOK, response.StatusCode)
-		}
+		addPrincipal := func(name, token string) { addTokenPrincipal(ctx, t, options, name, token) }
 		for name, whoamiStatus := range map[string]int{"commit": 200, "outbox": 200, "commit-after-404": 404, "commit-after-503": 503} {
 			directory, token := t.TempDir(), strings.Repeat(name, 8)
 			addPrincipal(name, token)
@@ -95,6 +111,132 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
 			require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
+			if name == "outbox" {
+				d.requireFailure(flushCommand, "principal_changed", "")
+			} else {
+				require.Equal(t, map[string]int64{name: 2}, d.runCommand(newCommit(increment))[0].Sums, "sum of a new request")
+			}
+		}
+	})
+}
+
+func TestConformanceOfATokenThatIsReassignedBetweenWrites(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		options, token, changeCount := cluster.GetClientOptions(), strings.Repeat("token", 8), 0
+		addTokenPrincipal(ctx, t, options, "gate-0", token)
+		proxy := newReverseProxy(t, options)
+		var replacesResponse atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/transactions" && replacesResponse.Swap(false) {
+				proxy.ServeHTTP(httptest.NewRecorder(), request)
+				writer.WriteHeader(http.StatusTeapot)
+			} else {
+				proxy.ServeHTTP(writer, request)
+			}
+		}))
+		t.Cleanup(server.Close)
+		reassignToken := func() {
+			runCommand(ctx, t, "principal", "revoke", fmt.Sprint("gate-", changeCount), "--credentials", cluster.AdminDirectory)
+			changeCount++
+			addTokenPrincipal(ctx, t, options, fmt.Sprint("gate-", changeCount), token)
+			server.CloseClientConnections()
+			time.Sleep(200 * time.Millisecond) // A client checks only a connection that has been idle for 100 ms.
+		}
+		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, token), Endpoints: []string{server.URL}, AttemptTimeoutSeconds: 3600})
+		increment, update := formatEntry(`{"writes":[{"key":"count","add":1}]}`), conformance.Command{Operation: conformance.Update, Key: "key", Number: 1}
+
+		replacesResponse.Store(true)
+		d.requireFailure(update, "invalid_response", "unknown")
+		for range 2 {
+			reassignToken()
+			d.requireFailure(conformance.Command{Operation: conformance.Resolve}, "unauthenticated", "unknown")
+			d.runCommand(newCommit(increment))
+		}
+		reassignToken()
+		d.runCommand(newCommit(increment))
+		reassignToken()
+		update.Number = 8
+		d.runCommand(update)
+
+		directory := t.TempDir()
+		d.openOutbox(directory)
+		for _, entryCount := range []int{1, 1, 3} {
+			reassignToken()
+			d.appendEntries(slices.Repeat([]conformance.Entry{increment}, entryCount)...)
+			require.Len(t, d.runCommand(flushCommand), entryCount)
+		}
+		for key, expected := range map[string]string{"count": "8", "key": strings.Repeat("x", 9)} {
+			require.Equal(t, expected, string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: key})[0].Value))
+		}
+		d.stopProcess()
+		d = startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{server.URL}})
+		require.EqualValues(t, 5, d.openOutbox(directory).Sequence, "last sequence of a log with replaced batches")
+	})
+}
+
+func writePrincipalMismatch(writer http.ResponseWriter, actualName string) {
+	http.Error(writer, fmt.Sprintf(`{"error":{"code":"unauthenticated","message":"the credential belongs to principal \"%s\""},"outcome":"not_submitted"}`, actualName), http.StatusUnauthorized)
+}
+
+func TestConformanceOfAHedgedWriteAfterAChangeOfPrincipal(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		var refusalCount atomic.Int64
+		hedged := make(chan struct{})
+		handleRequest := func(writer http.ResponseWriter, request *http.Request) {
+			switch readRequestBody(request); {
+			case request.Method == http.MethodGet:
+				fmt.Fprint(writer, `{"name":"former"}`)
+			case request.Header.Get("Ledger-Principal") == "current":
+				fmt.Fprint(writer, mockCommitBody)
+			case refusalCount.Add(1) == 1:
+				select {
+				case <-hedged:
+				case <-ctx.Done():
+				}
+				time.Sleep(100 * time.Millisecond)
+				writePrincipalMismatch(writer, "current")
+			default:
+				if refusalCount.Load() == 2 {
+					close(hedged)
+				}
+				writePrincipalMismatch(writer, "current")
+			}
+		}
+		endpoints := []string{startMockEndpoint(t, handleRequest), startMockEndpoint(t, handleRequest)}
+		startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: endpoints, AttemptTimeoutSeconds: 3600}).putValue("key", nil)
+	})
+}
+
+func TestConformanceOfPrincipalQueriesBehindAProxy(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		for _, fault := range []string{"closes", "ignores", "answers", "replaces 401"} {
+			var queryCount atomic.Int64
+			endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+				isWhoami := request.URL.Path == "/v1/whoami"
+				switch {
+				case isWhoami && fault == "closes":
+					panic(http.ErrAbortHandler)
+				case isWhoami && fault == "ignores":
+					<-request.Context().Done()
+				case isWhoami && fault == "answers":
+					fmt.Fprint(writer, `{"status":"ok"}`)
+				case isWhoami && queryCount.Add(1) == 1:
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				case request.Method == http.MethodGet:
+					fmt.Fprint(writer, `{"name":"gate"}`)
+				case request.Header.Get("Ledger-Principal") == "gate":
+					fmt.Fprint(writer, mockCommitBody)
+				case fault == "replaces 401":
+					writer.WriteHeader(http.StatusUnauthorized)
+				default:
+					assert.Equal(t, "?", request.Header.Get("Ledger-Principal"), fault)
+					writePrincipalMismatch(writer, "gate")
+				}
+			})
+			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: []string{endpoint}, AttemptTimeoutSeconds: 1})
+			_, completion := d.tryCommand(newCommit(newPutEntry("key", nil)))
+			require.Empty(t, completion.Error, fault)
 		}
 	})
 }

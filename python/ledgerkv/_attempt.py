@@ -11,18 +11,7 @@ from ._dial import dial_endpoint
 from ._errors import LedgerError, is_retryable
 from ._http import Connection
 from ._steps import Steps, Wait, wait_for_sockets
-from ._transport import (
-    FALLBACK_PRINCIPAL_QUERY,
-    FALLBACK_PROBE_REQUEST,
-    PRINCIPAL_QUERY,
-    PROBE_REQUEST,
-    STREAM_PATH,
-    Request,
-    Transport,
-    decode_stream_failure,
-    describe_io_error,
-    describe_response,
-)
+from ._transport import FALLBACK_PROBE_REQUEST, PROBE_REQUEST, STREAM_PATH, Request, Transport, decode_stream_failure, describe_io_error, describe_response
 
 
 class Attempt:
@@ -48,8 +37,11 @@ class Attempt:
     def is_final(self) -> bool:
         return self.wait is None and (self.failure is None or not is_retryable(self.failure))
 
+    def was_sent(self) -> bool:
+        return self._connection is not None
+
     def may_be_submitted(self) -> bool:
-        return self._connection is not None and (self.failure is None or self.failure.outcome != "not_submitted")
+        return self.was_sent() and (self.failure is None or self.failure.outcome != "not_submitted")
 
     def get_received_bytes(self) -> int:
         return self._connection.received_bytes if self._connection else 0
@@ -73,9 +65,6 @@ class Attempt:
         is_probe = request is PROBE_REQUEST
         if is_probe and endpoint.uses_fallback_probe:
             request = FALLBACK_PROBE_REQUEST
-        is_principal_query = request is PRINCIPAL_QUERY
-        if is_principal_query and endpoint.uses_fallback_query:
-            request = FALLBACK_PRINCIPAL_QUERY
         balancer.count_attempts(endpoint, 1)
         connection, is_reused, is_reusable = balancer.take_connection(endpoint), False, False
         try:
@@ -88,8 +77,6 @@ class Attempt:
             head = yield from connection.send_request(transport.encode_request(endpoint, request))
             if is_probe and head.status >= 500:
                 endpoint.uses_fallback_probe = request is PROBE_REQUEST
-            if is_principal_query and (head.status >= 500 or head.status == 400):
-                endpoint.uses_fallback_query = request is PRINCIPAL_QUERY
             if head.status == 421:
                 self.rotate_addresses()
             transport.record_response(endpoint, head)

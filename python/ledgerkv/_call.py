@@ -12,6 +12,7 @@ from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
 from ._balancer import Endpoint, compute_backoff
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_unsuitable
 from ._hedging import MIN_LINK_LIMIT_BYTES, select_slow_link_hedge_delay
+from ._principal import parse_actual_principal
 from ._transport import Request, Transport
 
 # Reaches a live node while two of five are paused.
@@ -87,6 +88,7 @@ class Call:
         self._has_stream_response = False
         # Set if a batch timed out although a node answered it, and no attempt was pending for half of the call.
         self.is_link_sufficient = False
+        self.has_reached_deadline = False
 
     def execute_request(self) -> Attempt:
         """Returns the attempt that got status 200. The LedgerError of a write has an outcome that covers every attempt."""
@@ -97,6 +99,7 @@ class Call:
         try:
             winner = self._wait_for_final_attempt()
             latency = time.monotonic() - winner.start_time
+            self._may_be_submitted |= bool(self._in_flight)  # One that is still connecting sends its request later.
             while self._in_flight:
                 drain_attempt(transport, self._release_attempt(self._in_flight[0]), GRACE_MULTIPLIER * self._hedge_delay)
             maintain_standby(transport)
@@ -119,10 +122,15 @@ class Call:
         while True:
             for attempt in [attempt for attempt in self._in_flight if attempt.wait is None]:
                 self._release_attempt(attempt)
+                if parse_actual_principal(attempt.failure) is not None and not self._may_be_submitted and self._in_flight:
+                    self._next_attempt_time = math.inf  # The request can pass to the new principal if the other attempts are refused too.
+                    continue
                 if attempt.failure is None or attempt.is_final():
                     return attempt
                 self._has_stream_response |= attempt.has_stream_response
                 self._schedule_retry(attempt.endpoint, attempt.failure)
+                if self._request.has_alternative and attempt.was_sent() and not is_unsuitable(attempt.failure) and self._failure_count >= len(self._transport.balancer.endpoints):
+                    raise attempt.failure
                 self._postpone_next_copy(attempt)
                 if attempt.has_timed_out and attempt.may_be_submitted() and self._size_bytes > MIN_LINK_LIMIT_BYTES:
                     self._record_link_timeout(attempt.failure)
@@ -130,6 +138,7 @@ class Call:
             if self._canceled.is_set() or self._transport.closed.is_set():
                 raise LedgerError("closed", "the client or the outbox was closed during the call")
             if now >= self._deadline:
+                self.has_reached_deadline = True
                 self.is_link_sufficient = self._has_stream_response and all(attempt.start_time >= midpoint for attempt in self._in_flight)
                 failure = create_timeout_error(self._last_failure)
                 for attempt in self._in_flight:

@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from ._background import CLOSE_POLL_SECONDS
@@ -20,8 +20,9 @@ from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
+from ._principal import parse_actual_principal
 from ._request_ids import generate_client_id, get_ledger_tag
-from ._writes import EncodedWrite, bind_principal, commit_in_order
+from ._writes import EncodedWrite, WriteScope, commit_in_order, format_principal_header
 
 MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
@@ -115,6 +116,8 @@ class Outbox:
         self._principal: str | None = None
         # The last entry when the cluster named the principal.
         self._backlog_sequence = 0
+        # That of the last batch. Another principal can take over a batch of which nothing was submitted, but an earlier opening may have submitted its own.
+        self._scope = WriteScope(submitted_count=1)
         self._last_failure: LedgerError | None = None
 
     def __enter__(self) -> Outbox:
@@ -209,7 +212,7 @@ class Outbox:
             while entries := self._read_pending_entries():
                 results: list[OutboxResult] = []
                 try:
-                    for result in self._send_batch(entries):
+                    for result in self._send_as_current_principal(entries):
                         results.append(result)
                     self._last_failure = None
                 except LedgerError as failure:
@@ -225,6 +228,15 @@ class Outbox:
         handle_result(result)
         with self._log_lock:
             self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
+
+    def _send_as_current_principal(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
+        try:
+            yield from self._send_batch(entries)
+        except LedgerError as failure:
+            if self._scope.submitted_count > 0 or parse_actual_principal(failure) is None:
+                raise
+            self._principal = None
+            yield from self._send_batch(entries)
 
     def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
         if entries[0]["sequence"] == self._log.abandoned_sequence or "transaction" not in entries[0]:
@@ -253,13 +265,14 @@ class Outbox:
 
     def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, deadline: float) -> Iterator[OutboxResult]:
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
-        header_lines = "Ledger-Match-Tags: *\r\n"
+        header_lines = format_principal_header(self._transport, self._principal or "") + "Ledger-Match-Tags: *\r\n"
         # An image of the directory may have sent an entry as another principal, without a claim. The search is too slow for every handoff.
         if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
             header_lines += "Ledger-Match-Principals: retained\r\n"
         else:
             header_lines += "Ledger-Match-Principals: claimed\r\n"
-        outcomes = commit_in_order(self._transport, writes, deadline, self._closed, header_lines)
+        self._scope.header_lines = header_lines
+        outcomes = commit_in_order(self._transport, writes, deadline, self._closed, self._scope)
         for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
@@ -280,16 +293,14 @@ class Outbox:
     def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:
         """Returns the durable batch record that contains entries[0]."""
         if self._principal is None:
-            bind_principal(self._transport, deadline, self._closed)
-            request = replace(WHOAMI_REQUEST, header_lines=self._transport.principal_header or "")
-            winner = Call(self._transport, request, deadline, self._closed).execute_request()
+            winner = Call(self._transport, WHOAMI_REQUEST, deadline, self._closed).execute_request()
             self._principal = decode_json(winner.body, lambda body: str(body["name"]))
             self._backlog_sequence = self.get_status().last_sequence
         if self._transport.ledger_id is None:
             raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
         with self._log_lock:
             batch = self._log.batch
-            if batch is None or entries[0]["sequence"] > batch["last_sequence"]:
+            if batch is None or entries[0]["sequence"] > batch["last_sequence"] or self._scope.submitted_count == 0 and batch["principal"] != self._principal:
                 batch = {
                     "type": "batch",
                     "sequence": entries[0]["sequence"],
@@ -307,6 +318,7 @@ class Outbox:
                         f"as another principal than {self._principal!r} or before a restore of the ledger; {COPIED_ENTRY_REMEDY}",
                     )
                 self._log.append_records([batch], is_durable=True)
+                self._scope = WriteScope()
         # Request IDs are scoped to the principal.
         if (sender := batch.get("principal", "")) != self._principal:
             raise LedgerError(

@@ -17,6 +17,7 @@ from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
 from ._errors import LedgerError, is_retryable
 from ._hedging import HedgePolicy, LatencyClass
 from ._http import Connection, ResponseHead
+from ._principal import PrincipalBindings
 from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
 
 
@@ -33,16 +34,20 @@ class Request:
     """Further headers, each with its CRLF."""
     is_divisible: bool = False
     """Ends the call with the first attempt that the link may have failed to carry."""
+    has_alternative: bool = False
+    """Ends the call once it has had as many failures as endpoints, so that the caller can send another request."""
 
 
 STREAM_PATH = "/v1/transactions/stream"
 PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
 # Its path is routed wherever writes are. A node answers it with 405, its ledger and its time.
 FALLBACK_PROBE_REQUEST = Request("/v1/transactions", LatencyClass.LOCAL_READ)
-# The header lets a relaying node answer.
-PRINCIPAL_QUERY = Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ, header_lines="Ledger-Principal: *\r\n")
-# It is routed wherever writes are. No principal has that name, so a node answers with 401 and the actual name.
-FALLBACK_PRINCIPAL_QUERY = Request("/v1/transactions", LatencyClass.LINEARIZABLE_READ, b"", header_lines="Ledger-Principal: ?\r\n")
+PRINCIPAL_QUERIES = (
+    # The header lets a relaying node answer.
+    Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ, header_lines="Ledger-Principal: *\r\n"),
+    # The fallback is routed wherever writes are. No principal has that name, so a node answers with 401 and the actual name.
+    Request("/v1/transactions", LatencyClass.LINEARIZABLE_READ, b"", header_lines="Ledger-Principal: ?\r\n"),
+)
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:
@@ -58,6 +63,11 @@ def describe_response(endpoint: Endpoint, status: int, body: bytes) -> LedgerErr
             return LedgerError("too_large", f"{endpoint.url}: the request exceeds the body size limit of a proxy", "not_submitted")
         code = "overloaded" if status == 429 else "unavailable" if status == 408 or status >= 500 else "invalid_response"
         return LedgerError(code, f"{endpoint.url}: HTTP status {status} with body {body[:128]!r}")
+
+
+def is_proxy_unauthorized(failure: LedgerError) -> bool:
+    """Reports whether failure is status 401 without a node's body, which may have named another principal."""
+    return failure.code == "invalid_response" and ": HTTP status 401 with body " in failure.message
 
 
 def decode_stream_failure(body: bytes) -> LedgerError | None:
@@ -101,8 +111,10 @@ class Transport:
         # None until the credentials or a response name the ledger, and then constant.
         self.ledger_id = credentials.ledger_id
         self.has_asked_for_ledger_id = False
-        # The Ledger-Principal line of every write. With a possible credential, it is None until bind_principal sets it, and then constant.
-        self.principal_header: str | None = None if credentials.token or "https" in schemes and credentials.tls_context else ""
+        self.may_have_credential = bool(credentials.token or "https" in schemes and credentials.tls_context)
+        self.principals = PrincipalBindings()
+        # An index of PRINCIPAL_QUERIES. It changes when a query outlasts its call.
+        self.first_principal_query = 0
         # Set once every node is known to decode an addition.
         self.supports_additions = False
         self.discovery: MemberDiscovery | None = None
@@ -134,16 +146,9 @@ class Transport:
         if self.discovery:
             self.discovery.wait_for_save()
 
-    def record_principal(self, name: str) -> None:
-        with self._lock:
-            if self.principal_header is None:
-                self.principal_header = f"Ledger-Principal: {name}\r\n" if name else ""
-
     def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
         head = f"{'GET' if request.body is None else 'POST'} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
         head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n{request.header_lines}"
-        if request.is_write and self.principal_header:
-            head += self.principal_header
         if self.discovery:
             head += f"Ledger-Members: {endpoint.members_tag}\r\n"
         if request.body is not None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import dataclasses
 import itertools
-import re
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -13,15 +12,14 @@ from ._attempt import Attempt
 from ._balancer import compute_backoff
 from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
 from ._codec import JsonObject, decode_json, decode_write_result, encode_json
-from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable
+from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable, is_unsuitable
 from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
-from ._transport import FALLBACK_PRINCIPAL_QUERY, PRINCIPAL_QUERY, PROBE_REQUEST, STREAM_PATH, Request, Transport
+from ._principal import parse_actual_principal
+from ._transport import PRINCIPAL_QUERIES, PROBE_REQUEST, STREAM_PATH, Request, Transport, is_proxy_unauthorized
 
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
-# Matches a node's answer to a Ledger-Principal header of another principal.
-_ACTUAL_PRINCIPAL_PATTERN = re.compile(r'the credential belongs to principal "([!#-~]*)"')
 
 
 class EncodedWrite:
@@ -38,39 +36,61 @@ def _create_request(target: str, body: bytes, content_type: str, header_lines: s
     return Request(target, LatencyClass.WRITE if len(body) < BULK_BODY_BYTES else LatencyClass.BULK, body, content_type, is_write=True, header_lines=header_lines)
 
 
-def _execute_write(transport: Transport, request: Request, deadline: float, canceled: threading.Event | None) -> Attempt:
-    """Fixes the principal and the ledger before the first attempt, since a request ID executes once for each pair."""
-    try:
-        bind_principal(transport, deadline, canceled)
-    except LedgerError as failure:
-        failure.outcome = "not_submitted"
-        raise
+@dataclasses.dataclass
+class WriteScope:
+    """The state of the requests that send one group of writes."""
+
+    header_lines: str = ""
+    submitted_count: int = 0
+    """The calls that may have submitted a write."""
+
+
+def format_principal_header(transport: Transport, name: str) -> str:
+    return f"Ledger-Principal: {name}\r\n" if name and transport.may_have_credential else ""
+
+
+def _execute_write(transport: Transport, call: Call, scope: WriteScope, deadline: float, canceled: threading.Event | None) -> Attempt:
+    """Fixes the ledger before the first attempt, since a request ID executes once in each ledger."""
     probe_cluster(transport, deadline, canceled)
-    return Call(transport, request, deadline, canceled).execute_request()
-
-
-def _fetch_principal_name(transport: Transport, deadline: float, canceled: threading.Event | None) -> str:
-    """Raises the answer to FALLBACK_PRINCIPAL_QUERY as a LedgerError."""
+    scope.submitted_count += 1
     try:
-        winner = Call(transport, PRINCIPAL_QUERY, deadline, canceled).execute_request()
-        return decode_json(winner.body, lambda body: str(body.get("name", "")))
+        return call.execute_request()
     except LedgerError as failure:
-        if not is_retryable(failure) and failure.code not in ("closed", "unauthenticated", "invalid_request"):
-            Call(transport, FALLBACK_PRINCIPAL_QUERY, deadline, canceled).execute_request()  # A proxy has refused the first path.
+        scope.submitted_count -= failure.outcome == "not_submitted"
         raise
 
 
-def bind_principal(transport: Transport, deadline: float, canceled: threading.Event | None) -> None:
-    """Makes every later write name the current principal. An admin can assign any credential to another principal."""
-    if transport.principal_header is not None:
-        return
-    try:
-        transport.record_principal(_fetch_principal_name(transport, deadline, canceled))
-    except LedgerError as failure:
-        if failure.code == "unauthenticated" and (match := _ACTUAL_PRINCIPAL_PATTERN.search(failure.message)):
-            transport.record_principal(match[1])
-        elif failure.code != "invalid_request":  # That node ignores the header. The next write asks again.
-            raise
+def _bind_principal(transport: Transport, deadline: float) -> None:
+    """Asks for the principal's name unless that is known.
+
+    A proxy may refuse, close or ignore /v1/whoami, or replace the refusal of the fallback query, so the two queries alternate.
+    """
+    refused_indexes: set[int] = set()
+    first_index, last_failure = transport.first_principal_query, None
+    for query_count in itertools.count():
+        if transport.principals.is_known:
+            return
+        if (index := (first_index + query_count) % len(PRINCIPAL_QUERIES)) in refused_indexes:
+            continue
+        call = Call(transport, dataclasses.replace(PRINCIPAL_QUERIES[index], has_alternative=not refused_indexes), deadline)
+        try:
+            transport.principals.set_name(decode_json(call.execute_request().body, lambda body: str(body["name"])))
+        except LedgerError as failure:
+            if (name := parse_actual_principal(failure)) is not None:
+                transport.principals.set_name(name)
+            elif failure.code == "invalid_request":  # That node ignores the header. The next write asks again.
+                transport.first_principal_query = 0
+                return
+            elif call.has_reached_deadline:
+                transport.first_principal_query = 1 - index
+                raise create_timeout_error(last_failure) if last_failure else failure from None
+            elif failure.code in ("closed", "unauthenticated") or is_unsuitable(failure) or refused_indexes:
+                raise
+            elif not is_retryable(failure):
+                refused_indexes.add(index)
+            elif query_count > 0:
+                transport.closed.wait(min(compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, query_count - 1), deadline - time.monotonic()))
+            last_failure = failure
 
 
 def probe_cluster(transport: Transport, deadline: float, canceled: threading.Event | None = None, needs_date: bool = False) -> None:
@@ -91,19 +111,51 @@ def _select_ordered_prefix(transport: Transport, writes: Sequence[EncodedWrite])
     return writes[: next((index + 1 for index, write in enumerate(writes) if write.has_addition and not transport.supports_additions), None)]
 
 
-def commit_request(
-    transport: Transport, write: EncodedWrite, deadline: float, canceled: threading.Event | None = None, header_lines: str = ""
-) -> CommitResult | LedgerError:
+def _send_request(transport: Transport, write: EncodedWrite, scope: WriteScope, deadline: float, canceled: threading.Event | None = None) -> CommitResult | LedgerError:
+    call = Call(transport, _create_request("/v1/transactions", write.body, "application/json", scope.header_lines), deadline, canceled)
     try:
-        winner = _execute_write(transport, _create_request("/v1/transactions", write.body, "application/json", header_lines), deadline, canceled)
-        return write.decode_result(winner.body)
+        return write.decode_result(_execute_write(transport, call, scope, deadline, canceled).body)
     except LedgerError as failure:
         return failure
 
 
-def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
+def _send_as_bound_principal(transport: Transport, write: EncodedWrite, deadline: float) -> CommitResult | LedgerError:
+    try:
+        _bind_principal(transport, deadline)
+        name = transport.principals.begin_write(write.request_id, deadline)
+    except LedgerError as failure:
+        failure.outcome = "not_submitted"
+        return failure
+    scope = WriteScope(format_principal_header(transport, name))
+    try:
+        if isinstance(result := _send_request(transport, write, scope, deadline), LedgerError):
+            if (actual_name := parse_actual_principal(result)) is not None:
+                transport.principals.set_name(actual_name)
+            elif is_proxy_unauthorized(result):
+                transport.principals.is_known = False
+        return result
+    finally:
+        transport.principals.end_write(write.request_id, scope.submitted_count > 0)
+
+
+def is_unsubmitted_mismatch(failure: LedgerError) -> bool:
+    """Reports whether no attempt of a call was submitted, because the credential belongs to another principal."""
+    return failure.outcome == "not_submitted" and parse_actual_principal(failure) is not None
+
+
+def commit_request(transport: Transport, write: EncodedWrite, deadline: float) -> CommitResult | LedgerError:
+    """Names the principal, because a request ID executes once for each, and an admin can assign any credential to another."""
+    if not transport.may_have_credential:
+        return _send_request(transport, write, WriteScope(), deadline)
+    result = _send_as_bound_principal(transport, write, deadline)
+    if isinstance(result, LedgerError) and is_unsubmitted_mismatch(result):
+        return _send_as_bound_principal(transport, write, deadline)
+    return result
+
+
+def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, scope: WriteScope) -> Iterator[CommitResult | LedgerError]:
     """Yields a result for each of writes, or raises LedgerError. The caller stops at the first result that is not final."""
-    for write, result in zip(writes, _stream_writes(transport, writes, deadline, canceled, header_lines)):
+    for write, result in zip(writes, _stream_writes(transport, writes, deadline, canceled, scope)):
         if write.has_addition and (isinstance(result, CommitResult) or result.outcome == "refused" and result.code not in ("invalid_request", "too_large")):
             transport.supports_additions = True  # The leader has evaluated it.
         yield result
@@ -115,7 +167,7 @@ def _record_call_failure(transport: Transport, size_bytes: int, failure: LedgerE
         transport.hedging.link.record_timeout()
 
 
-def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
+def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, scope: WriteScope) -> Iterator[CommitResult | LedgerError]:
     """Each result, and the first division of a batch, renews the time until deadline."""
     max_line_count, retry_count, timeout = len(writes), 0, deadline - time.monotonic()
     has_renewed_deadline = False
@@ -123,19 +175,17 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
         fitting_count = sum(size_bytes <= transport.hedging.link.size_bytes for size_bytes in itertools.accumulate(len(write.body) + 1 for write in writes))
         sent = _select_ordered_prefix(transport, writes[: min(max_line_count, max(fitting_count, 1))])
         if len(sent) == 1:
-            result = commit_request(transport, sent[0], deadline, canceled, header_lines)
+            result = _send_request(transport, sent[0], scope, deadline, canceled)
             if isinstance(result, LedgerError):
                 _record_call_failure(transport, len(sent[0].body), result)
             yield result
             writes, deadline, has_renewed_deadline = writes[1:], time.monotonic() + timeout, False
             continue
         body = b"".join(write.body + b"\n" for write in sent)
-        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", header_lines), is_divisible=True)
+        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", scope.header_lines), is_divisible=True)
         call = Call(transport, request, deadline, canceled)
         try:
-            bind_principal(transport, deadline, canceled)
-            probe_cluster(transport, deadline, canceled)
-            winner = call.execute_request()
+            winner = _execute_write(transport, call, scope, deadline, canceled)
         except LedgerError as failure:
             if not call.is_link_sufficient:
                 _record_call_failure(transport, len(body), failure)

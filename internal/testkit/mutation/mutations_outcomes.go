@@ -50,7 +50,11 @@ func init() {
 	register("entry-of-restricted-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an entry of a restricted principal",
 		"internal/server/service/principal_search.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
-		"client/call.go", "r.principalName = *name", "")
+		"client/principal_binding.go", "return binding.name", "break")
+	register("principal-changes-during-write", "./client", "TestPrincipalChangesAfterTheActiveWrites", "timeout",
+		"client/principal_binding.go", " && p.activeCount == 0", "")
+	register("submitted-batch-changes-principal", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "outbox",
+		"client/outbox_send.go", "o.isBatchUnsent = o.isBatchUnsent && decidedCount == 0 && GetOutcome(err) == OutcomeNotSubmitted", "")
 	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
 		"client/request_scope.go", "!c.options.hasCredential()", "!c.options.reloadsCertificate()")
 	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",

@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package client
+
+import "net"
+
+func isReadable(net.Conn) bool { return false }
