@@ -15,3 +15,5 @@ Case: `recover_drops_acknowledged_write_of_survivor`. Found by a model tester.
 **Test.** `backup/TestRecoverNeverChoosesBetweenConflictingLogs`, and the mutation `restore-source/higher-term-wins`.
 
 **Cost.** Such a recovery needs a decision by the operator.
+
+The case first had to cut off the second leader within 40 ms of its election. Its proxies now drop that node's data streams, so no peer can get the empty entry. Release 0.2.0-dev still fails it.
