@@ -12,4 +12,4 @@ Case: `recover_takes_moved_unmounted_archive_for_new`. Left open by [an earlier 
 **Test.** `backup/TestRecoverRequiresTheArchiveThatASurvivorUsed`, whose row "other location" expected the bug and now expects a refusal, and the mutation `restore-source/moved-archive-is-new`.
 `TestRecoverTakesNoOutageForANewArchive` runs with the new option and with `--history`, and shows that neither accepts an outage.
 
-**Cost.** A recovery to a new archive needs the flag, unless `--history` names the old one. An outdated copy of the archive in `--history` passes for the archive.
+**Cost.** A recovery to a new archive needs the flag, unless `--history` names the old one. An outdated copy of the archive in `--history` passed for the archive, until [a later fix](bug-recover_takes_outdated_copy_for_archive.md).

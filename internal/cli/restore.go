@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -81,7 +82,11 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 		if err != nil {
 			return target, nil, err
 		}
-		target.HistoryBuckets = append(target.HistoryBuckets, bucket)
+		if err := resolveArchiveLocation(&location); err != nil {
+			return target, nil, err
+		}
+		parsed, _ := objectstore.ParseLocation(location) // openLocation has validated it.
+		target.HistoryBuckets, target.HistoryLocations = append(target.HistoryBuckets, bucket), append(target.HistoryLocations, parsed.String())
 	}
 	if certificates := &target.Cluster.Certificates; certificates.ClientAuthorities == nil && !f.insecure {
 		if certificates.ClientAuthorities, err = provision.FindClientAuthorities(f.trustPath); err != nil {

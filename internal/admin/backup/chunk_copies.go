@@ -30,7 +30,9 @@ type chunkCopy struct {
 	isFile   bool
 	// isUntrusted subjects the frames to ledgerCopies.checkUntrustedFrame.
 	isUntrusted bool
-	open        func() (content *io.SectionReader, release func(), err error)
+	// isQuarantined ranks the copy after the logs, because a node also quarantines altered records with valid checksums.
+	isQuarantined bool
+	open          func() (content *io.SectionReader, release func(), err error)
 }
 
 // ledgerCopies reads a ledger from copies that may each be damaged. A record has
@@ -243,7 +245,7 @@ func (m *chunkMerger) addNextFrame() bool {
 	// A failed read can take seconds, so it is repeated only for a frame that nothing else supplies.
 	var deferred []*copyCursor
 	for _, cursor := range m.cursors {
-		if isOutage(cursor.failure) || errors.Is(cursor.failure, objectstore.ErrUnreadable) {
+		if isOutage(cursor.failure) || errors.Is(cursor.failure, objectstore.ErrUnreadable) || cursor.isQuarantined {
 			deferred = append(deferred, cursor)
 		} else if m.addCopiedFrame(cursor) {
 			return true

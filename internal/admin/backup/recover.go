@@ -185,12 +185,22 @@ func (r *recovery) describeArchiveUse(ctx context.Context) (string, error) {
 			return fmt.Sprintf("possibly the archive of %s, whose %s is damaged (%v)", directory, datadir.ArchiveProgressFileName, err), nil
 		}
 	}
-	for _, stored := range r.stored {
-		if isArchive, err := stored.archive.IsWrittenByNodes(ctx); isArchive || err != nil {
+	for index, location := range r.HistoryLocations {
+		if !r.hasSurvivorUsed(location) {
+			continue // It may be an outdated copy of the archive.
+		}
+		if isArchive, err := r.stored[index].archive.IsWrittenByNodes(ctx); isArchive || err != nil {
 			return "", err
 		}
 	}
-	return "possibly the old cluster's archive, which no --history names", nil
+	return "possibly the old cluster's archive, since no --history names the location that a survivor used", nil
+}
+
+func (r *recovery) hasSurvivorUsed(location string) bool {
+	return slices.ContainsFunc(r.Directories, func(directory string) bool {
+		isUsed, _ := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, location) // An unreadable file shows no use.
+		return isUsed
+	})
 }
 
 // checkLocationWritten requires that bucket was written for the ledger or an ancestor. An unmounted directory or a wrong prefix lists nothing.
@@ -224,6 +234,7 @@ func (r *recovery) preferCopiesOf(preferredIndex int) {
 	// A chunk may have stayed detached because it differs from the archived one, so it is the last choice.
 	for _, survivor := range r.candidates {
 		r.copies.addCopies(survivor.detachedChunks...)
+		r.copies.addCopies(survivor.quarantinedChunks...)
 	}
 }
 

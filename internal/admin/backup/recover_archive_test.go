@@ -29,7 +29,10 @@ func TestRecoverTakesNoOutageForANewArchive(t *testing.T) {
 			err := r.listSources(t.Context())
 			require.Equal(t, isOutageExpected, err != nil, "outage of the archive: %v", err)
 
-			r.AcceptEmptyArchive, r.HistoryBuckets = false, []objectstore.Bucket{openTestBucket(t, t.TempDir())}
+			r.AcceptEmptyArchive, r.HistoryLocations = false, []string{t.TempDir()}
+			r.HistoryBuckets = []objectstore.Bucket{openTestBucket(t, r.HistoryLocations[0])}
+			progress := fmt.Appendf(nil, `{"format_version":1,"location":%q}`, r.HistoryLocations[0])
+			require.NoError(t, os.WriteFile(filepath.Join(r.Directories[0], datadir.ArchiveProgressFileName), progress, 0o600))
 			require.NoError(t, archive.New(r.HistoryBuckets[0], source.genesis.LedgerID).Initialize(t.Context(), source.genesis))
 			err = r.listSources(t.Context())
 			require.NoError(t, r.result.Survivors[0].log.Close())
@@ -47,28 +50,32 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 	formatProgress := func(location string, isInitialized bool) string {
 		return fmt.Sprintf(`{"format_version":1,"location":%q,"is_initialized":%t}`, location, isInitialized)
 	}
-	archiveBucket, backupBucket := openTestBucket(t, t.TempDir()), openTestBucket(t, t.TempDir())
+	archivePath, backupPath := t.TempDir(), t.TempDir()
+	archiveBucket, backupBucket := openTestBucket(t, archivePath), openTestBucket(t, backupPath)
 	require.NoError(t, archive.New(archiveBucket, source.genesis.LedgerID).Initialize(t.Context(), source.genesis))
 	backupDescription, err := json.Marshal(map[string]any{"format_version": 1, "genesis": source.genesis})
 	require.NoError(t, err)
 	require.NoError(t, objectstore.CreateSmallObject(t.Context(), backupBucket, source.genesis.LedgerID+"/archive.json", backupDescription))
 	for name, test := range map[string]struct {
-		progress, location                   string
+		progress, secondProgress, location   string
 		history                              objectstore.Bucket
 		acceptsLoss, acceptsEmpty, isRefused bool
 	}{
-		"empty mount point":         {progress: formatProgress(emptyPath, true), location: emptyPath + "/", history: archiveBucket, isRefused: true},
-		"below a mount point":       {progress: formatProgress(absentPath, true), location: absentPath, history: archiveBucket, isRefused: true},
-		"below a symbolic link":     {progress: formatProgress(absentPath, true), location: filepath.Join(linkPath, "archive"), history: archiveBucket, isRefused: true},
-		"damaged progress file":     {progress: "{", location: emptyPath, history: archiveBucket, isRefused: true},
+		"empty mount point":         {progress: formatProgress(emptyPath, true), location: emptyPath + "/", secondProgress: formatProgress(archivePath, true), history: archiveBucket, isRefused: true},
+		"below a mount point":       {progress: formatProgress(absentPath, true), location: absentPath, secondProgress: formatProgress(archivePath, true), history: archiveBucket, isRefused: true},
+		"below a symbolic link":     {progress: formatProgress(absentPath, true), location: filepath.Join(linkPath, "archive"), secondProgress: formatProgress(archivePath, true), history: archiveBucket, isRefused: true},
+		"damaged progress file":     {progress: "{", location: emptyPath, secondProgress: formatProgress(archivePath, true), history: archiveBucket, isRefused: true},
 		"accepted loss":             {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsLoss: true},
 		"accepted empty archive":    {progress: formatProgress(emptyPath, true), location: emptyPath, acceptsEmpty: true},
-		"stop before first upload":  {progress: formatProgress(emptyPath, false), location: emptyPath, history: archiveBucket, isRefused: true},
+		"stop before first upload":  {progress: formatProgress(emptyPath, false), location: emptyPath, secondProgress: formatProgress(archivePath, true), history: archiveBucket, isRefused: true},
 		"moved mount point":         {progress: formatProgress(absentPath, true), location: emptyPath, isRefused: true},
 		"moved below a mount point": {progress: formatProgress(emptyPath, true), location: absentPath, isRefused: true},
 		"no progress file":          {location: emptyPath, isRefused: true},
 		"backup as history":         {progress: formatProgress(absentPath, true), location: emptyPath, history: backupBucket, isRefused: true},
-		"archive as history":        {progress: formatProgress(emptyPath, true), location: absentPath, history: archiveBucket},
+		"backup at the used path":   {progress: formatProgress(backupPath, true), location: emptyPath, history: backupBucket, isRefused: true},
+		"copy as history":           {progress: formatProgress(emptyPath, true), location: absentPath, history: archiveBucket, isRefused: true},
+		"copy without progress":     {location: absentPath, history: archiveBucket, isRefused: true},
+		"archive as history":        {progress: formatProgress(archivePath, true), location: absentPath, history: archiveBucket},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := source.writeLoggingSurvivor(0, loggedWrite{2, "value"})
@@ -78,11 +85,16 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 			r := recovery{RecoverOptions: RecoverOptions{Genesis: source.genesis, Directories: []string{directory}, AcceptLoss: test.acceptsLoss, AcceptEmptyArchive: test.acceptsEmpty}}
 			if test.history != nil {
 				r.HistoryBuckets = []objectstore.Bucket{test.history}
+				r.HistoryLocations = []string{map[objectstore.Bucket]string{archiveBucket: archivePath, backupBucket: backupPath}[test.history]}
 			}
 			r.parent = &parentState{
 				archiveBucket: openTestBucket(t, test.location), archiveLocation: test.location, isArchiveAbsent: objectstore.IsPathAbsent(test.location),
 			}
 			require.NoError(t, r.openSurvivors(t.Context()))
+			if test.secondProgress != "" {
+				r.Directories = append(r.Directories, t.TempDir())
+				require.NoError(t, os.WriteFile(filepath.Join(r.Directories[1], datadir.ArchiveProgressFileName), []byte(test.secondProgress), 0o600))
+			}
 			err := r.listSources(t.Context())
 			require.NoError(t, r.result.Survivors[0].log.Close())
 			require.Equal(t, test.isRefused, err != nil, "refusal of the archive: %v", err)

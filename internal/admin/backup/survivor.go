@@ -38,6 +38,8 @@ type Survivor struct {
 	batches []loggedBatch
 	// detachedChunks precede chunks, possibly with a gap. They may be the last copies.
 	detachedChunks []chunkCopy
+	// quarantinedChunks have records after those of chunks.
+	quarantinedChunks []chunkCopy
 	// logCommittedVersion is the last version that the log marks as committed.
 	logCommittedVersion ledger.Version
 	// committedTerm is that of the last entry or record that the node knew to be committed.
@@ -127,7 +129,8 @@ func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err
 		}
 	}
 	s.CommittedID, s.LastID = s.ledgerID, s.ledgerID
-	return ctx.Err()
+	s.quarantinedChunks, err = s.listQuarantinedCopies()
+	return cmp.Or(err, ctx.Err())
 }
 
 func getDetachedDirectory(dataDirectory string) string {

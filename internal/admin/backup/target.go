@@ -37,6 +37,8 @@ type Target struct {
 	KeepClientIDs bool
 	// HistoryBuckets are searched for the chunks that the source lacks, and so is the new cluster's archive.
 	HistoryBuckets []objectstore.Bucket
+	// HistoryLocations has the directory or URL of each of HistoryBuckets, or is empty.
+	HistoryLocations []string
 	// CredentialsFile opens the new cluster's archive.
 	CredentialsFile string
 	// SkipHistory keeps only the parent's last chunk.

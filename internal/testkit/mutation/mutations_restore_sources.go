@@ -47,6 +47,12 @@ func init() {
 		backupPackage, "TestRecoverReadsDetachedChunks", "the new ledger lacks")
 	register("unmounted-archive-is-new", "admin/backup/recover.go", "if isUsed {", "if isUsed && false {",
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
+	register("outdated-copy-is-the-archive", "admin/backup/recover.go", "if !r.hasSurvivorUsed(location) {", "if !r.hasSurvivorUsed(location) && false {",
+		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
+	register("quarantine-ignored", "admin/backup/recover.go", "survivor.quarantinedChunks...", "",
+		backupPackage, "TestRecoverReadsQuarantinedRecords", "quarantined records are dropped")
+	register("quarantine-precedes-log", "admin/backup/chunk_copies.go", " || cursor.isQuarantined", "",
+		backupPackage, "TestQuarantinedRecordNeverReplacesALoggedOne", "the altered record is used")
 	register("moved-archive-is-new", "admin/backup/recover.go", "isArchive || err != nil {", "isArchive || err == nil {",
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
 	register("archive-outage-is-absence", "admin/backup/recover.go", "r.parent.isArchiveAbsent", "errors.Is(err, os.ErrNotExist)",

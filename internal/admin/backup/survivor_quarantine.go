@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// quarantinedNamePattern captures the name of a chunk, and the offset in it at which a cut-off suffix starts.
+var quarantinedNamePattern = regexp.MustCompile(`^(.+\.(?:open|chunk))(?:\.from-(\d{1,10})|\.unreadable-\d+)?$`)
+
+// listQuarantinedCopies returns the files in ledger.damaged with an intact frame after s.ledgerID. A start of the node
+// moves all records after damage there, although they are committed, and the log may have been trimmed beyond them.
+func (s *Survivor) listQuarantinedCopies() (copies []chunkCopy, _ error) {
+	directory := filepath.Join(s.Directory, datadir.LedgerDirectoryName+datadir.DamagedSuffix)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		match := quarantinedNamePattern.FindStringSubmatch(entry.Name())
+		if match == nil {
+			continue
+		}
+		name, isChunk := ledger.ParseChunkName(match[1])
+		if !isChunk || len(s.chunks) > 0 && name.FirstVersion < s.chunks[len(s.chunks)-1].name.FirstVersion {
+			continue
+		}
+		offset, _ := strconv.ParseInt(match[2], 10, 64) // A whole file has offset 0.
+		candidate := newQuarantinedCopy(name, filepath.Join(directory, entry.Name()), offset)
+		content, err := candidate.readContent()
+		if isOutage(err) {
+			return nil, err
+		}
+		lastVersion := searchFrames(content, name.FirstVersion-1, func([]byte) {})
+		if lastVersion >= name.FirstVersion && lastVersion > s.ledgerID.Version {
+			copies = append(copies, candidate)
+		}
+	}
+	return copies, ignoreLostFile(err)
+}
+
+// newQuarantinedCopy returns the copy whose bytes from offset on are in path. Its earlier bytes are zeros, which count as damage.
+func newQuarantinedCopy(name ledger.ChunkName, path string, offset int64) chunkCopy {
+	file := newFileCopy(name, path)
+	return chunkCopy{name: name, lastVersion: name.LastVersion, location: path, isQuarantined: true, open: func() (*io.SectionReader, func(), error) {
+		suffix, release, err := file.open()
+		if err != nil {
+			return nil, nil, err
+		}
+		return io.NewSectionReader(zeroPrefixReader{offset, suffix}, 0, offset+suffix.Size()), release, nil
+	}}
+}
+
+type zeroPrefixReader struct {
+	prefixBytes int64
+	suffix      io.ReaderAt
+}
+
+func (r zeroPrefixReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	zeroCount := int(min(max(r.prefixBytes-offset, 0), int64(len(buffer))))
+	if clear(buffer[:zeroCount]); zeroCount == len(buffer) {
+		return zeroCount, nil
+	}
+	count, err := r.suffix.ReadAt(buffer[zeroCount:], max(offset-r.prefixBytes, 0))
+	return zeroCount + count, err
+}
