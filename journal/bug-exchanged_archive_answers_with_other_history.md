@@ -12,4 +12,4 @@ Case: `exchanged_archive_answers_with_other_history`. A model developer found it
 
 **Cost.** Two checks of the location for each such read. If the archive has lost the last pruned chunk, and has no later chunk or snapshot yet, the records that depend on it get 503.
 
-**Limit.** By reading, a location in which someone has combined the old objects of one history with the new ones of another still passes. The hashes that would tell them apart were in the replaced chunks.
+**Limit.** A location that [combines two histories](bug-combined_archive_answers_with_other_history.md) passes this check.

@@ -264,6 +264,42 @@ func TestAttestationsOfAnExchangedLocationAuthenticateNothing(t *testing.T) {
 	}
 }
 
+func TestAttestationsOfACombinedLocationAuthenticateNothing(t *testing.T) {
+	c, sealed := newPrunedCluster(t, 30)
+	other := newTestCluster(t, 4096, 600)
+	other.random.Uint64()
+	other.commitSnapshots(30)
+	otherSealed := other.nodes[0].Chunks.ListSealedChunks()
+	for _, node := range other.nodes {
+		node.archiveAndPrune()
+	}
+	listObjectPaths := func(owner *testCluster, names []ledger.ChunkName) (paths []string) {
+		for _, name := range names {
+			if name.FirstVersion > 100 {
+				break
+			}
+			paths = append(paths, owner.getChunkPath(name))
+			for _, id := range owner.liveIDs {
+				paths = append(paths, owner.getObjectPath(owner.nodes[0].archive.getAttestationName(attestationKey{name.LastVersion, id})))
+			}
+		}
+		return paths
+	}
+	for _, path := range listObjectPaths(c, sealed) {
+		require.NoError(t, os.Remove(path))
+	}
+	for _, path := range listObjectPaths(other, otherSealed) {
+		require.NoError(t, os.WriteFile(c.getObjectPath(strings.TrimPrefix(path, other.getObjectPath(""))), c.readFile(path), 0o600))
+	}
+	node := c.nodes[0]
+	chunks, err := chunkstore.Open(node.options.FS, "/data/ledger", c.genesis)
+	require.NoError(t, err)
+	chunks.SetArchive(node.NewReader(t.Context(), node.Replica))
+	_, err = chunks.ReadFrames(2, 1)
+	require.ErrorIs(t, err, chunkstore.ErrArchiveUnavailable, "a record of another history is returned")
+	require.NoError(t, chunks.Close())
+}
+
 // durabilityBucket records the objects that were read with objectstore.WithDurableReads.
 type durabilityBucket struct {
 	objectstore.Bucket

@@ -15,7 +15,8 @@ type AttestingArchive interface {
 
 // findAttestedTree is getBoundaryTree for a pruned chunk whose path to the tree in memory crosses a lost one.
 // The signatures of a majority then take the place of that path, as they do for a checkpoint.
-func (s *Store) findAttestedTree(size ledger.Version) (_ ledger.Tree, found bool) {
+// The path continues at the chunk that holds version mergeSize.
+func (s *Store) findAttestedTree(size, mergeSize ledger.Version) (_ ledger.Tree, found bool) {
 	source := s.archive.Load()
 	if source == nil || size >= s.GetFirstLocalVersion() {
 		return ledger.Tree{}, false
@@ -25,7 +26,8 @@ func (s *Store) findAttestedTree(size ledger.Version) (_ ledger.Tree, found bool
 		return ledger.Tree{}, false
 	}
 	attested, err := archive.FindMajorityAttestation(size)
-	if err != nil {
+	// A well-formed chunk that fails authentication is not lost: it shows that the archive holds another history.
+	if err != nil || s.hasWellFormedArchivedChunk(mergeSize) {
 		return ledger.Tree{}, false
 	}
 	view, err := s.openArchivedView(size)
@@ -38,4 +40,14 @@ func (s *Store) findAttestedTree(size ledger.Version) (_ ledger.Tree, found bool
 		return ledger.Tree{}, false
 	}
 	return builder.GetNextHeader().Tree.GetPrefix(size), true
+}
+
+func (s *Store) hasWellFormedArchivedChunk(version ledger.Version) bool {
+	view, err := s.openArchivedView(version)
+	if err != nil {
+		return false
+	}
+	defer closeReadOnly(view.file)
+	_, hasFooter, err := s.replayCopy(view.name, io.NewSectionReader(view.file, 0, view.sizeBytes))
+	return err == nil && hasFooter
 }

@@ -56,7 +56,7 @@ func (s *Store) getBoundaryTree(size ledger.Version) (ledger.Tree, error) {
 	}
 	tree, err := s.readBoundaryTree(size, mergeSize)
 	if errors.Is(err, ErrArchiveUnavailable) {
-		if attested, found := s.findAttestedTree(size); found {
+		if attested, found := s.findAttestedTree(size, mergeSize); found {
 			tree, err = attested, nil
 		}
 	}

@@ -55,7 +55,9 @@ func init() {
 	register("no-takeover-by-later-members", archive, "TestAnyMemberTakesOverFromUploadersThatAreBehind", "rank 2 waits for a stall",
 		replaceText("storage/archive/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
 	register("no-attested-tree", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "an intact chunk is unreadable",
-		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size); found", "s.findAttestedTree(size); found && false"))
+		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size, mergeSize); found", "s.findAttestedTree(size, mergeSize); found && false"))
+	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",
+		replaceText("storage/chunkstore/attested.go", " || s.hasWellFormedArchivedChunk(mergeSize)", ""))
 	register("trust-an-exchanged-location", archive, "TestAttestationsOfAnExchangedLocationAuthenticateNothing", "another history is returned",
 		replaceText("storage/archive/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""))
 	register("trust-one-attestation", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "one member's word",
