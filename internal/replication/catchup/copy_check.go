@@ -29,7 +29,7 @@ type CopyCheck struct {
 	Members []Holder
 	// Leaving is the member whose copies go. It is nil if they are already lost, as after the wipe of a disk.
 	Leaving Holder
-	// IsLeavingConnected shows that a silent Leaving is only slow, so it may have every chunk.
+	// IsLeavingConnected shows that a silent Leaving is only slow or partly cut off, so it may have every chunk.
 	IsLeavingConnected bool
 	RequiredCount      int
 	// FirstAvailableVersion starts the ledger.
@@ -159,6 +159,8 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 	if c.Leaving != nil {
 		if leaving = members[len(staying)]; leaving.err == nil {
 			versions.First = max(leaving.FirstVersion, c.FirstAvailableVersion)
+		} else if leaving.isSilent() && c.IsLeavingConnected {
+			versions.First = min(versions.First, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1))
 		} else if leaving.isSilent() {
 			versions.First = c.getFirstHeldVersion(slices.DeleteFunc(slices.Clone(staying), (*memberCopies).isEarlierRelease))
 		}

@@ -216,3 +216,15 @@ func TestRebuildCountsTheFilesThatALostChunkAuthenticates(t *testing.T) {
 	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[0].String()), 1000)
 	require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "only one member has an undamaged file")
 }
+
+func TestSilentConnectedMemberMayHaveWhatTheOthersPruned(t *testing.T) {
+	f := newCopyFixture(t)
+	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
+	removal := CopyCheck{Members: f.holders[:1], Leaving: silentHolder{}, RequiredCount: 1, FirstAvailableVersion: 1}
+	removal.VerifyArchive = func(context.Context, chunkstore.VersionRange) error { return ledger.ErrCorrupt }
+	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+	removal.IsLeavingConnected = true
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the pruned chunks are not checked")
+	removal.AcceptedLossVersion = f.sealed[3].LastVersion
+	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+}

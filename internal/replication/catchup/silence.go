@@ -29,3 +29,8 @@ func (t *SilenceTracker) recordSurvey(peerID ledger.NodeID, isSilent bool, now t
 	}
 	return now.Sub(t.silentSince[peerID])
 }
+
+// ResetSilence restarts the timeout of a peer that is known to be running.
+func (t *SilenceTracker) ResetSilence(peerID ledger.NodeID) {
+	t.recordSurvey(peerID, false, time.Time{})
+}

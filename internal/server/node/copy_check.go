@@ -96,7 +96,7 @@ func (n *Node) checkRemoval(ctx context.Context, current *instance, members *led
 	}
 	last := current.replica.GetChunks().GetLastSealedVersion()
 	for checkCount := 1; ; checkCount++ {
-		check.IsLeavingConnected = removedID == n.config.NodeID || n.transport.IsConnected(removedID)
+		check.IsLeavingConnected = n.isConnectedToAnyMember(ctx, removedID)
 		if err = check.CheckVersions(ctx, last); err == nil {
 			return nil
 		} else if checkCount == maxRemovalCheckCount || !timing.SleepContext(ctx, removalCheckDelay) {
