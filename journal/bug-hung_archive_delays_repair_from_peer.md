@@ -1,4 +1,4 @@
-# A hung archive delays the repair of a chunk that the peers have (open)
+# A hung archive delays the repair of a chunk that the peers have
 
 Case: `hung_archive_delays_repair_from_peer`. A model tester found it. Release 0.2.0-dev has it too, and it returned with [the repair from the archive](bug-damaged_chunk_is_not_repaired_from_archive.md).
 
@@ -6,4 +6,8 @@ Case: `hung_archive_delays_repair_from_peer`. A model tester found it. Release 0
 
 **Cause, by reading.** `repairChunks` works serially, oldest first, and each old chunk waits for the node's own read of the archive and then for each peer's.
 
-**Why it is open.** No fix was attempted. Another order still leaves a new report behind a hung read. A second worker would run two repairs on one run of missing files, which risks more than this delay on one node costs.
+**Fix.** The one worker first tries every reported chunk with only the peers' files. A new report cancels the second pass, which reads the archive, and the delay after it.
+
+**Test.** The case, which CI requires.
+
+**Cost.** With an archive, a chunk that no peer has is verified twice in each attempt, and a new report restarts the transfer of one chunk.

@@ -21,6 +21,8 @@ type ChunkSources struct {
 	Peers []Peer
 	// Archive is nil for a node without one.
 	Archive ChunkSource
+	// OmitsArchive excludes Archive, and the peers that would read theirs.
+	OmitsArchive bool
 }
 
 // trySources is tryPeers for the chunk that starts at first. The peers that have a local file precede every
@@ -41,7 +43,7 @@ func (s ChunkSources) trySources(ctx context.Context, first ledger.Version, atte
 		fallbacks = append(fallbacks, peer)
 		return newPeerError("%v", err)
 	})
-	if !errors.Is(peersErr, ErrNoSource) {
+	if s.OmitsArchive || !errors.Is(peersErr, ErrNoSource) {
 		return peersErr
 	}
 	err := tryPeers(ctx, fallbacks, attempt)

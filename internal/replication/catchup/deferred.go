@@ -184,26 +184,30 @@ func (p *PeerChunks) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.Se
 	return header.Name, io.NewSectionReader(chunk, 0, header.SizeBytes), err
 }
 
-// FindLeafHashes implements chunkstore.HashingArchive. It asks only the peer that answered last.
+// FindLeafHashes implements chunkstore.HashingArchive. It asks only the peer that answered last, and rotates the peers if that fails.
 func (p *PeerChunks) FindLeafHashes(name ledger.ChunkName) []ledger.Hash {
 	peers := p.listPeers()
 	if len(peers) == 0 {
 		return nil
 	}
-	peer, isHashing := peers[int(p.firstIndex.Load())%len(peers)].(hashingPeer)
+	index := p.firstIndex.Load()
+	peer, isHashing := peers[int(index)%len(peers)].(hashingPeer)
 	if !isHashing {
 		return nil
 	}
 	stream, err := peer.OpenLeafHashes(p.ctx, name.FirstVersion)
-	if err != nil {
-		return nil
+	if err == nil {
+		defer stream.Close()
+		hashes := make([]ledger.Hash, name.LastVersion-name.FirstVersion+1)
+		if err = binary.Read(stream, binary.LittleEndian, hashes); err == nil {
+			return hashes
+		}
 	}
-	defer stream.Close()
-	hashes := make([]ledger.Hash, name.LastVersion-name.FirstVersion+1)
-	if binary.Read(stream, binary.LittleEndian, hashes) != nil {
-		return nil
+	// A peer of an earlier release still serves the records.
+	if !errors.Is(err, errEarlierRelease) {
+		p.firstIndex.CompareAndSwap(index, index+1)
 	}
-	return hashes
+	return nil
 }
 
 // ReportDamage implements chunkstore.Archive.

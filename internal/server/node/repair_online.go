@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -96,14 +97,42 @@ func (m *maintainer) repairChunks(ctx context.Context) {
 	throttle := m.newChunkCopyThrottle(ctx)
 	var retries backoff
 	for waitForSignal(ctx, m.chunkSignal) {
-		isComplete := true
-		for _, damage := range m.listDamagedChunks() {
-			isComplete = m.repairChunk(ctx, damage, throttle) && isComplete
+		if m.archive != nil {
+			for _, damage := range m.listDamagedChunks() {
+				m.repairChunk(ctx, damage, true, throttle)
+			}
 		}
-		if !isComplete && timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
-			sendSignal(m.chunkSignal)
-		}
+		// A new report must not wait for the archive, which may hang, or for the delay after a failure.
+		m.runUntilChunkSignal(ctx, func(ctx context.Context) {
+			isComplete := true
+			for _, damage := range m.listDamagedChunks() {
+				isComplete = ctx.Err() == nil && m.repairChunk(ctx, damage, false, throttle) && isComplete
+			}
+			if !isComplete && timing.SleepContext(ctx, retries.getNextDelay(maxOnlineRepairDelay)) {
+				sendSignal(m.chunkSignal)
+			}
+		})
 	}
+}
+
+// runUntilChunkSignal cancels the context of run at a new damage report, and leaves m.chunkSignal pending.
+// Without an archive nothing is cancelled, because no source can hang for longer than peerStallTimeout.
+func (m *maintainer) runUntilChunkSignal(ctx context.Context, run func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	if m.archive != nil {
+		watcher.Go(func() {
+			select {
+			case <-ctx.Done():
+			case <-m.chunkSignal:
+				sendSignal(m.chunkSignal)
+				cancel()
+			}
+		})
+	}
+	run(ctx)
 }
 
 func (n *Node) listDamagedChunks() (damaged []*chunkstore.DamageError) {
@@ -115,10 +144,10 @@ func (n *Node) listDamagedChunks() (damaged []*chunkstore.DamageError) {
 	return damaged
 }
 
-func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, throttle pacing.Throttle) (isRepaired bool) {
-	sources := catchup.ChunkSources{Peers: m.listPeers(m.current.getStatus().LeaderID), Archive: m.archive.getChunkSource()}
+func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, omitsArchive bool, throttle pacing.Throttle) (isRepaired bool) {
+	sources := catchup.ChunkSources{Peers: m.listPeers(m.current.getStatus().LeaderID), Archive: m.archive.getChunkSource(), OmitsArchive: omitsArchive}
 	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, sources, throttle)
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || omitsArchive && errors.Is(err, catchup.ErrNoSource) {
 		return false
 	}
 	m.repairs.metrics.recordRepair(kindChunk, err)
