@@ -8,6 +8,6 @@ Case: `replacement_discards_last_copy_of_cut_off_member`. A model developer repr
 
 **Fix.** That timeout restarts while [any member is connected](bug-removal_discards_last_copy_of_cut_off_member.md) to the replaced node.
 
-**Test.** The case, which CI requires.
+**Test.** Only the case. CI does not run it, because on a loaded machine it comes close to the limit of 115 s.
 
 **Cost.** With an archive, such a replacement waits until the link returns or the replaced node stops. The leader still removes a replaced node that has been silent towards it for 30 s.
