@@ -14,4 +14,6 @@ A response to `/v1/whoami` without a `name`, such as a proxy's default response,
 
 **Cost.** If a proxy never answers `/v1/whoami`, the first write waits for one attempt timeout. A call with a shorter deadline fails, and the client's next call starts with the fallback.
 
+On a relaying node of 0.2.0-dev, which cannot name the principal, every write still repeats both queries. In one run of 16 Python threads for 5 s behind nginx, 335 writes committed with a maximum latency of 0.5 s, against 486 and 1.6 s before this fix.
+
 **Limits.** A proxy that blocks `/v1/whoami` and also replaces the body of a 401 hides the name, so a client with a credential does not write through it. A write without the name could execute twice.
