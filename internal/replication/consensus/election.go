@@ -54,6 +54,7 @@ func (e *election) startTimer() {
 
 func (e *election) recordLeaderContact(leaderID, successorID ledger.NodeID) {
 	e.leaderID, e.successorID, e.failedRoundCount = leaderID, successorID, 0
+	e.node.rejoiner.logCopy = logCopyProgress{}
 	// If a later term removes the leader, its candidate gets a full timeout.
 	e.campaignTimeout = detector.NewTimeout(e.node.now, max(e.node.detector.GetLeaderTimeout(), minRoundTimeout))
 }
@@ -83,9 +84,7 @@ func (e *election) startCampaign() {
 	if n.disk.isBelowMinVotePosition() {
 		n.rejoiner.queryLogPositions()
 		if e.failedRoundCount >= minLogCopyRoundCount {
-			for _, voterID := range n.rejoiner.getKnownVoterIDs() {
-				n.rejoiner.requestLogEntries(voterID, 0)
-			}
+			n.rejoiner.startLogCopy()
 		}
 	} else if e.mayCampaign() {
 		_ = n.raft.Campaign()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,19 @@ import (
 
 // minLogCopyRoundCount campaign timeouts let an open replica win an election first.
 const minLogCopyRoundCount = 3
+
+// maxLogPartTimeout bounds the wait for a part. The interval before the previous one may include an outage of its source.
+const maxLogPartTimeout = 30 * time.Second
+
+// logCopyProgress keeps duplicate parts from filling a slow link. It affects only which requests are sent.
+type logCopyProgress struct {
+	// copiedIndex is the highest end of a part since the last request to all voters.
+	copiedIndex cluster.LogIndex
+	// waitingSince is the time of the last part, or else of the first request.
+	waitingSince time.Time
+	// retryAt is the earliest time of the next request to all voters.
+	retryAt time.Time
+}
 
 // LogRequest asks a node without a leader, whose log reaches MinEnd, for the entries after AfterIndex.
 type LogRequest struct {
@@ -121,6 +135,30 @@ func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, reques
 	return err
 }
 
+// startLogCopy asks all voters for the entries after the commit index, unless parts still arrive.
+func (r *Rejoiner) startLogCopy() {
+	now := r.node.now
+	if now.Before(r.logCopy.retryAt) {
+		return
+	}
+	r.logCopy = logCopyProgress{waitingSince: cmp.Or(r.logCopy.waitingSince, now)}
+	for _, voterID := range r.getKnownVoterIDs() {
+		r.requestLogEntries(voterID, 0)
+	}
+}
+
+// continueLogCopy follows a part that the log holds. A duplicate requests nothing, but it defers
+// the retry, since the requested part may be queued behind it.
+func (r *Rejoiner) continueLogCopy(peerID ledger.NodeID, partEndIndex cluster.LogIndex) {
+	now, progress := r.node.now, &r.logCopy
+	partInterval := now.Sub(cmp.Or(progress.waitingSince, now))
+	progress.waitingSince, progress.retryAt = now, now.Add(min(maxBackoff+2*partInterval, maxLogPartTimeout))
+	if partEndIndex > progress.copiedIndex {
+		progress.copiedIndex = partEndIndex
+		r.requestLogEntries(peerID, partEndIndex)
+	}
+}
+
 // requestLogEntries asks for the entries after afterIndex or, if that is higher, the commit index.
 func (r *Rejoiner) requestLogEntries(peerID ledger.NodeID, afterIndex cluster.LogIndex) {
 	if n := r.node; peerID != n.options.NodeID && n.detector.SupportsMessages(peerID) {
@@ -152,9 +190,11 @@ func (r *Rejoiner) HandleLogEntries(peerID ledger.NodeID, entries LogEntries) {
 		}
 	}
 	r.stepLocalAppend(term, &raftpb.Message{LogTerm: part.LogTerm, Index: part.Index, Entries: part.Entries, Commit: part.Commit})
-	// If part starts after the end of this log, so does every later one.
-	if n.DrainReady(); r.disk.isBelowMinVotePosition() && r.disk.lastPosition.Index >= partEnd.Index {
-		r.requestLogEntries(peerID, partEnd.Index)
+	n.DrainReady()
+	// If part does not continue this log, neither does a later one.
+	storedTerm, err := n.options.Log.Term(uint64(partEnd.Index))
+	if r.disk.isBelowMinVotePosition() && (r.disk.lastPosition == partEnd || err == nil && ledger.Term(storedTerm) == partEnd.Term) {
+		r.continueLogCopy(peerID, partEnd.Index)
 	}
 }
 

@@ -29,6 +29,7 @@ type Rejoiner struct {
 	recoveryQuery *rejoin.RecoveryQuery
 	// logPositionQuery starts when a node below its minimum vote position finds no leader.
 	logPositionQuery *rejoin.LogPositionQuery
+	logCopy          logCopyProgress
 
 	nextProbeAt           time.Time
 	nextKnownMembershipAt time.Time

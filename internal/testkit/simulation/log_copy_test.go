@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/consensus"
 )
 
 func TestNodeAppliesTheMembershipChangesOfACopiedLog(t *testing.T) {
@@ -79,4 +81,46 @@ func checkCopyOfMembershipChanges(t *testing.T, changeKind, sourceKind string, r
 	requireNoLeader(t, c, source, receiver)
 	require.Equal(t, expected.GetVoterIDs(), receiver.GetStatus().Membership.GetVoterIDs(), "the voters after the copy")
 	requireWriteSurvives(t, c, id)
+}
+
+func TestLogCopyOnASlowLinkRepeatsOnlyItsFirstPart(t *testing.T) {
+	t.Parallel()
+	// Two writes fill one part.
+	const writeCount, valueBytes = 16, 400 << 10
+	for _, bytesPerSecond := range []int{1_250_000, 250_000} {
+		t.Run(fmt.Sprint("bytes_per_second=", bytesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 16 << 20, ChunkSizeBytes: 16 << 20})
+			leader, source, receiver := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+			receiver.CutPower()
+			for range writeCount {
+				leader.CommitRequests(NewRequest("", 0, Put("document", strings.Repeat("v", valueBytes))))
+			}
+			id := commitWrites(leader, 1)
+			c.RunFor(time.Second)
+			loss := c.DropMessages(To(receiver), OfKind(cluster.RaftMessage))
+			rejoinWithDisk(c, receiver, receiver.SaveDisk())
+			logEnd := source.GetReplica().DescribeRejoin().LogEnd
+			c.IsolateNodes(leader)
+			source.KillProcess()
+			source.StartWithFullDisk(true)
+			c.LimitLinkRate(bytesPerSecond, receiver)
+			requests := c.WatchMessages(From(receiver), To(source), OfKind(cluster.LogRequestMessage))
+			require.True(t, c.RunUntilOrTimeout(2*time.Minute, func() bool { return receiver.GetReplica().DescribeRejoin().LogEnd == logEnd }), "the copy is incomplete")
+
+			var afterIndexes []cluster.LogIndex
+			for _, message := range requests.Matched {
+				request, err := consensus.DecodeLogRequest(message.payload[1:])
+				require.NoError(t, err)
+				if len(afterIndexes) != 1 || request.AfterIndex != afterIndexes[0] {
+					afterIndexes = append(afterIndexes, request.AfterIndex)
+				}
+			}
+			require.GreaterOrEqual(t, len(afterIndexes), writeCount/2)
+			require.IsIncreasing(t, afterIndexes, "the requested indexes")
+			c.LimitLinkRate(0)
+			loss.Remove()
+			requireWriteSurvives(t, c, id)
+		})
+	}
 }
