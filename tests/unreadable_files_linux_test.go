@@ -1,6 +1,11 @@
 package tests
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,4 +109,57 @@ func TestDamagedStoreIsRebuiltLocallyIfTheOnlyPeerLags(t *testing.T) {
 	})
 	require.NoError(t, c.Nodes[0].Start())
 	c.requireRecovery()
+}
+
+// The target's store opens, and the only peer precedes the start of its WAL.
+func TestChecksumMismatchIsRepairedLocallyIfTheOnlyPeerLags(t *testing.T) {
+	t.Parallel()
+	for _, hasIntactSnapshots := range []bool{true, false} {
+		t.Run(fmt.Sprint("has_intact_snapshots=", hasIntactSnapshots), func(t *testing.T) {
+			t.Parallel()
+			c := startStorageCluster(t)
+			c.trimWALs(c.Nodes...)
+			require.NoError(t, c.Nodes[1].Kill())
+			c.writeKeys(baseWriteCount)
+			c.trimWALs(c.Nodes[0], c.target)
+			require.NoError(t, c.Nodes[0].Kill())
+			require.NoError(t, c.target.Terminate(c.ctx))
+			const pageBytes = 4096
+			var tablePath string
+			var table []byte
+			for _, path := range c.listFiles("store/*.sst") {
+				content, err := os.ReadFile(path)
+				require.NoError(t, err)
+				if len(content) > len(table) {
+					tablePath, table = path, content
+				}
+			}
+			// The first byte of a page is no padding. A snapshot file may be a hard link to the table.
+			table[len(table)/2/pageBytes*pageBytes] ^= 1
+			require.NoError(t, errors.Join(os.Remove(tablePath), os.WriteFile(tablePath, table, 0o600)))
+			// The scrub starts over, and so reads the damaged block.
+			removeFile(t, filepath.Join(c.target.DataDirectory, "scrub.json"))
+			if !hasIntactSnapshots {
+				for _, path := range c.listFiles("snapshots/*") {
+					removeFile(t, path)
+				}
+			}
+			require.NoError(t, c.target.Start())
+			waitUntilRecovering(c.ctx, t, c.target, "block has a wrong checksum")
+			require.NoError(t, c.Nodes[1].Start())
+			if hasIntactSnapshots {
+				waitUntil(c.ctx, t, "the target is ready", func() bool {
+					status, err := c.target.GetStatus(c.ctx)
+					return err == nil && status.Ready
+				})
+			} else {
+				waitUntil(c.ctx, t, "the local rebuild has failed", func() bool {
+					output, err := os.ReadFile(c.target.LogPath)
+					return err == nil && strings.Contains(string(output), "own files cannot rebuild it")
+				})
+			}
+			require.NoError(t, c.Nodes[0].Start())
+			c.requireRecovery()
+		})
+	}
 }

@@ -44,6 +44,12 @@ func (r *Replica) requestFlushIfDue() {
 	}
 }
 
+// GetLogStartIndex returns the index before the first entry of the WAL. Any goroutine may call it until Close.
+func (r *Replica) GetLogStartIndex() cluster.LogIndex {
+	firstIndex, _ := r.log.FirstIndex()
+	return cluster.LogIndex(firstIndex - 1)
+}
+
 // ScrubLog drops the damaged WAL segments whose entries the store holds. Any goroutine may call it until Close.
 func (r *Replica) ScrubLog(throttle pacing.Throttle) error {
 	return r.log.ScrubSummarizedSegments(r.store.GetDurableIndex(), throttle.WaitForBytes)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -38,9 +39,24 @@ func (n *Node) canRebuildLocally() bool {
 	return n.repairs.needsRebuild() && n.prefersLocalRebuild()
 }
 
-// canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening. Without
-// this replica's vote and log, a lagging peer may never become a source. Any other damage may be a wrong state, which the deltas share.
+// canRepairChecksumMismatchLocally reports whether the only known damage is a failed checksum, and a local rebuild is due.
+func (s *repairState) canRepairChecksumMismatchLocally() bool {
+	damage := s.storeDamage.Load()
+	return damage != nil && store.IsChecksumMismatch(*damage) && s.isLocalRebuildDue()
+}
+
+// hasOnlyPeersBehindLog reports whether a peer answers, and the stores of all that do precede this node's WAL.
+// Such a peer needs a copy of this node's store before it can supply one.
+func (m *maintainer) hasOnlyPeersBehindLog(ctx context.Context) bool {
+	return m.hasUndamagedPeer(ctx) && !catchup.HasSource(ctx, m.listPeers(0), m.config.NodeID, m.current.replica.GetLogStartIndex())
+}
+
+// canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening, or a failed checksum
+// for which requestRebuild has closed it. A lagging peer may then never become a source. Any other damage may be a wrong state, which the deltas share.
 func (s *supervisor) canFallBackToLocalRebuild(cause error) bool {
+	if errors.Is(cause, errRebuildDue) && s.repairs.canRepairChecksumMismatchLocally() {
+		return true
+	}
 	damage := s.repairs.storeDamage.Load()
 	return damage != nil && *damage != "" && strings.Contains(cause.Error(), *damage) && !s.hasOpenedReplica.Load() && s.repairs.isLocalRebuildDue()
 }

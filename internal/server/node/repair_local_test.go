@@ -15,6 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
@@ -69,5 +70,17 @@ func TestSuspectStateIsNotRebuiltFromItsOwnDeltas(t *testing.T) {
 		}
 		s.recordStoreDamage(openFailure)
 		require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(openFailure), "%v", earlierDamage)
+	}
+}
+
+func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
+	checksumMismatch := fmt.Errorf("%w: %s", store.ErrDamaged, engine.BlockChecksumMismatchText)
+	for _, earlierDamage := range []error{nil, &store.DigestMismatchError{}, errors.New("the voters have another state")} {
+		s := newUnstartedSupervisor(t.TempDir())
+		if earlierDamage != nil {
+			s.recordStoreDamage(earlierDamage)
+		}
+		s.recordStoreDamage(checksumMismatch)
+		require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(errRebuildDue), "the local rebuild after earlier_damage=%v", earlierDamage)
 	}
 }

@@ -216,7 +216,7 @@ func (m *maintainer) repairSnapshots(ctx context.Context) {
 	}
 }
 
-// requestRebuild stops the replica for a rebuild that is due, once a peer can supply it.
+// requestRebuild stops the replica for a rebuild that is due, once a peer can supply it or only the node's own files can.
 func (m *maintainer) requestRebuild(ctx context.Context) {
 	if !m.repairs.needsRebuild() {
 		return
@@ -228,7 +228,9 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 			return
 		}
 		status := m.current.getStatus()
-		if !m.canRebuildLocally() && !catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) {
+		hasSource := m.canRebuildLocally() || catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) ||
+			m.repairs.canRepairChecksumMismatchLocally() && m.hasOnlyPeersBehindLog(ctx)
+		if !hasSource {
 			continue
 		}
 		if status.Role == cluster.RoleLeader {
