@@ -24,6 +24,10 @@ The result was the same when the log of node 5 ended at index 4, below `Match`. 
 4. Those checks do not depend on the commit index. Had the announcements been lost, the same nodes could have stored the leader's entries and completed the same quorum with true acknowledgements.
 5. That would be a conflicting commit without any announcement, which Raft and the rejoin rules exclude: each quorum of that leader contains a node that has left term T without acknowledging those entries.
 
+A second reader found a gap in step 4: `Match` may exceed the leader's log, so it can cover entries that the leader appends later, which the follower could not have stored.
+The gap closes if the step is applied to the leader's first entry of term T, which exists before any `MsgApp`. Raft commits only an entry of term T, so every member of such a quorum has acknowledged at least that index.
+With true acknowledgements the same quorum would have committed that first entry, and every later leader would hold it. The follower's committed prefix would then include it, and has no term above T, so it is a prefix of this leader's log and the acknowledgement is true.
+
 The argument assumes the safety of membership changes and of rejoins, and so excludes a forced rejoin. It does not depend on the sender's build.
 Reads count terms and heartbeat responses, not `Match`. A heartbeat carries at most the leader's own commit index, and `replicatedIndex` is the minimum over all members, including those that have left term T.
 
@@ -34,3 +38,7 @@ The test's network has no latency, so the first run did not terminate; the secon
 
 The term of the announced position would not prevent this: a node whose log holds that position already has at least that term.
 The sender's current term needs a new message format, since `DecodeAnnouncement` rejects trailing bytes. A leader that cannot commit does not justify one.
+
+By reading, a catch-up gives the same state without an announcement: `loadLogEnd` takes the commit index from the copied store, and the term only from its last entry. A term in the announcement would therefore not suffice.
+A follower could drop each `MsgApp` below its commit index that it cannot verify, but a current leader that needs this follower for its first commit would then never advance.
+A complete remedy adds the term of the acknowledged entry to each response, and has the leader compare it. That changes every acknowledgement in order to end a loop that the quorum check already bounds, and was not attempted.
