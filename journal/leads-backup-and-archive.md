@@ -13,6 +13,4 @@
 
 ## A job of 0.1.0 after the finalize step
 
-The case `old_backup_job_after_finalize_prevents_old_restore` stays open. Release 0.1.0 fails to restore a location with the upgrade record, also with `--to`.
-A backup of any later write must hold that record, because the Merkle tree covers it. So the job must either fail or end that release's restore of its location.
-The case `old_backup_job_after_new_backup` requires that the same job, on the same location, succeeds and stores the last write. No node satisfies both, and current backups matter more.
+This bug [stays open](bug-old_backup_job_after_finalize_prevents_old_restore.md).
