@@ -98,7 +98,7 @@ func (c *Call) checkExpectedPrincipal() *Error {
 	if c.expectedPrincipal == "" || c.expectedPrincipal == c.principal.Name {
 		return nil
 	}
-	return NewError(CodeUnauthenticated, "header Ledger-Principal is %.80q, but the credential belongs to principal %q; a client keeps one principal, so restart it", c.expectedPrincipal, c.principal.Name)
+	return NewError(CodeUnauthenticated, "header Ledger-Principal is %.80q, but the credential belongs to principal %q", c.expectedPrincipal, c.principal.Name)
 }
 
 // needsRecentPrincipals is false for the operations that a node answers from its own table.
