@@ -223,17 +223,26 @@ func (s *Scanner) endSnapshotSessionLocked(key sessionKey, current *session) {
 	current.mustEndSnapshot = false
 }
 
-// evictSessionLocked ends an unused session, if there is one: of the principal with the most sessions, the one that would expire first.
+// evictSessionLocked ends an unused session, if there is one. It prefers a finished scan, and then one of the
+// principal with the most unfinished scans. Among those, it selects the session that would expire first.
 func (s *Scanner) evictSessionLocked() bool {
-	sessionCounts := map[string]int{}
+	unfinishedCounts := map[string]int{}
 	for _, current := range s.sessions {
-		sessionCounts[current.principal]++
+		if !current.isFinished {
+			unfinishedCounts[current.principal]++
+		}
+	}
+	getPriority := func(current *session) int {
+		if current.isFinished {
+			return len(s.sessions) + 1
+		}
+		return unfinishedCounts[current.principal]
 	}
 	var first *session
 	var firstKey sessionKey
 	for key, candidate := range s.sessions {
 		if candidate.userCount == 0 && (first == nil ||
-			cmp.Or(sessionCounts[first.principal]-sessionCounts[candidate.principal], s.getExpiryLocked(candidate).Compare(s.getExpiryLocked(first))) < 0) {
+			cmp.Or(getPriority(first)-getPriority(candidate), s.getExpiryLocked(candidate).Compare(s.getExpiryLocked(first))) < 0) {
 			first, firstKey = candidate, key
 		}
 	}

@@ -263,6 +263,26 @@ func TestScansOfOnePrincipalKeepTheIndexOfAnother(t *testing.T) {
 	}
 }
 
+func TestFinishedScansAreEvictedBeforeRunningScans(t *testing.T) {
+	limits := DefaultScanLimits
+	limits.SessionCount = 4
+	scanner := newModelReplica().newScanner(t, limits)
+	useSession := func(principal, prefix string, isFinished bool) {
+		key := sessionKey{prefix: prefix}
+		current, err := scanner.acquireSession(key, nil, principal)
+		require.NoError(t, err)
+		scanner.releaseSession(key, current, isFinished)
+	}
+	useSession("reports", "a", false)
+	useSession("reports", "b", false)
+	for index := range 2 * limits.SessionCount {
+		name := fmt.Sprintf("gate-%d", index)
+		useSession(name, name, true)
+	}
+	require.Contains(t, scanner.sessions, sessionKey{prefix: "a"}, "running scan")
+	require.Contains(t, scanner.sessions, sessionKey{prefix: "b"}, "running scan")
+}
+
 func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
 	r := newModelReplica()
 	r.commitKeys("key-%d", 10, []byte("old"))

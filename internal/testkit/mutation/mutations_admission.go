@@ -35,6 +35,8 @@ func init() {
 		"server/node/as_of.go", "Acquire(ctx, admission.ScanSessions, 1)", "Acquire(ctx, admission.ScanSessions, 0)")
 	register("scan-eviction-ignores-principal", "server/history", "TestScansOfOnePrincipalKeepTheIndexOfAnother", "empty pages",
 		"server/history/scanner.go", "current.principal = principal", "current.principal = principal[:0]")
+	register("finished-scan-evicts-running-scan", "server/history", "TestFinishedScansAreEvictedBeforeRunningScans", "running scan",
+		"server/history/scanner.go", "return len(s.sessions) + 1", "return 0")
 	register("pages-take-every-scan-session", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
 		"server/admission/limits.go", "scanCount / 2", "scanCount")
 	register("revocation-conflicts-with-every-change", "model/access", "TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin", "conditions for manager",
