@@ -7,7 +7,7 @@ Case: `import_takes_title_for_header`. A lead of a model tester, seen with `--dr
 **Cause.** The header is the first line that names the key column, and nothing checked for a second such line.
 
 **Fix.** A later row that names the selected columns is an error with both line numbers, before anything is sent. Only other rows can show that it is data:
-three different keys with that name in one column, or ten earlier keys that have a digit, as its own has.
+three different keys with that name in one column, or ten earlier keys that have a digit, as its own has. [A third rule](bug-import_refuses_small_ordinary_table.md) covers small tables.
 
 **Failed attempt.** The first fix judged the row by its own digits, and accepted any second occurrence. It still stored wrong keys for the header `Container,Address1`, and below two titles.
 
@@ -15,6 +15,6 @@ three different keys with that name in one column, or ten earlier keys that have
 A file is still misread if ten titles fill every column and have a digit in the same one as the header, or if two further lines have the key column's name in the header's column.
 
 **Tests.** `TestSecondPossibleHeaderIsRefusedWithBothLines`, `TestTitleThatNamesTheKeyColumnIsRefused` and `TestKeyColumnNameInOrdinaryRowsIsData`, with the mutations `outcomes/title-is-the-header` and `outcomes/header-with-digit-is-a-row`.
-`TestReorderedTableIsRefusedOrComplete` required that a table of up to four rows with a cell `key` is imported. It now also accepts this error for such a table, and for no other.
+`TestReorderedTableIsRefusedOrComplete` required that a table of up to four rows with a cell `key` is imported. It now also accepts this error for such a table of one row, and for no other.
 
-**Cost.** A valid file needs `--columns` in place of its header if only one or two rows have the key column's name in a column, and one of them is among the first ten or has no digit in its key.
+**Cost.** A valid file that none of the three rules covers needs `--columns` in place of its header.

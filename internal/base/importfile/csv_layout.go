@@ -2,6 +2,7 @@ package importfile
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -37,6 +38,9 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 			}
 			if len(matches) > 0 {
 				layout.separator = matches[0]
+				if len(matches) > 1 && options.Columns == nil {
+					layout.separator = cmp.Or(findTableSeparator(sample[layout.skippedBytes:], options), layout.separator)
+				}
 				return layout, checkTitles(sample[:layout.skippedBytes], splitLine(line, layout.separator), layout.separator, options)
 			}
 		}
@@ -45,6 +49,19 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 	}
 	return layout, fmt.Errorf("no line is a header with a column named %q; the file starts with %.80q. Select the key with --key-column, or name the columns of a file without a header with --columns",
 		options.getKeyColumn(), firstLine)
+}
+
+// findTableSeparator returns the separator of the first line that names the key column among several cells, or 0.
+// A line of one cell fits every separator, and may be a title above such a header.
+func findTableSeparator(text []byte, options Options) rune {
+	for line := range bytes.Lines(text) {
+		for _, separator := range findSeparators(line, options) {
+			if len(splitLine(line, separator)) > 1 {
+				return separator
+			}
+		}
+	}
+	return 0
 }
 
 // findSeparators returns the separators with which line is the start of the table.

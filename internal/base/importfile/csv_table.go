@@ -13,21 +13,6 @@ import (
 
 var totalLabels = []string{"total", "totals", "subtotal", "grand total", "sum"}
 
-const (
-	// maxTitleCount bounds the titles that have the form of a row, with a digit in the key column.
-	maxTitleCount = 10
-	// minDataKeyCount rows with different keys show that the key column's name is a value of their column.
-	minDataKeyCount = 3
-)
-
-// headerCandidate describes the rows that have the name of the key column in one column.
-type headerCandidate struct {
-	// line is that of the first such row that could be the header, or 0.
-	line int
-	// keys holds at most minDataKeyCount different keys.
-	keys []string
-}
-
 // csvTable converts the rows below one header.
 type csvTable struct {
 	mapping
@@ -35,15 +20,12 @@ type csvTable struct {
 	columns []string
 	object  []byte
 	// headerLine is 0 if the header is Options.Columns.
-	headerLine int
-	// headerCandidates has an entry for each column.
-	headerCandidates []headerCandidate
-	// digitKeyCount counts the rows whose key has a digit.
-	digitKeyCount int
+	headerLine       int
+	headerCandidates headerCandidates
 }
 
 func newCSVTable(line int, header []string, options Options) (*csvTable, error) {
-	table := &csvTable{columns: trimColumns(header), headerLine: line, headerCandidates: make([]headerCandidate, len(header))}
+	table := &csvTable{columns: trimColumns(header), headerLine: line, headerCandidates: headerCandidates{columns: make([]candidateColumn, len(header))}}
 	names := map[string]bool{}
 	for _, column := range header {
 		name := trimCell(column)
@@ -82,37 +64,15 @@ func fitCells(cells, columns []string) ([]string, error) {
 	return cells[:len(columns)], nil
 }
 
-// recordHeaderCandidate records a row that names the selected columns, since the line that was taken for the header may be a title or a sorted row.
-// The text of one row never shows that it is data. Only the other rows do: see maxTitleCount and minDataKeyCount.
 func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
-	key := cells[t.key]
-	hasDigit := strings.ContainsFunc(key, unicode.IsDigit)
-	if hasDigit {
-		t.digitKeyCount++
-	}
-	if !t.options.RowAsJSON && !slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, t.options.ValueColumn) }) {
-		return
-	}
-	for index, cell := range cells {
-		if !isNamed(cell, t.options.getKeyColumn()) {
-			continue
-		}
-		candidate := &t.headerCandidates[index]
-		if candidate.line == 0 && (!hasDigit || t.digitKeyCount <= maxTitleCount) {
-			candidate.line = line
-		}
-		if len(candidate.keys) < minDataKeyCount && !slices.Contains(candidate.keys, key) {
-			candidate.keys = append(candidate.keys, key)
-		}
-	}
+	hasValueColumn := t.options.RowAsJSON || slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, t.options.ValueColumn) })
+	t.headerCandidates.addRow(line, cells[t.key], cells, func(cell string) bool { return hasValueColumn && isNamed(cell, t.options.getKeyColumn()) })
 }
 
 func (t *csvTable) takeLastRow() (Row, error) {
-	for _, candidate := range t.headerCandidates {
-		if candidate.line != 0 && len(candidate.keys) < minDataKeyCount {
-			return Row{}, newLineError(candidate.line, fmt.Errorf("both this line and line %d, %s, name the column %q, so either could be the header; "+
-				"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
-		}
+	if line := t.headerCandidates.findAmbiguousLine(); line != 0 {
+		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so either could be the header; "+
+			"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
 	}
 	return Row{}, nil
 }

@@ -205,7 +205,8 @@ func TestReorderedTableIsRefusedOrComplete(t *testing.T) {
 		var skippedText string
 		rows, _, err := formatRows(strings.NewReader(text.String()), Options{RowAsJSON: true, OnSkippedLine: func(_ int, line string) { skippedText += line }})
 		if err != nil {
-			hasSecondHeader := slices.ContainsFunc(slices.Concat(records[1:]...), func(cell string) bool { return strings.TrimSpace(cell) == "key" })
+			// A table of one such row has the form of a title above an empty table.
+			hasSecondHeader := len(records) == 2 && slices.ContainsFunc(records[1], func(cell string) bool { return strings.TrimSpace(cell) == "key" })
 			if !hasSecondHeader || !strings.Contains(err.Error(), "either could be the header") {
 				require.NotEqual(t, header, records[0], "seed %d: %v", seed, err)
 			}
@@ -245,6 +246,8 @@ func TestSecondPossibleHeaderIsRefusedWithBothLines(t *testing.T) {
 	}{
 		{"Sorted by,Container\nContainer,Address1\n" + rows, rowAsJSON},
 		{"Sorted by,Container\nContainer,2026\n", rowAsJSON},
+		{"Sorted by,Container\nContainer,2026\n" + rows, rowAsJSON},
+		{"Sorted by,Container\nContainer,Address1\nAcme,5 Pier Road\nBoreal,7 Pier Road\n", rowAsJSON},
 		{"Sorted by,Container\nContainer,list\nContainer,Owner\n" + rows, rowAsJSON},
 		{"Sorted by,Container\nContainer,Weight\n" + rows + "Container,20\n", rowAsJSON},
 		{"Sorted by,Container\n" + strings.Repeat("Container,Q1\n"+rows, 4), rowAsJSON},
@@ -253,6 +256,18 @@ func TestSecondPossibleHeaderIsRefusedWithBothLines(t *testing.T) {
 		_, _, err := formatRows(strings.NewReader("\n"+test.text), test.options)
 		require.ErrorContains(t, err, `line 3: both this line and line 2, ["Sorted by" "Container"`, test.text)
 	}
+}
+
+func TestTitleOfOneCellDoesNotSelectTheSeparator(t *testing.T) {
+	options := Options{KeyColumn: "container", RowAsJSON: true}
+	for _, separator := range separators {
+		text := strings.ReplaceAll("Container\n\nType,Container\nReefer,APZU4812090\n", ",", string(separator))
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.ErrorContains(t, err, "line 3: the row has 2 cells, expected 1", text)
+	}
+	rows, _, err := formatRows(strings.NewReader("Container\na;b\nc|d\n"), options)
+	require.NoError(t, err)
+	require.Len(t, rows, 2)
 }
 
 func TestKeyColumnNameInOrdinaryRowsIsData(t *testing.T) {
@@ -267,6 +282,9 @@ func TestKeyColumnNameInOrdinaryRowsIsData(t *testing.T) {
 		{"id,address1,state\n" + customers.String() + "10,Pier,ID\n", Options{KeyColumn: "id", RowAsJSON: true}},
 		{"Container,Type\na,Container\nb,Pallet\nc,Container\nd,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
 		{"id,name,state\n1,Alice,ID\n", Options{KeyColumn: "id", ValueColumn: "name"}},
+		{"id,name,state\n1,Alice,ID\n2,Bob,WA\n", Options{KeyColumn: "id", RowAsJSON: true}},
+		{"No,Container,Hazardous\n9,APZU4812090,No\n10,MSKU1234565,No\n", Options{KeyColumn: "no", RowAsJSON: true}},
+		{"Container,Type\nP1,Pallet\nAPZU4812090,Container\nMSKU1234565,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
 		{"key,value\na,key\n", Options{}},
 	} {
 		rows, _, err := formatRows(strings.NewReader(test.text), test.options)

@@ -94,7 +94,9 @@ func init() {
 	register("title-is-the-header", "./internal/base/importfile", "TestTitleThatNamesTheKeyColumnIsRefused", "An error is expected",
 		"internal/base/importfile/csv_table.go", "t.recordHeaderCandidate(line, cells)", "")
 	register("header-with-digit-is-a-row", "./internal/base/importfile", "TestSecondPossibleHeaderIsRefusedWithBothLines", "An error is expected",
-		"internal/base/importfile/csv_table.go", "t.digitKeyCount <= maxTitleCount", "t.digitKeyCount <= 0")
+		"internal/base/importfile/csv_header_candidates.go", "len(h.digitKeys) > maxTitleCount", "len(h.digitKeys) > 0")
+	register("title-selects-the-separator", "./internal/base/importfile", "TestTitleOfOneCellDoesNotSelectTheSeparator", "An error is expected",
+		"internal/base/importfile/csv_layout.go", "len(matches) > 1 && options.Columns == nil", "false")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
 	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",
