@@ -2,8 +2,11 @@
 // majority of the voters. Record times never decrease, so one time in the future
 // would otherwise stay in every later record.
 //
-// Invariant: the time exceeds the clocks of a majority by at most Tolerance, and the drift of the
-// monotonic clock while too few right clocks answer. A reading is a lower bound of its clock, because message delays only make it older.
+// Invariant: while a majority of the clocks is right, the time is at most Tolerance ahead, apart from the drift of the
+// monotonic clock while too few right clocks answer. Errors at different times must never add up to a majority, so only
+// current readings move the agreed time; an older one can at most support it. A reading is a lower bound of its clock,
+// because message delays only make it older. The time is therefore unknown, not early, while further readings can decide it.
+// It can be early only by a lasting delay, or on a restarted node that has learned no time, or only a delayed one.
 package ledgerclock
 
 import (
@@ -41,8 +44,10 @@ type Clock struct {
 	peers    map[ledger.NodeID]*peerClock
 	bounds   map[ledger.NodeID]Bounds
 	// agreed is the last time that a majority's readings determined, in any term. The monotonic clock continues it.
-	agreed     reading
-	recordTime ledger.Timestamp
+	agreed reading
+	// isProvisional is set while agreed is only the first estimate after a restart, which a later record refutes.
+	isProvisional bool
+	recordTime    ledger.Timestamp
 }
 
 // New returns the Clock of a node.
@@ -99,13 +104,19 @@ func (c *Clock) DiscardReadings() {
 // SetRecordTime takes the time of the newest record, which no right clock is behind.
 func (c *Clock) SetRecordTime(recordTime ledger.Timestamp) {
 	c.recordTime = recordTime
+	if c.isProvisional && recordTime.Subtract(c.agreed.extrapolateTo(c.now)) > Tolerance {
+		c.agreed, c.isProvisional = reading{}, false
+	}
 }
 
 // AddLeaderReading is AddReading for the majority's time, as the leader has stated it.
 func (c *Clock) AddLeaderReading(leaderID ledger.NodeID, majorityTime ledger.Timestamp) {
 	c.AddReading(leaderID, majorityTime)
 	agreedTime, _ := c.GetPeerTime(leaderID)
-	c.agreed = reading{agreedTime, c.now}
+	// The first heartbeats of a term may have waited, so they do not move the agreed time back.
+	if peer := c.peers[leaderID]; c.agreed.receivedAt.IsZero() || agreedTime >= c.agreed.extrapolateTo(c.now) || peer.observedTime >= peer.settledAt {
+		c.agreed, c.isProvisional = reading{agreedTime, c.now}, false
+	}
 }
 
 // GetPeerTime returns the present value of a peer's readings, if it has a recent one.
@@ -114,14 +125,19 @@ func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown b
 	if peer == nil || c.now.Sub(peer.newest.receivedAt) > readingLifetime {
 		return 0, false
 	}
-	peerTime := peer.getHighestTime(c.now)
+	// The peer's clock may have been corrected since an earlier reading, so only a current one can lead away from the agreed time.
 	if c.agreed.receivedAt.IsZero() {
-		return peerTime, true
+		return peer.newest.extrapolateTo(c.now), peer.isCurrent(c.now)
 	}
-	// The peer's clock may have been corrected since an earlier reading, so only a current one can lead beyond the agreed time.
+	peerTime := peer.getHighestTime(c.now)
 	peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))
-	if peer.isCurrent(c.now) {
+	switch {
+	case peer.isCurrent(c.now):
 		peerTime = max(peerTime, peer.newest.extrapolateTo(c.now))
+	case peer.observedTime < peer.settledAt:
+		return 0, false
+	case !c.isProvisional:
+		peerTime = c.agreed.extrapolateTo(c.now)
 	}
 	return peerTime, true
 }
@@ -131,6 +147,7 @@ func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown b
 func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timestamp, isKnown bool) {
 	// possibleTimes has the local time in place of each earlier one that further readings are about to settle.
 	times, possibleTimes, voterCount := make([]ledger.Timestamp, 0, 16), make([]ledger.Timestamp, 0, 16), 0
+	hasUnconfirmedReading := false
 	for index := range membership.Nodes {
 		member := &membership.Nodes[index]
 		if member.IsLearner {
@@ -141,7 +158,9 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 			times, possibleTimes = append(times, c.wallTime), append(possibleTimes, c.wallTime)
 		} else if peerTime, isKnown := c.GetPeerTime(member.ID); isKnown {
 			times = append(times, peerTime)
-			if peer := c.peers[member.ID]; peer.observedTime < peer.settledAt && peer.isCurrent(c.now) {
+			peer := c.peers[member.ID]
+			hasUnconfirmedReading = hasUnconfirmedReading || peer.isCurrent(c.now) && !peer.isConfirmed()
+			if peer.observedTime < peer.settledAt {
 				peerTime = max(peerTime, c.wallTime)
 			}
 			possibleTimes = append(possibleTimes, peerTime)
@@ -155,13 +174,27 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 	if possibleMedian, _ := c.estimateMedian(possibleTimes, majority); possibleMedian.Subtract(median) > Tolerance {
 		return 0, false
 	}
-	if isAgreed {
-		c.agreed = reading{median, c.now}
+	hasAgreedTime, lead := !c.agreed.receivedAt.IsZero(), median.Subtract(c.agreed.extrapolateTo(c.now))
+	// A reading that waited may be from a clock that has been corrected since. It then matches no other clock, unless by coincidence.
+	if hasUnconfirmedReading && (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority {
+		return 0, false
+	}
+	if isAgreed || !hasAgreedTime || lead > 0 {
+		c.agreed, c.isProvisional = reading{median, c.now}, !isAgreed && (c.isProvisional || !hasAgreedTime)
 	}
 	if c.wallTime.Subtract(median).Abs() <= Tolerance {
 		return c.wallTime, true
 	}
 	return median, true
+}
+
+func countMatchingTimes(times []ledger.Timestamp, target ledger.Timestamp) (count int) {
+	for _, candidate := range times {
+		if candidate.Subtract(target).Abs() <= Tolerance {
+			count++
+		}
+	}
+	return count
 }
 
 // estimateMedian sorts times. A majority of them is at least earliest, and a majority is at most latest, so the right
@@ -174,8 +207,12 @@ func (c *Clock) estimateMedian(times []ledger.Timestamp, majority int) (_ ledger
 		return earliest, true
 	}
 	if !c.agreed.receivedAt.IsZero() {
-		return min(max(c.agreed.extrapolateTo(c.now), earliest), latest), false
+		latest = min(max(c.agreed.extrapolateTo(c.now), earliest), latest)
+		if !c.isProvisional {
+			return latest, false
+		}
 	}
+	// A delayed reading of a right clock can be behind the records of this term, so the provisional time limits the result.
 	index := slices.IndexFunc(candidates, func(candidate ledger.Timestamp) bool { return c.recordTime.Subtract(candidate) <= Tolerance })
-	return candidates[max(index, 0)], false
+	return min(candidates[max(index, 0)], latest), false
 }

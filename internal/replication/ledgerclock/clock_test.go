@@ -226,3 +226,13 @@ func TestClockErrorsThatDoNotOverlapAreNoMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsOfTheTermDoNotRefuteADelayedClock(t *testing.T) {
+	const linkDelay = time.Second
+	leader := &testLeader{Clock: New(1), offset: time.Hour}
+	leader.runHeartbeats(time.Second, 0)
+	leader.requireDeviation(t, 0)
+	leader.runHeartbeats(2*readingLifetime, -linkDelay)
+	leader.SetRecordTime(ledger.NewTimestamp(startTime.Add(leader.elapsed)))
+	leader.requireDeviation(t, 0)
+}

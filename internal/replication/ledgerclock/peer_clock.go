@@ -32,8 +32,8 @@ type peerClock struct {
 	highest, previousHighest reading
 	newest                   reading
 	observedTime             time.Duration
-	// settledAt is an observed time.
-	settledAt time.Duration
+	// settledAt and confirmedAt are observed times.
+	settledAt, confirmedAt time.Duration
 }
 
 func newPeerClock(first reading) *peerClock {
@@ -43,6 +43,9 @@ func newPeerClock(first reading) *peerClock {
 func (p *peerClock) addReading(added reading) {
 	windowIndex := p.observedTime / readingWindow
 	p.observedTime += min(added.receivedAt.Sub(p.newest.receivedAt), maxReadingGap)
+	if added.wallTime.Subtract(p.newest.extrapolateTo(added.receivedAt)).Abs() > Tolerance {
+		p.confirmedAt = p.observedTime + settlingTime
+	}
 	p.newest = added
 	if p.observedTime/readingWindow != windowIndex {
 		p.previousHighest, p.highest = p.highest, added
@@ -53,6 +56,11 @@ func (p *peerClock) addReading(added reading) {
 
 func (p *peerClock) getHighestTime(now time.Time) ledger.Timestamp {
 	return max(p.highest.extrapolateTo(now), p.previousHighest.extrapolateTo(now))
+}
+
+// isConfirmed reports whether the readings have been continuous for settlingTime. One that waited is a discontinuity.
+func (p *peerClock) isConfirmed() bool {
+	return p.observedTime >= max(p.settledAt, p.confirmedAt)
 }
 
 func (p *peerClock) isCurrent(now time.Time) bool {
