@@ -101,10 +101,10 @@ class Client:
         for name, seconds in durations.items():
             if seconds is not None and not 0 < seconds <= threading.TIMEOUT_MAX:
                 raise ValueError(f"{name} is {seconds}, expected a positive, finite number of seconds")
-        self._name = _codec.check_type("client_name", client_name, str)
+        self._name = _codec.check_string("client_name", client_name)
         self._timeout = timeout
         self._transport = Transport(credentials, preferred_endpoint, attempt_timeout, min_hedge_delay, discover_members)
-        self._request_ids = RequestIdAllocator(client_name, self._transport.clock)
+        self._request_ids = RequestIdAllocator(self._name, self._transport.clock)
         self._session_lock = threading.Lock()
         self._session_token = GENESIS_ID
         weakref.finalize(self, self._transport.closed.set).atexit = False
@@ -214,9 +214,8 @@ class Client:
     def scan_page(
         self, prefix: str = "", *, start_after: str = "", limit: int = DEFAULT_PAGE_LIMIT, consistency: Consistency = "linearizable", as_of: Position | None = None
     ) -> Page:
-        _codec.check_type("prefix", prefix, str)
-        _codec.check_type("start_after", start_after, str)
-        _codec.check_integer("limit", limit, 1, MAX_PAGE_LIMIT)
+        prefix, start_after = _codec.check_string("prefix", prefix), _codec.check_string("start_after", start_after)
+        limit = _codec.check_integer("limit", limit, 1, MAX_PAGE_LIMIT)
         query = {"prefix": prefix, "start_after": start_after or None, "limit": limit, "as_of": format_position(as_of), "timeout": self._format_page_timeout()}
         page = self._read_json("/v1/kv", query, _codec.decode_page, consistency, is_bulk=True)
         if page.items and page.items[0].key <= start_after:
@@ -270,7 +269,7 @@ class Client:
 
         Once started, it resumes on another node after a failure, for as long as that takes.
         """
-        with contextlib.closing(_watch.watch_prefix(self._transport, _codec.check_type("prefix", prefix, str), after, self._timeout)) as events:
+        with contextlib.closing(_watch.watch_prefix(self._transport, _codec.check_string("prefix", prefix), after, self._timeout)) as events:
             for event in events:
                 self.advance_session_token(event.transaction_id)
                 if include_progress or isinstance(event, Event):

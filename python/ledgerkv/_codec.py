@@ -64,14 +64,19 @@ def check_type(name: str, value: T, expected_type: type) -> T:
     return value
 
 
+def check_string(name: str, value: str) -> str:
+    """Returns a plain str. A subclass, such as an enum, can format as other text than its value."""
+    return str.__str__(check_type(name, value, str))
+
+
 def check_integer(name: str, value: int, minimum: int, maximum: int) -> int:
     if isinstance(value, bool) or not minimum <= check_type(name, value, int) <= maximum:
         raise ValueError(f"{name} is {value}, expected an integer from {minimum} to {maximum}")
-    return value
+    return int.__index__(value)  # a plain int, as in check_string
 
 
 def check_key(key: str) -> str:
-    if not check_type("key", key, str):
+    if not (key := check_string("key", key)):
         raise ValueError("key is empty")
     return key
 
@@ -89,8 +94,10 @@ def format_transaction_id(transaction_id: TransactionId) -> str:
 
 
 def format_position(position: Position | None) -> str | None:
-    if position is None or isinstance(position, str) and _TIME_PATTERN.fullmatch(position):
-        return position
+    if position is None:
+        return None
+    if isinstance(position, str) and _TIME_PATTERN.fullmatch(position):
+        return check_string("position", position)
     if not isinstance(position, datetime):
         return format_transaction_id(position)
     if position.utcoffset() is None:

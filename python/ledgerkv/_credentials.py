@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from ._codec import check_string
 from ._files import read_text_file
 from ._pem import PEM_ENCODING
 from ._trust import AuthorityFile, KeyPair, create_tls_context
@@ -31,7 +32,7 @@ class Credentials:
 def load_credentials(directory: str | os.PathLike[str]) -> Credentials:
     """Reads a credentials directory, as `ledgerkv init` and `ledgerkv principal add` write it. A running client follows the changes of ca.crt."""
     names = set(os.listdir(directory))
-    path = Path(directory).absolute()
+    path = Path(check_string("directory", os.fspath(directory))).absolute()
 
     def read_file(name: str, encoding: str = "") -> str | None:
         text = read_text_file(path / name, encoding).strip() if name in names else None

@@ -26,7 +26,8 @@ class TransactionId:
         return cls(int(match[1]), int(match[2]))
 
     def __str__(self) -> str:
-        return f"{self.term}.{self.version}"
+        # A subclass of int, such as an enum, can format as other text than its value.
+        return ".".join(int.__repr__(number) if isinstance(number, int) else str(number) for number in (self.term, self.version))
 
 
 GENESIS_ID = TransactionId(1, 1)

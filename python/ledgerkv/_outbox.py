@@ -15,7 +15,7 @@ from ._background import CLOSE_POLL_SECONDS
 from ._balancer import compute_backoff
 from ._call import MIN_BACKOFF_SECONDS, Call
 from ._client import WHOAMI_REQUEST, Client
-from ._codec import JsonObject, check_type, decode_json, decode_transaction, encode_json, encode_transaction
+from ._codec import JsonObject, check_string, check_type, decode_json, decode_transaction, encode_json, encode_transaction
 from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
@@ -101,8 +101,11 @@ class Outbox:
 
     def __init__(self, client: Client, directory: str | os.PathLike[str]) -> None:
         """Opens or creates the outbox, without using the network."""
-        if not os.fspath(directory):
+        if not (name := check_string("directory", os.fspath(directory))):
             raise ValueError("directory is empty")
+        # Before Python 3.12, Path takes str() of a subclass of str. Release 0.2.0-dev may have left entries there.
+        if Path(directory) != Path(name) and Path(directory, "outbox.log").exists():
+            raise ValueError(f"directory is {name!r}, but an earlier release created this outbox in {Path(directory).absolute()}; pass that path")
         self._client = client
         self._transport = client._transport
         # It is new at each opening, because a disk image cannot tell that it is a copy.
@@ -110,7 +113,7 @@ class Outbox:
         self._closed = threading.Event()
         self._appended = threading.Event()
         self._log_lock = threading.Lock()
-        self._log = OutboxLog(Path(directory).absolute())
+        self._log = OutboxLog(Path(name).absolute())
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
         self._principal: str | None = None

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from ._balancer import Balancer, Endpoint
 from ._cluster_clock import ClusterClock
-from ._codec import decode_failure, decode_json
+from ._codec import check_string, decode_failure, decode_json
 from ._credentials import Credentials
 from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
 from ._errors import LedgerError, is_retryable
@@ -105,11 +105,11 @@ class Transport:
         self.closed = threading.Event()
         self.last_call_time = 0.0
         self.next_standby_check: float | None = None
-        self._authorization = f"Authorization: Bearer {credentials.token}\r\n" if credentials.token else ""
+        self._authorization = f"Authorization: Bearer {check_string('token', credentials.token)}\r\n" if credentials.token else ""
         self._process_id = os.getpid()
         self._lock = threading.Lock()
         # None until the credentials or a response name the ledger, and then constant.
-        self.ledger_id = credentials.ledger_id
+        self.ledger_id = credentials.ledger_id and check_string("ledger_id", credentials.ledger_id)
         self.has_asked_for_ledger_id = False
         self.may_have_credential = bool(credentials.token or "https" in schemes and credentials.tls_context)
         self.principals = PrincipalBindings()

@@ -1,13 +1,22 @@
 """Tests of arguments that would change the meaning of a call."""
 
+import enum
+import os
 import tempfile
 import unittest
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from ledgerkv import Client, Credentials, Outbox, Page, Put, RequestId, RequireAbsent, Transaction, TransactionId
+from ledgerkv import Client, Credentials, Outbox, Page, Put, RequestId, RequireAbsent, Transaction, TransactionId, load_credentials
 
 WRITES = [Put("key", b"value")]
+
+
+def create_enum_member(value: Any) -> Any:
+    """Returns an instance of a subclass of type(value) whose str() is "Argument.MEMBER"."""
+    create_enum: Any = enum.Enum
+    return create_enum("Argument", {"MEMBER": value}, type=type(value)).MEMBER
 
 
 class ArgumentTest(unittest.TestCase):
@@ -42,6 +51,41 @@ class ArgumentTest(unittest.TestCase):
             for index, call in enumerate(calls):
                 with self.subTest(index=index):
                     self.assertRaises((TypeError, ValueError), call)
+
+    def test_subclass_arguments_send_their_values(self) -> None:
+        def list_requests(convert: Any) -> list[object]:
+            credentials = Credentials([convert("http://127.0.0.1:1")], ledger_id=convert("0123456789abcdef"), token=convert("secret"))
+            client: Any = Client(credentials, preferred_endpoint=convert("http://127.0.0.1:1"), discover_members=False)
+            self.addCleanup(client.close)
+            instant, transaction_id = convert("2026-01-02T03:04:05Z"), TransactionId(convert(2), convert(3))
+            client.advance_session_token(transaction_id)
+            calls: list[Any] = [
+                lambda: client.scan_page(convert("a/"), start_after=convert("a/1"), limit=convert(7), as_of=instant),
+                lambda: client.get_item(convert("a/1"), consistency=convert("session")),
+                lambda: client.get_items([convert("a/1")], as_of=convert("2.3")),
+                lambda: next(client.iterate_history(convert("a/1"), before=transaction_id)),
+                lambda: client.get_receipt(transaction_id),
+                lambda: next(client.watch_prefix(convert("a/"), after=instant)),
+            ]
+            requests: list[object] = [client.get_endpoints(), f"{client._transport.ledger_id} {client._transport._authorization}"]
+            for call in calls:
+                with mock.patch("ledgerkv._client.Call", side_effect=InterruptedError) as read, mock.patch("ledgerkv._watch._WatchAttempt", read):
+                    self.assertRaises(InterruptedError, call)
+                requests += [(argument.target, argument.body) for argument in read.call_args.args if hasattr(argument, "target")]
+            return requests
+
+        self.assertEqual(list_requests(create_enum_member), list_requests(lambda value: value))
+
+    def test_subclass_directory_names_its_value(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            self.addCleanup(os.chdir, os.getcwd())
+            os.chdir(directory)
+            with Outbox(self.client, create_enum_member("queue")), open("queue/token", "w") as token_file:
+                token_file.write("secret")
+            self.assertEqual(load_credentials(create_enum_member("queue")).token, "secret")
+            os.rename("queue", Path(create_enum_member("queue")))
+            if os.path.exists("Argument.MEMBER"):  # before Python 3.12
+                self.assertRaisesRegex(ValueError, "Argument.MEMBER", Outbox, self.client, create_enum_member("queue"))
 
     def test_update_has_a_condition_for_each_key_of_an_iterator(self) -> None:
         with mock.patch.object(self.client, "_read_json", return_value=Page([], TransactionId(2, 2))), mock.patch.object(self.client, "_commit_transaction") as commit:
