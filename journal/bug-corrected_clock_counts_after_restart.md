@@ -25,3 +25,6 @@ So does `local-fault/first-reading-trusted`, since the new wait also protects th
 If it then leads while a voter is silent, records can be early by that delay until a majority's current readings agree.
 
 **Cost.** A restarted leader beside a wrong clock waits for 300 ms of continuous readings before its first write, or four heartbeats if those are over 100 ms apart. If the delay of a link keeps changing by over 250 ms, that wait lasts until a majority's readings match.
+
+**Open leads of the same tester.** A replica that is reopened after a full disk forgets the agreed time, as in a restart. Beside a silent voter, a leader whose clock was 1 s slow then backdated records; this was seen once.
+Heartbeats carry the leader's own clock if it is within 250 ms, so the next leader can add another 250 ms while a voter is silent; this is known from reading. Sending the median instead was rejected: it adds a second link delay to the followers' time, which can backdate records.
