@@ -21,27 +21,49 @@ func openChunk(chunk chunkFile) (*chunkHandle, error) {
 		return openArchivedChunk(chunk)
 	}
 	handle, err := openListedName(chunk)
-	if errors.Is(err, fs.ErrNotExist) && chunk.name.IsSealed() && chunk.source.Archive != nil {
-		// The node has pruned the chunk since the listing.
-		return openArchivedChunk(chunk)
-	}
-	if errors.Is(err, fs.ErrNotExist) && !chunk.name.IsSealed() {
-		files, listErr := readListing(chunk.source)
-		if listErr != nil {
-			return nil, listErr
-		}
-		for _, renamed := range files {
-			if renamed.name.FirstVersion == chunk.name.FirstVersion && renamed.name.IsSealed() {
-				chunk.name = renamed.name
-				handle, err = openListedName(chunk)
-				break
-			}
-		}
-	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return openMovedChunk(chunk, err)
+	} else if err != nil {
 		return nil, &CheckError{Location: chunk.getStartLocation(), Err: err}
 	}
 	return handle, nil
+}
+
+// openMovedChunk opens a chunk that the node has sealed or pruned since the listing. missingErr is the error for the listed name.
+func openMovedChunk(chunk chunkFile, missingErr error) (*chunkHandle, error) {
+	source, first := chunk.source, chunk.name.FirstVersion
+	if !chunk.name.IsSealed() {
+		files, err := readListing(source)
+		if err != nil {
+			return nil, err
+		}
+		for _, renamed := range files {
+			if renamed.name.FirstVersion == first && renamed.name.IsSealed() {
+				chunk.name = renamed.name
+				return openChunk(chunk)
+			}
+		}
+	}
+	switch {
+	case source.Archive == nil:
+		if source.isPrunedBefore(first + 1) {
+			return nil, fmt.Errorf("%w: the chunk at version %d has left %q during the audit, and is in its archive", ErrPruned, first, source.Directory)
+		}
+	case chunk.name.IsSealed():
+		return openArchivedChunk(chunk)
+	default:
+		names, err := source.listArchivedNames(first)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if name.FirstVersion == first && name.IsSealed() {
+				chunk.name = name
+				return openArchivedChunk(chunk)
+			}
+		}
+	}
+	return nil, &CheckError{Location: chunk.getStartLocation(), Err: missingErr}
 }
 
 func openListedName(chunk chunkFile) (*chunkHandle, error) {

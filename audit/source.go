@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	// ErrPruned reports a directory whose node has pruned the requested versions. Nothing was checked.
+	// ErrPruned reports a directory whose node has pruned the requested versions, before or during the call. They were not checked.
 	ErrPruned = errors.New("ledger directory is pruned")
 	// ErrHistoryUnavailable reports versions that a restored ledger never had, because the source of the restore lacked them.
 	ErrHistoryUnavailable = cluster.ErrHistoryUnavailable
@@ -106,10 +106,8 @@ func explainMissingStart(first chunkFile, from ledger.Version) error {
 	if first.source.Archive != nil {
 		return gap
 	}
-	if marker, err := first.source.readMarker(ledger.PrunedMarkerSuffix); err == nil {
-		if start, _, err := ledger.ParseChunkHeader(marker); err == nil && start.GetFirstVersion() >= first.name.FirstVersion {
-			return fmt.Errorf("%w: %q starts at version %d, and the earlier versions are in its archive", ErrPruned, first.source.Directory, first.name.FirstVersion)
-		}
+	if first.source.isPrunedBefore(first.name.FirstVersion) {
+		return fmt.Errorf("%w: %q starts at version %d, and the earlier versions are in its archive", ErrPruned, first.source.Directory, first.name.FirstVersion)
 	}
 	if _, err := first.source.readMarker(ledger.IncompleteMarkerSuffix); err == nil {
 		gap.Err = fmt.Errorf("%w; the node was rebuilt and has not yet copied them, so let it finish or audit another node", gap.Err)
@@ -117,6 +115,16 @@ func explainMissingStart(first chunkFile, from ledger.Version) error {
 	}
 	gap.Err = fmt.Errorf("%w; if the node has pruned them, add its archive", gap.Err)
 	return gap
+}
+
+// isPrunedBefore reports whether the node's marker shows that it has pruned every version before version.
+func (s Source) isPrunedBefore(version ledger.Version) bool {
+	marker, err := s.readMarker(ledger.PrunedMarkerSuffix)
+	if err != nil {
+		return false
+	}
+	start, _, err := ledger.ParseChunkHeader(marker)
+	return err == nil && start.GetFirstVersion() >= version
 }
 
 // readMarker reads the file with suffix beside the directory or, if that is a symbolic link, beside its target.
