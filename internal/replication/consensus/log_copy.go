@@ -108,11 +108,7 @@ func (r *Rejoiner) HandleLogRequest(peerID ledger.NodeID, request LogRequest) er
 	if r.disk.writer.syncedPosition != r.disk.lastPosition {
 		return nil // The WAL does not show the end of the log yet. The request is repeated.
 	}
-	// The WAL may be truncated concurrently.
-	if err := r.disk.sendLogEntries(n.options.Log, peerID, request); !errors.Is(err, raft.ErrCompacted) {
-		return err
-	}
-	return nil
+	return r.disk.sendLogEntries(n.options.Log, peerID, request)
 }
 
 func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, request LogRequest) error {
@@ -122,9 +118,14 @@ func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, reques
 	if logEnd.Compare(request.MinEnd) < 0 || afterIndex >= uint64(logEnd.Index) {
 		return nil
 	}
+	entries, err := log.ReadAvailableEntries(afterIndex+1, uint64(logEnd.Index)+1, maxAppendBytes)
+	if len(entries) > 0 {
+		afterIndex = entries[0].GetIndex() - 1
+	}
 	term, termErr := log.Term(afterIndex)
-	entries, err := log.Entries(afterIndex+1, uint64(logEnd.Index)+1, maxAppendBytes)
-	if err := cmp.Or(termErr, err); err != nil {
+	if err = cmp.Or(err, termErr); errors.Is(err, raft.ErrCompacted) {
+		return nil // The WAL was trimmed concurrently, or has no readable entry after afterIndex.
+	} else if err != nil {
 		return fmt.Errorf("read the log after index %d: %w", afterIndex, err)
 	}
 	part := &raftpb.Message{Term: new(d.hardState.GetTerm()), Commit: new(d.hardState.GetCommit()), LogTerm: &term, Index: &afterIndex, Entries: entries}

@@ -27,7 +27,7 @@ type Responder struct {
 type entryReader interface {
 	FirstIndex() (uint64, error)
 	Term(index uint64) (uint64, error)
-	Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
+	ReadAvailableEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 }
 
 // NewResponder uses only the options that describe the WAL and the node, and Network, Random and Logger.

@@ -33,7 +33,7 @@ func (r *Replica) isInLog(id ledger.TransactionID) bool {
 			return ledger.Term(term) > id.Term
 		}
 		var batch transaction.Batch
-		entries, err := r.log.Entries(index, index+1, math.MaxUint64)
+		entries, err := r.log.ReadAvailableEntries(index, index+1, math.MaxUint64)
 		if err != nil {
 			return false
 		}

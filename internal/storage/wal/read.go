@@ -48,6 +48,34 @@ func (l *Log) Term(index uint64) (uint64, error) {
 // Entries implements raft.Storage. The caller owns the slice but must not modify
 // the entries. An entry that fails its checksum gives an error wrapping ErrCorrupt.
 func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, err := l.readEntries(low, high, maxSize)
+	if damage, isDamaged := errors.AsType[*entryError](err); isDamaged {
+		// Only a scan by the next Open records the damage.
+		l.removeSummary(damage.segment.number)
+	}
+	return entries, err
+}
+
+// ReadAvailableEntries is Entries for a caller that does not need the entries that Trim may drop. It changes no file. The result
+// starts after any summarized segment that fails a read, so possibly above low. If no entry remains, the error is raft.ErrCompacted.
+func (l *Log) ReadAvailableEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	for {
+		entries, err := l.readEntries(low, high, maxSize)
+		damage, isDamaged := errors.AsType[*entryError](err)
+		if !isDamaged {
+			return entries, err
+		}
+		lastIndex, isSummarized := l.getSummarizedEnd(damage.segment)
+		if !isSummarized {
+			return nil, err
+		}
+		if low = max(low, uint64(lastIndex)) + 1; low >= high {
+			return nil, raft.ErrCompacted
+		}
+	}
+}
+
+func (l *Log) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
 	records, err := l.selectRecords(cluster.LogIndex(low), cluster.LogIndex(high), maxSize)
@@ -66,8 +94,6 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 		buffer = slices.Grow(buffer[:0], record.sizeBytes)[:record.sizeBytes]
 		if entries[i], err = record.readEntry(buffer); err != nil {
-			// Only a scan by the next Open records the damage.
-			l.removeSummary(record.segment.number)
 			return nil, &entryError{record.segment, fmt.Errorf("read entry %s from %s at offset %d: %w",
 				record.position, l.getSegmentPath(record.segment.number), record.offset, err)}
 		}

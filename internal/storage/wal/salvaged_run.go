@@ -82,3 +82,8 @@ func (r SalvagedRun) Entries(low, high, maxSize uint64) (entries []*raftpb.Entry
 	}
 	return entries, nil
 }
+
+// ReadAvailableEntries is Entries, since a run has no summarized segment.
+func (r SalvagedRun) ReadAvailableEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	return r.Entries(low, high, maxSize)
+}

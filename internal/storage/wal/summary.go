@@ -124,19 +124,24 @@ func (r *replay) loadSummary(full *segment, nextSalt uint64) (isLoaded bool) {
 // dropDamagedPrefix trims the log through a damaged segment that only a lagging peer needs, which
 // then copies the store instead. A scan would end the log there, and discard every later promise.
 func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) (isDropped bool, _ error) {
-	lastIndex := appliedEnd
-	l.mutex.Lock()
-	if index := slices.Index(l.segments, damage.segment); index >= 0 && damage.segment.isSummarized {
-		lastIndex = l.index.start.Index + cluster.LogIndex(l.index.countRecordsBefore(l.segments[index+1]))
-	}
-	l.mutex.Unlock()
-	if lastIndex >= appliedEnd {
+	lastIndex, isSummarized := l.getSummarizedEnd(damage.segment)
+	if !isSummarized || lastIndex >= appliedEnd {
 		return false, nil
 	}
 	if l.options.OnDroppedDamage != nil {
 		l.options.OnDroppedDamage(damage)
 	}
 	return true, l.Trim(lastIndex, lastIndex, 0)
+}
+
+// getSummarizedEnd returns the last index of a summarized segment, or the start of the log if the segment was dropped since.
+func (l *Log) getSummarizedEnd(full *segment) (lastIndex cluster.LogIndex, isSummarized bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.Index(l.segments, full); index >= 0 && full.isSummarized {
+		return l.index.start.Index + cluster.LogIndex(l.index.countRecordsBefore(l.segments[index+1])), true
+	}
+	return l.index.start.Index, full.isSummarized
 }
 
 // removeSummary makes the next Open scan the segment. The file need not exist.

@@ -110,3 +110,17 @@ func TestBacklogReadDropsADamagedSummarizedSegmentAndKeepsLaterEntries(t *testin
 	require.Equal(t, intact.entries[4:], actual.entries)
 	require.Equal(t, intact.sequence, actual.sequence)
 }
+
+func TestReadOfAvailableEntriesKeepsTheSummaryOfADamagedSegment(t *testing.T) {
+	fs, intact := newRetainedLog(t)
+	flipByte(t, fs, formatSegmentName(2), 200)
+	log, _ := openLog(t, newTestOptions(fs))
+	entries, err := log.ReadAvailableEntries(2, 42, math.MaxUint64)
+	require.NoError(t, err)
+	require.Equal(t, intact.entries[4:], summarizeEntries(entries))
+	_, err = log.ReadAvailableEntries(2, 6, math.MaxUint64)
+	require.ErrorIs(t, err, raft.ErrCompacted)
+	require.NoError(t, log.Close())
+	_, recovery := openLog(t, newTestOptions(fs))
+	require.NoError(t, recovery.Damage)
+}

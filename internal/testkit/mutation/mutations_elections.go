@@ -15,6 +15,8 @@ func init() {
 			replaceText("replication/detector/starvation.go", "m.starvedUntil = time.Time{}", "")),
 		newElectionUnitMutation("elections/summary-is-not-synced", walPackage, "TestDamageInASummarizedSegmentIsHarmlessAfterAPowerLoss", "write-ahead log is corrupt",
 			replaceText("storage/wal/summary.go", "_ = writeAndSync(file, summary.encodeFile(), 0)", "_, _ = file.WriteAt(summary.encodeFile(), 0)")),
+		newElectionUnitMutation("elections/log-request-fails-at-summarized-damage", "./internal/replication/consensus", "TestLogRequestSkipsADamagedSummarizedSegment", "the log request fails",
+			replaceText("storage/wal/read.go", "if !isSummarized {", "if isSummarized {")),
 		newElectionUnitMutation("elections/scrub-keeps-damaged-segment", walPackage, "TestScrubDropsOnlyDamagedSummarizedSegments", "write-ahead log is corrupt",
 			replaceText("storage/wal/scrub.go", "durableIndex+1)", "0)")),
 		newElectionUnitMutation("elections/dropped-tail-is-forgotten", walPackage, "TestDamagedHeaderIsReportedWithoutAnEndMarker", "a damaged header",
