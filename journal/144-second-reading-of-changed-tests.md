@@ -45,3 +45,14 @@ No edit of a test can restore these.
 - **`TestFirstTermExceedsEveryTermDespiteTheClock`** lost the row in which the time of the source's newest record stands in for a clock that is behind. `selectFirstTerm` no longer reads that time.
   The term still exceeds the source's, but with such a clock it can be below that of an earlier restore of the same source, even if the source has later records.
 - **`run_cases.py --expect-open`** repeats a case without a verdict up to three times. That includes one that exceeds 115 s or raises an exception, so an intermittent hang can pass. It prints each repetition.
+
+## A later reading of the whole round
+
+A model tester read the 264 removed lines of 59 existing test files, but not the hunks that only add lines. No seed had changed. Four changes were weaker and had no recorded reason.
+
+| Test | Change | Outcome |
+|---|---|---|
+| `TestCopiedFilesNeedAMajorityOrNoContradiction` | It counted an unconfirmed copy only if a witness was missing | It counts every one again, and passes |
+| `TestFirstTermExceedsEveryTermDespiteTheClock` | The margin of 2^20 terms had become 1,000 | It requires the whole margin again for a clock that is behind. A clock that is ahead of the terms is itself the bound |
+| `TestOnePrincipalCannotKeepOthersFromConnectingOrWaiting` | It no longer requires that a further connection is refused | That refusal was [the bug](bug-status_connections_exclude_principals.md). `TestUnauthenticatedConnectionsTakeOnlyTheirShareFromPrincipals` checks both outcomes at the limit |
+| `TestBackupModel` | It waits for the end of one archive alarm | The exemption stays. It covers one alarm that docs/archive.md describes, which must end |

@@ -29,6 +29,9 @@ func TestFirstTermExceedsEveryTermDespiteTheClock(t *testing.T) {
 		for _, clock := range []time.Time{now, now.AddDate(-1, 0, 0), time.Unix(0, 0)} {
 			first, second := selectFirstTerm(highestTerm, 0, clock), selectFirstTerm(highestTerm, 0, clock.Add(time.Second))
 			require.Greater(t, first, highestTerm+1000)
+			if ledger.Term(clock.UnixMicro()/microsecondsPerTerm) <= highestTerm {
+				require.GreaterOrEqual(t, first, highestTerm+termMargin, "a clock that is behind needs the whole margin")
+			}
 			require.Greater(t, second, first+1000, "two restores of one source share terms")
 		}
 	}

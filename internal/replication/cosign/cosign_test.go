@@ -189,10 +189,8 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 	for _, isDelta := range []bool{false, true} {
 		runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
 			unconfirmedCount := 0
-			confirmer := Confirmer{NodeID: 5, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, AskPeer: NewAskFunc(c.sendRequest), OnUnconfirmed: func(_ ledger.NodeID, hasMissingWitness bool) error {
-				if hasMissingWitness {
-					unconfirmedCount++
-				}
+			confirmer := Confirmer{NodeID: 5, GetVoterIDs: c.verifier.GetMembership().GetVoterIDs, AskPeer: NewAskFunc(c.sendRequest), OnUnconfirmed: func(ledger.NodeID, bool) error {
+				unconfirmedCount++
 				return nil
 			}}
 			confirmCopy := func(sourceID ledger.NodeID) error {
