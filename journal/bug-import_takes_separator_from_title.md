@@ -1,6 +1,6 @@
 # `import` took the separator from a title of one cell
 
-Case: `import_takes_separator_from_title`. Found by a model tester. Both releases have it.
+Case: `import_takes_separator_from_title`. Found by two model testers. Both releases have it.
 
 **How it showed.** With `--key-column container --row-as-json`, the title `Container` above `Container;Type` gave exit status 0 and the key `APZU4812090;Reefer`.
 

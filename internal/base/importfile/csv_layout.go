@@ -22,26 +22,33 @@ type csvLayout struct {
 	skippedBytes, skippedLines int
 }
 
-// findLayout takes the first line that names the key column for the header, and
+// findLayout takes the first record that names the key column for the header, and
 // the separator from it. With Options.Columns, the first row decides the separator.
 func findLayout(sample []byte, options Options) (csvLayout, error) {
 	var layout csvLayout
 	var firstLine []byte
+	var declaredSeparator rune
 	for line := range bytes.Lines(sample) {
-		if content := bytes.TrimSpace(line); len(content) > 0 && !separatorLinePattern.Match(line) {
+		if separatorLinePattern.Match(line) {
+			declaredSeparator = parseSeparatorLine(line)
+		} else if content := bytes.TrimSpace(line); len(content) > 0 {
 			if firstLine == nil {
 				firstLine = content
 			}
-			matches := findSeparators(line, options)
+			text := sample[layout.skippedBytes:]
+			matches := findSeparators(text, options)
+			if declaredSeparator != 0 && (options.Columns != nil || slices.Contains(matches, declaredSeparator)) {
+				matches = slices.DeleteFunc(matches, func(separator rune) bool { return separator != declaredSeparator })
+			}
 			if options.Columns != nil && len(matches) != 1 && len(options.Columns) > 1 {
-				return layout, newLineError(layout.skippedLines+1, fmt.Errorf("%d of the separators %q give the %d cells that --columns names, expected 1", len(matches), separators, len(options.Columns)))
+				return layout, newLineError(layout.skippedLines+1, fmt.Errorf("%d of the separators %q give the %d cells that --columns names, expected 1; a first line such as sep=; selects the separator", len(matches), separators, len(options.Columns)))
 			}
 			if len(matches) > 0 {
 				layout.separator = matches[0]
 				if len(matches) > 1 && options.Columns == nil {
-					layout.separator = cmp.Or(findTableSeparator(sample[layout.skippedBytes:], options), layout.separator)
+					layout.separator = cmp.Or(findTableSeparator(text, options), layout.separator)
 				}
-				return layout, checkTitles(sample[:layout.skippedBytes], splitLine(line, layout.separator), layout.separator, options)
+				return layout, checkTitles(sample[:layout.skippedBytes], splitFirstRecord(text, layout.separator), layout.separator, options)
 			}
 		}
 		layout.skippedBytes += len(line)
@@ -49,6 +56,15 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 	}
 	return layout, fmt.Errorf("no line is a header with a column named %q; the file starts with %.80q. Select the key with --key-column, or name the columns of a file without a header with --columns",
 		options.getKeyColumn(), firstLine)
+}
+
+// parseSeparatorLine returns 0 for a line that a spreadsheet has padded with another separator.
+func parseSeparatorLine(line []byte) rune {
+	characters := bytes.TrimRight(line[len("sep="):], " \r\n")
+	if len(slices.Compact(bytes.Clone(characters))) != 1 {
+		return 0
+	}
+	return rune(characters[0])
 }
 
 // findTableSeparator returns the separator of the first line that names the key column among several cells, or 0.
@@ -64,16 +80,29 @@ func findTableSeparator(text []byte, options Options) rune {
 	return 0
 }
 
-// findSeparators returns the separators with which line is the start of the table.
-func findSeparators(line []byte, options Options) (matches []rune) {
+// findSeparators returns the separators with which the first record of text is the start of the table.
+func findSeparators(text []byte, options Options) (matches []rune) {
 	for _, separator := range separators {
-		cells := splitLine(line, separator)
-		isHeader := slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, options.getKeyColumn()) })
-		if (options.Columns == nil && isHeader) || (options.Columns != nil && len(cells) == len(options.Columns)) {
+		cells := splitFirstRecord(text, separator)
+		isStart := slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, options.getKeyColumn()) })
+		if columnCount := len(options.Columns); options.Columns != nil {
+			isStart = len(cells) >= columnCount && !hasContent(cells[columnCount:])
+		}
+		if isStart {
 			matches = append(matches, separator)
 		}
 	}
 	return matches
+}
+
+// splitFirstRecord returns the cells of the first line if text starts with no valid record, since a title may have stray quotes.
+func splitFirstRecord(text []byte, separator rune) []string {
+	cells, err := newCSVReader(bytes.NewReader(text), separator).Read()
+	if err != nil {
+		line, _, _ := bytes.Cut(text, []byte("\n"))
+		return splitLine(line, separator)
+	}
+	return cells
 }
 
 // splitLine returns no cells for a line that does not parse.

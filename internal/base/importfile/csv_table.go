@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-var totalLabels = []string{"total", "totals", "subtotal", "grand total", "sum"}
+var totalLabels = []string{"total", "totals", "subtotal", "grand total", "total result", "sum"}
 
 // csvTable converts the rows below one header.
 type csvTable struct {
@@ -58,10 +58,17 @@ func fitCells(cells, columns []string) ([]string, error) {
 	if len(cells) < len(columns) || hasContent(cells[len(columns):]) {
 		return nil, fmt.Errorf("the row has %d cells, expected %d: %s", len(cells), len(columns), formatColumns(cells))
 	}
-	if slices.EqualFunc(cells[:len(columns)], columns, isNamed) {
+	if hasAllNames(cells, columns) && hasAllNames(columns, cells[:len(columns)]) {
 		return nil, errors.New("the row repeats the header; remove it")
 	}
 	return cells[:len(columns)], nil
+}
+
+// hasAllNames reports whether each of names is in cells, in any order.
+func hasAllNames(cells, names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, name) })
+	})
 }
 
 func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
@@ -95,19 +102,20 @@ func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	if t.headerLine != 0 && (t.options.RowAsJSON || t.options.ValueColumn != "") {
 		t.recordHeaderCandidate(line, cells)
 	}
-	return row, cmp.Or(err, checkKey(row.Key, cells))
+	return row, cmp.Or(err, t.checkKey(row.Key, cells))
 }
 
 // checkKey refuses what is more often a spreadsheet's artefact than a key: the ledger cannot forget it.
-func checkKey(key string, cells []string) error {
+func (t *csvTable) checkKey(key string, cells []string) error {
 	isTotal := slices.ContainsFunc(totalLabels, func(label string) bool { return strings.EqualFold(label, key) })
 	switch {
 	case trimCell(key) != key:
 		return fmt.Errorf("key %.64q starts or ends with white space; --trim-space removes it", key)
 	case strings.ContainsFunc(key, unicode.IsControl):
 		return fmt.Errorf("key %.64q contains a control character; if that is intended, import the row from JSON", key)
-	case isTotal && slices.Contains(cells, ""):
-		return fmt.Errorf("key %q and an empty cell suggest a row of totals; remove it, or import it from JSON", key)
+	// In a column named key, one word with a value is more likely a counter.
+	case isTotal && (slices.Contains(cells, "") || strings.Contains(key, " ") || !isNamed(t.options.getKeyColumn(), "key")):
+		return fmt.Errorf("key %q suggests a row of totals; remove it, or import it from JSON", key)
 	}
 	return nil
 }

@@ -270,6 +270,51 @@ func TestTitleOfOneCellDoesNotSelectTheSeparator(t *testing.T) {
 	require.Len(t, rows, 2)
 }
 
+func TestDecimalCommaIsNotTheSeparator(t *testing.T) {
+	options := Options{Columns: []string{"key", "value"}}
+	_, _, err := formatRows(strings.NewReader("a;24,5;\nb;18,2;\n"), options)
+	require.ErrorContains(t, err, "2 of the separators")
+	_, _, err = formatRows(strings.NewReader("sep=;\na;24,5;x\n"), options)
+	require.ErrorContains(t, err, "0 of the separators")
+	for _, text := range []string{"sep=;\r\na;24,5;\r\n", "sep=;\na;24,5\n", "a,\"24,5\",,\n"} {
+		rows, _, err := formatRows(strings.NewReader(text), options)
+		require.NoError(t, err, text)
+		require.Equal(t, []string{"a=24,5"}, rows, text)
+	}
+}
+
+func TestHeaderInAnotherOrderIsRefused(t *testing.T) {
+	_, _, err := formatRows(strings.NewReader("key,value\na,ship\nValue,Key\nyard,b\n"), Options{})
+	require.ErrorContains(t, err, "line 3: the row repeats the header")
+	rows, _, err := formatRows(strings.NewReader("key,value\nvalue,value\nkey,key\n"), Options{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"value=value", "key=key"}, rows)
+}
+
+func TestRowOfTotalsWithoutAnEmptyCellIsRefused(t *testing.T) {
+	pivot := Options{KeyColumn: "container", ValueColumn: "weight"}
+	for text, options := range map[string]Options{
+		"Container,Weight\na,24\nGrand Total,24\n":  pivot,
+		"Container,Weight\na,24\nTotal Result,24\n": pivot,
+		"Container,Weight\na,24\nTotal,24\n":        pivot,
+		"key,value\na,24\nGrand Total,24\n":         {},
+	} {
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.ErrorContains(t, err, "row of totals", text)
+	}
+	rows, _, err := formatRows(strings.NewReader("key,value\ntotal,24\n"), Options{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"total=24"}, rows)
+}
+
+func TestHeaderMayHaveALineBreakInAnyCell(t *testing.T) {
+	for _, text := range []string{"\"Gross\nweight\",key,value\n24,a,1\n", "Report\r\n\r\n\"Gross\r\nweight\";key;\"Net\r\nweight\";value\r\n24;a;20;1\r\n"} {
+		rows, _, err := formatRows(strings.NewReader(text), Options{ValueColumn: "value"})
+		require.NoError(t, err, text)
+		require.Equal(t, []string{"a=1"}, rows, text)
+	}
+}
+
 func TestKeyColumnNameInOrdinaryRowsIsData(t *testing.T) {
 	var customers strings.Builder
 	for index := range 10 {
