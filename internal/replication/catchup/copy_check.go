@@ -159,7 +159,7 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 	if c.Leaving != nil {
 		if leaving = members[len(staying)]; leaving.err == nil {
 			versions.First = max(leaving.FirstVersion, c.FirstAvailableVersion)
-		} else if leaving.isSilent() && c.IsLeavingConnected {
+		} else if leaving.isSilent() && c.isLeavingRunning(leaving) {
 			versions.First = min(versions.First, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1))
 		} else if leaving.isSilent() {
 			versions.First = c.getFirstHeldVersion(slices.DeleteFunc(slices.Clone(staying), (*memberCopies).isEarlierRelease))
@@ -179,6 +179,11 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 		return nil
 	}
 	return c.checkDetachedChunks(ctx, staying, leaving)
+}
+
+// isLeavingRunning distinguishes a silent leaving member that may have every chunk from a lost disk.
+func (c *CopyCheck) isLeavingRunning(leaving *memberCopies) bool {
+	return errors.Is(leaving.err, errPeerUnavailable) || c.IsLeavingConnected
 }
 
 // CheckArchivedCopies is for versions through AcceptedLossVersion. It requires the archived copy of each chunk through version
@@ -285,7 +290,7 @@ func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopie
 			mayExist = leaving.hasVerified(short.First) || isWellFormed || leaving.hasUnreadable(short.First)
 		} else if leaving != nil {
 			// Only a member that gave no answer at all counts as a lost disk.
-			mayExist = mayExist || c.IsLeavingConnected || !leaving.isSilent() || errors.Is(leaving.err, errPeerUnavailable)
+			mayExist = mayExist || !leaving.isSilent() || c.isLeavingRunning(leaving)
 		}
 		if mayExist && short.copyCount < c.RequiredCount {
 			shortfalls = append(shortfalls, short)

@@ -228,3 +228,17 @@ func TestSilentConnectedMemberMayHaveWhatTheOthersPruned(t *testing.T) {
 	removal.AcceptedLossVersion = f.sealed[3].LastVersion
 	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
 }
+
+func TestUnavailableMemberMayHaveWhatTheOthersPruned(t *testing.T) {
+	f := newCopyFixture(t)
+	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
+	removal := CopyCheck{Members: f.holders[:1], RequiredCount: 1, FirstAvailableVersion: 1}
+	removal.Leaving = startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	var archiveErr error
+	removal.VerifyArchive = func(context.Context, chunkstore.VersionRange) error { return archiveErr }
+	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+	archiveErr = ledger.ErrCorrupt
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the pruned chunks are not checked")
+}

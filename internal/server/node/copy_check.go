@@ -18,6 +18,8 @@ const (
 	// A removal repeats a failed check, since a member may be about to receive the newest chunk.
 	maxRemovalCheckCount = 3
 	removalCheckDelay    = 200 * time.Millisecond
+	// No repetition starts after removalRepeatTimeout. A check waits 2 s for a silent member, and a client's attempt ends after 5 s by default.
+	removalRepeatTimeout = 3 * time.Second
 	// removalCheckPercent of a request's timeout leaves the rest for the refusal to arrive.
 	removalCheckPercent = 75
 	// removalResumeTimeout is how long after a failed check its repetition may use its archive reads.
@@ -95,11 +97,11 @@ func (n *Node) checkRemoval(ctx context.Context, current *instance, members *led
 		}()
 	}
 	last := current.replica.GetChunks().GetLastSealedVersion()
-	for checkCount := 1; ; checkCount++ {
+	for checkCount, startedAt := 1, time.Now(); ; checkCount++ {
 		check.IsLeavingConnected = n.isConnectedToAnyMember(ctx, removedID)
 		if err = check.CheckVersions(ctx, last); err == nil {
 			return nil
-		} else if checkCount == maxRemovalCheckCount || !timing.SleepContext(ctx, removalCheckDelay) {
+		} else if checkCount == maxRemovalCheckCount || time.Since(startedAt) >= removalRepeatTimeout || !timing.SleepContext(ctx, removalCheckDelay) {
 			break
 		}
 	}

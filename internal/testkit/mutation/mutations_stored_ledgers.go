@@ -50,7 +50,7 @@ func init() {
 		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "may be intact")
 	register("last-file-holder-unavailable", "replication/catchup/copy_check.go", "errors.Is(leaving.err, errPeerUnavailable)", "false",
 		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "counts as a lost disk")
-	register("last-file-holder-slow-beside-pruned", "replication/catchup/copy_check.go", "&& c.IsLeavingConnected", "&& false",
+	register("last-file-holder-slow-beside-pruned", "replication/catchup/copy_check.go", "&& c.isLeavingRunning(leaving)", "&& false",
 		catchupPackage, "TestSilentConnectedMemberMayHaveWhatTheOthersPruned", "the pruned chunks are not checked")
 	register("last-file-holder-slow", "replication/catchup/copy_check.go", "|| c.IsLeavingConnected", "",
 		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "a slow member")
