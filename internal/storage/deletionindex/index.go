@@ -150,6 +150,10 @@ func (x *Index) FindDelete(ctx context.Context, key []byte, first, last ledger.V
 	case err != nil:
 		return 0, fmt.Errorf("%w: %s", cluster.ErrIndexUnavailable, err.Error())
 	case version == 0 && first < current.FirstVersion:
+		// The manifest may precede a restore with more records, or the withdrawal of an accepted loss.
+		if available := x.getFirstAvailableVersion(); available < current.FirstVersion {
+			return 0, fmt.Errorf("%w: it starts at version %d, and has yet to be rebuilt from version %d", cluster.ErrIndexUnavailable, current.FirstVersion, available)
+		}
 		return 0, fmt.Errorf("%w: the key may have been deleted before version %d, and the ledger lacks those records", cluster.ErrHistoryUnavailable, current.FirstVersion)
 	default:
 		return version, nil

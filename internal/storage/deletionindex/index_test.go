@@ -162,6 +162,27 @@ func TestLookupBeforeTheAvailableRecordsFails(t *testing.T) {
 	require.ErrorIs(t, err, cluster.ErrHistoryUnavailable)
 }
 
+func TestManifestThatStartsAfterAvailableRecordsReportsNoLoss(t *testing.T) {
+	for name, omitRecords := range map[string]func(*Options){
+		"restore without history": func(options *Options) { options.HistoryStart = 100 },
+		"accepted loss":           func(options *Options) { options.AcceptedLossVersion = 99 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, x, _ := buildIndex(t, rand.New(rand.NewPCG(10, 0)))
+			completeOptions := x.options
+			omitRecords(&x.options)
+			stop := startMaintainer(t, x)
+			waitUntil(t, "the index starts at version 100", func() bool { return x.committed.Load().FirstVersion == 100 })
+			waitUntilIdle(t, x)
+			stop()
+			_, err := x.FindDelete(t.Context(), []byte("absent"), 1, 1000)
+			require.ErrorIs(t, err, cluster.ErrHistoryUnavailable)
+			_, err = New(completeOptions).FindDelete(t.Context(), []byte("absent"), 1, 1000)
+			require.ErrorIs(t, err, cluster.ErrIndexUnavailable, "available records are reported as lost")
+		})
+	}
+}
+
 func TestIndexIsRebuiltOnceAnAcceptedLossIsWithdrawn(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 0))
 	c, x, _ := buildIndex(t, random)

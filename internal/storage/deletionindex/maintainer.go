@@ -126,8 +126,8 @@ func (m *maintainer) startDueWork(ctx context.Context) error {
 }
 
 // getLostVersion ignores an AcceptedLossVersion beyond the ledger, for which the archive raises an alarm.
-func (m *maintainer) getLostVersion() ledger.Version {
-	if lost := m.options.AcceptedLossVersion; lost <= m.options.Replica.GetPosition().LastID.Version {
+func (x *Index) getLostVersion() ledger.Version {
+	if lost := x.options.AcceptedLossVersion; lost <= x.options.Replica.GetPosition().LastID.Version {
 		return lost
 	}
 	return 0
@@ -139,8 +139,8 @@ func (m *maintainer) needsRestart(current *manifest) bool {
 }
 
 // getFirstAvailableVersion falls again if an accepted loss is withdrawn.
-func (m *maintainer) getFirstAvailableVersion() ledger.Version {
-	return max(m.options.HistoryStart, m.getLostVersion()+1)
+func (x *Index) getFirstAvailableVersion() ledger.Version {
+	return max(x.options.HistoryStart, x.getLostVersion()+1)
 }
 
 // advanceTarget sets a new target after TombstoneLimit deletes. Each further voter
