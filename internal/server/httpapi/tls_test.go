@@ -241,3 +241,7 @@ func BenchmarkHandshake(b *testing.B) {
 		})
 	}
 }
+
+func (idleLedger) GetFirstLocalVersion() ledger.Version {
+	return 1
+}

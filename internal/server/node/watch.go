@@ -45,6 +45,14 @@ func (s *ledgerService) ReadFrames(first ledger.Version, maxBytes int) (frames [
 	return frames, err
 }
 
+// GetFirstLocalVersion implements watch.Source. It returns 0 while no replica is open, when every read fails at once.
+func (s *ledgerService) GetFirstLocalVersion() ledger.Version {
+	if current := s.node.instance.Load(); current != nil {
+		return current.replica.GetChunks().GetFirstLocalVersion()
+	}
+	return 0
+}
+
 // WaitForVersion implements watch.Source.
 func (s *ledgerService) WaitForVersion(version ledger.Version, deadline time.Time) error {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)

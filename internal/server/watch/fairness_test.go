@@ -73,3 +73,51 @@ func TestNewReplaysStarveNoWatcher(t *testing.T) {
 		require.Equal(t, ledger.Version(recordCount), w.position.Version)
 	}
 }
+
+// prunedSource blocks the reads before firstLocalVersion until archiveResumed is closed.
+type prunedSource struct {
+	*memorySource
+	firstLocalVersion ledger.Version
+	archiveResumed    chan struct{}
+}
+
+func (s prunedSource) GetFirstLocalVersion() ledger.Version {
+	return s.firstLocalVersion
+}
+
+func (s prunedSource) ReadFrames(first ledger.Version, maxBytes int) ([]byte, error) {
+	if first < s.firstLocalVersion {
+		<-s.archiveResumed
+	}
+	return s.memorySource.ReadFrames(first, maxBytes)
+}
+
+func TestHungArchiveDelaysNoWatcherOfLocalRecords(t *testing.T) {
+	const recordCount, firstLocalVersion = 100, 50
+	for _, recentVersions := range []ledger.Version{10, recordCount} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Second)
+			hub, source := newTestHub(recordCount, func(limits *Limits) { limits.RecentVersions, limits.ReadBytes = recentVersions, 1 })
+			archiveResumed := make(chan struct{})
+			hub.source = prunedSource{source, firstLocalVersion, archiveResumed}
+			watchers := map[int]*Watcher{}
+			for _, after := range []int{firstLocalVersion - 2, 1, firstLocalVersion - 1, recordCount - 1} {
+				w, err := hub.AddWatcher(nil, getID(after), recordCount)
+				require.NoError(t, err)
+				defer w.Close(ErrClosed)
+				watchers[after] = w
+				time.Sleep(time.Second)
+			}
+			hub.mutex.Lock()
+			localPositions := []ledger.TransactionID{watchers[firstLocalVersion-1].position, watchers[recordCount-1].position}
+			hub.mutex.Unlock()
+			close(archiveResumed)
+			require.Equal(t, []ledger.TransactionID{getID(recordCount), getID(recordCount)}, localPositions, "a local watcher waits for the archive")
+			for after, w := range watchers {
+				events, err := receiveThrough(w, recordCount)
+				require.NoError(t, err)
+				require.Equal(t, source.listEvents("", after), events)
+			}
+		})
+	}
+}

@@ -1,10 +1,10 @@
 // Package watch delivers committed transactions to watchers of key prefixes, as
 // server-sent events.
 //
-// Each watcher has a position in the ledger. Three readers read batches of
+// Each watcher has a position in the ledger. Four readers read batches of
 // records from the chunks, decode each batch once, and deliver it to every
 // watcher whose position is inside it. The live reader follows the end of the
-// ledger; the other two serve the watchers that are behind it.
+// ledger; the other three serve the watchers that are behind it.
 //
 // Invariants:
 //   - A watcher's position advances only together with queueing every event up
@@ -35,6 +35,8 @@ type Source interface {
 	// ReadFrames returns the frames from version first that fit in maxBytes:
 	// at least one, unless first is past the end.
 	ReadFrames(first ledger.Version, maxBytes int) ([]byte, error)
+	// GetFirstLocalVersion returns the first version that ReadFrames reads without the archive or a peer. It does not block.
+	GetFirstLocalVersion() ledger.Version
 	// WaitForVersion returns nil once the ledger holds version, and cluster.ErrTimeout at the deadline.
 	WaitForVersion(version ledger.Version, deadline time.Time) error
 	// ConfirmCurrent returns nil once the ledger holds all that the cluster had committed at the call.
@@ -104,6 +106,7 @@ func (h *Hub) AddWatcher(prefix []byte, after ledger.TransactionID, lastVersion 
 	if h.readers == nil {
 		h.readers = startReaders(h, lastVersion)
 	}
+	h.readers.firstLocalVersion = h.source.GetFirstLocalVersion()
 	h.readers.wakeForWatcherLocked(w)
 	return w, nil
 }
@@ -182,6 +185,7 @@ func (h *Hub) releaseBytesLocked(w *Watcher, sizeBytes, bufferCount int) {
 	if wasExhausted && !h.isExhaustedLocked() {
 		h.readers.recent.wake()
 		h.readers.old.wake()
+		h.readers.remote.wake()
 	}
 	h.readers.wakeForWatcherLocked(w)
 }

@@ -70,6 +70,10 @@ func (s *memorySource) ReadFrames(first ledger.Version, maxBytes int) (frames []
 	return frames, nil
 }
 
+func (*memorySource) GetFirstLocalVersion() ledger.Version {
+	return 1
+}
+
 func (s *memorySource) WaitForVersion(version ledger.Version, deadline time.Time) error {
 	for s.getLastVersion() < version {
 		if time.Now().After(deadline) {

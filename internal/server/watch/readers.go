@@ -26,9 +26,9 @@ type readerGroup struct {
 	hub  *Hub
 	ctx  context.Context
 	stop context.CancelFunc
-	// Old chunks may be in an archive. Separate readers keep those reads from
-	// delaying a watcher that has just reconnected.
-	recent, old catchUpReader
+	// Separate readers keep a long replay from delaying a watcher that has just reconnected.
+	// Only remote waits for the archive or a peer, so one that hangs delays no watcher of local records.
+	recent, old, remote catchUpReader
 
 	// livePaidAt is when the budget has covered the last charge of the live reader, which owns it.
 	livePaidAt time.Time
@@ -36,6 +36,8 @@ type readerGroup struct {
 	// Guarded by hub.mutex.
 	liveVersion ledger.Version
 	turnCount   uint64
+	// firstLocalVersion is a copy of the source's, so that it is constant while a reader selects a batch.
+	firstLocalVersion ledger.Version
 }
 
 type catchUpReader struct {
@@ -51,11 +53,12 @@ func (r *catchUpReader) wake() {
 
 func startReaders(hub *Hub, liveVersion ledger.Version) *readerGroup {
 	g := &readerGroup{hub: hub, liveVersion: liveVersion}
-	g.recent.signal, g.old.signal = make(chan struct{}, 1), make(chan struct{}, 1)
+	g.recent.signal, g.old.signal, g.remote.signal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	go g.followLedger(liveVersion)
 	go g.serveLaggingWatchers(&g.recent)
 	go g.serveLaggingWatchers(&g.old)
+	go g.serveLaggingWatchers(&g.remote)
 	go g.reportProgress()
 	return g
 }
@@ -112,6 +115,8 @@ func (g *readerGroup) getReaderLocked(w *Watcher) *catchUpReader {
 	switch {
 	case w.position.Version >= g.liveVersion || !g.hub.hasCapacityLocked(w):
 		return nil
+	case w.position.Version+1 < g.firstLocalVersion:
+		return &g.remote
 	case g.liveVersion-w.position.Version <= g.hub.limits.RecentVersions:
 		return &g.recent
 	default:
@@ -149,6 +154,7 @@ func (g *readerGroup) serveLaggingWatchers(reader *catchUpReader) {
 // behind its own. Watchers that reconnect together thus converge on one scan;
 // a scan for each would be slower than the ledger grows.
 func (g *readerGroup) selectFirstVersionLocked(reader *catchUpReader) ledger.Version {
+	g.firstLocalVersion = g.hub.source.GetFirstLocalVersion()
 	var next *Watcher
 	for _, w := range g.hub.watchers {
 		switch owner := g.getReaderLocked(w); {
