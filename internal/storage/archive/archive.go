@@ -27,6 +27,7 @@ import (
 	"regexp"
 	"sync/atomic"
 
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -41,7 +42,7 @@ const (
 )
 
 // ErrDamaged reports a reachable archive that lacks an object, or holds other bytes than it should.
-var ErrDamaged = errors.New("archive is damaged")
+var ErrDamaged = chunkstore.ErrArchiveDamaged
 
 // errUnsupportedFormat is not damage: a later release may have written the object.
 var errUnsupportedFormat = errors.New("unsupported format")

@@ -13,6 +13,12 @@ import (
 // matches cluster.ErrUnavailable, and never counts as local damage.
 var ErrArchiveUnavailable = fmt.Errorf("%w: the records are not on this node, and the archive or a peer did not supply them", cluster.ErrUnavailable)
 
+// ErrArchiveDamaged is how an Archive reports that it is reachable, and lacks an object or holds other bytes. A Store never returns it.
+var ErrArchiveDamaged = errors.New("archive is damaged")
+
+// ErrArchivedChunkDamaged is an ErrArchiveUnavailable that is no outage, so other chunks may be readable.
+var ErrArchivedChunkDamaged = fmt.Errorf("%w", ErrArchiveUnavailable)
+
 // Archive supplies the pruned chunks. It is called without locks.
 type Archive interface {
 	// OpenChunk returns the sealed chunk that holds version. Neither its name nor its content is trusted.
@@ -51,6 +57,9 @@ func (archivedFile) Close() error {
 }
 
 func newArchiveError(cause error) error {
+	if errors.Is(cause, ErrArchiveDamaged) || isDamage(cause) {
+		return fmt.Errorf("%w: %s", ErrArchivedChunkDamaged, cause.Error())
+	}
 	return fmt.Errorf("%w: %s", ErrArchiveUnavailable, cause.Error())
 }
 

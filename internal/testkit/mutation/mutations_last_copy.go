@@ -62,6 +62,14 @@ func init() {
 		replaceText("storage/archive/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""))
 	register("trust-one-attestation", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "one member's word",
 		replaceText("storage/archive/attested_chunk.go", "voterCount >= cluster.GetMajority(len(members.GetVoterIDs()))", "voterCount >= cluster.GetMajority(1)"))
+	register("stale-manifest-reports-a-loss", "./internal/storage/deletionindex", "TestManifestThatStartsAfterAvailableRecordsReportsNoLoss", "reported as lost",
+		replaceText("storage/deletionindex/index.go", "available < current.FirstVersion", "false"))
+	register("replay-shares-the-local-reader", "./internal/server/watch", "TestHungArchiveDelaysNoWatcherOfLocalRecords", "waits for the archive",
+		replaceText("server/watch/readers.go", "w.position.Version+1 < g.firstLocalVersion:", "false:"))
+	register("time-search-ends-at-damage", "./internal/server/history", "TestTimeSearchNeedsOnlyTheRecordsOnBothSidesOfTheTime", "is intact",
+		replaceText("server/history/time_search.go", "if errors.Is(err, chunkstore.", "if false && errors.Is(err, chunkstore."))
+	register("time-search-guesses-in-a-lost-chunk", "./internal/server/history", "TestTimeSearchNeedsOnlyTheRecordsOnBothSidesOfTheTime", "is a guess",
+		replaceText("server/history/time_search.go", "return ledger.TransactionID{}, damageErr", "return found, errors.Unwrap(errors.Join(damageErr))"))
 	register("keep-a-withdrawn-loss", "./internal/storage/deletionindex", "TestIndexIsRebuiltOnceAnAcceptedLossIsWithdrawn", "stay unindexed",
 		replaceText("storage/deletionindex/maintainer.go", "current.FirstVersion != m.getFirstAvailableVersion()", "current.FirstVersion < m.getFirstAvailableVersion()"))
 	register("reuse-before-the-unlink-is-synced", "./internal/base/trash", "TestFileIsReusedOnlyAfterTheRemovalOfEachLinkIsDurable", "can bring back the other link",
