@@ -1,9 +1,11 @@
 package tests
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -267,4 +269,85 @@ func TestConformanceOfATokenOnARelayingNodeOfAnEarlierRelease(t *testing.T) {
 		d.putValue("key", nil)
 		require.Equal(t, "gate", <-principalHeaders, "header Ledger-Principal after the upgrade")
 	})
+}
+
+func TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		options := cluster.GetClientOptions()
+		admin, proxy := connectToCluster(t, options), newReverseProxy(t, options)
+		for name, entryCount := range map[string]int{"commit": 0, "entry": 1, "batch": 3} {
+			token, executed, resumed := strings.Repeat(name, 8), make(chan struct{}), make(chan struct{})
+			addTokenPrincipal(ctx, t, options, name, token)
+			var hasRepeated atomic.Bool
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.ContentLength > 0 && !hasRepeated.Swap(true) {
+					body, err := io.ReadAll(request.Body)
+					assert.NoError(t, err)
+					request.Body = io.NopCloser(bytes.NewReader(body))
+					proxy.ServeHTTP(httptest.NewRecorder(), request)
+					close(executed)
+					select {
+					case <-resumed:
+					case <-t.Context().Done():
+					}
+					request.Body = io.NopCloser(bytes.NewReader(body))
+				}
+				proxy.ServeHTTP(writer, request)
+			}))
+			t.Cleanup(server.Close)
+			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, token), Endpoints: []string{server.URL}, AttemptTimeoutSeconds: 3600})
+			increment := formatEntry(`{"writes":[{"key":%q,"add":1}]}`, name)
+			if entryCount == 0 {
+				d.sendCommand(newCommit(increment))
+			} else {
+				d.openOutbox(t.TempDir())
+				d.appendEntries(append(slices.Repeat([]conformance.Entry{newPutEntry("other", nil)}, entryCount-1), increment)...)
+				d.sendCommand(flushCommand)
+			}
+			select {
+			case <-executed:
+			case <-ctx.Done():
+				require.FailNow(t, "no write reached the node", name)
+			}
+			runCommand(ctx, t, "principal", "revoke", name, "--credentials", cluster.AdminDirectory)
+			addTokenPrincipal(ctx, t, options, name+"-2", token)
+			close(resumed)
+
+			completion := d.readMessage()
+			item, err := admin.Get(ctx, name)
+			require.NoError(t, err)
+			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
+			require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
+		}
+	})
+}
+
+func TestPrincipalMismatchSearchesOnlyAFormerHolderOfTheCredential(t *testing.T) {
+	ctx := t.Context()
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	options, token, otherToken := cluster.GetClientOptions(), strings.Repeat("token", 8), strings.Repeat("other", 8)
+	proxy := newReverseProxy(t, options)
+	// sendWrite returns the body of the response to a write that names the principal "former".
+	sendWrite := func(token, path string, number int) string {
+		body := fmt.Sprintf(`{"client_id":"gate","request_number":%d,"writes":[{"key":"key","value":""}]}`+"\n", number)
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, path, strings.NewReader(body))
+		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Ledger-Principal": {"former"}, "Content-Type": {"application/json"}}
+		if path == "/v1/kv/key" {
+			request.Method, request.Header["Ledger-Client-Id"], request.Header["Ledger-Request-Number"] = http.MethodPut, []string{"gate"}, []string{fmt.Sprint(number)}
+		}
+		response := httptest.NewRecorder()
+		proxy.ServeHTTP(response, request)
+		return response.Body.String()
+	}
+	addTokenPrincipal(ctx, t, options, "former", token)
+	addTokenPrincipal(ctx, t, options, "other", otherToken)
+	require.Contains(t, sendWrite(token, "/v1/transactions", 1), "committed")
+	runCommand(ctx, t, "principal", "revoke", "former", "--credentials", cluster.AdminDirectory)
+	addTokenPrincipal(ctx, t, options, "current", token)
+	for _, path := range []string{"/v1/transactions", "/v1/transactions/stream", "/v1/kv/key"} {
+		require.Contains(t, sendWrite(token, path, 1), `"outcome":"unknown"`, "executed request at %s", path)
+		require.Contains(t, sendWrite(token, path, 2), `"outcome":"not_submitted"`, "new request at %s", path)
+		require.Contains(t, sendWrite(otherToken, path, 1), `"outcome":"not_submitted"`, "credential of an unrelated principal at %s", path)
+	}
 }

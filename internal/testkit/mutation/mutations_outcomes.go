@@ -55,6 +55,12 @@ func init() {
 		"client/principal_binding.go", " && p.activeCount == 0", "")
 	register("submitted-batch-changes-principal", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "outbox",
 		"client/outbox_send.go", "o.isBatchUnsent = o.isBatchUnsent && decidedCount == 0 && GetOutcome(err) == OutcomeNotSubmitted", "")
+	register("repeated-delivery-is-not-submitted", "./tests", "TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal", "Not equal",
+		"internal/server/service/earlier_delivery.go", "findRecordedState(states) >= 0", "len(states) < 0")
+	register("mismatch-discloses-request-ids", "./tests", "TestPrincipalMismatchSearchesOnlyAFormerHolderOfTheCredential", "unrelated principal",
+		"internal/server/service/earlier_delivery.go", "else if !wasHolder {", "else if !wasHolder && false {")
+	register("claimed-request-is-not-submitted", "./internal/server/service", "TestFailureAfterAClaimHasAnUnknownOutcome", "ClaimsIDs=true",
+		"internal/server/service/writes.go", "if call.mayHoldClaim &&", "if false &&")
 	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
 		"client/request_scope.go", "!c.options.hasCredential()", "!c.options.reloadsCertificate()")
 	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",
