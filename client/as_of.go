@@ -12,14 +12,21 @@ const asOfRequestKeyCount = 1000
 // It takes any number of keys, because all its requests read that one version.
 func (c *Client) GetManyAsOf(ctx context.Context, keys []string, id TransactionID) (Page, error) {
 	result := Page{ReadAt: id}
-	for start := 0; start == 0 || start < len(keys); start += asOfRequestKeyCount {
-		page, failure := c.readKeys(ctx, keys[start:min(start+asOfRequestKeyCount, len(keys))], "?as_of="+id.String(), classBulk, nil)
+	for keyCount := asOfRequestKeyCount; ; {
+		keyCount = min(keyCount, len(keys))
+		page, failure := c.readKeys(ctx, keys[:keyCount], "?as_of="+id.String(), classBulk, nil)
+		if failure != nil && failure.Code == ErrTooLarge && keyCount > 1 {
+			keyCount /= 2
+			continue
+		}
 		if failure = cmp.Or(failure, checkReadAt(page.ReadAt, id)); failure != nil {
 			return Page{}, failure
 		}
 		result.Items = append(result.Items, page.Items...)
+		if keys = keys[keyCount:]; len(keys) == 0 {
+			return result, nil
+		}
 	}
-	return result, nil
 }
 
 func checkReadAt(readAt, asOf TransactionID) *Error {

@@ -110,6 +110,7 @@ func (c *Client) ListPrincipals(ctx context.Context) ([]Principal, error) {
 	byName := map[string]Principal{}
 	// Invariant: byName has the current record of each managed principal that has not changed after changedAfter.
 	var changedAfter TransactionID
+	var previous map[string]Principal
 	for supportsChanges := true; ; {
 		first, isOneVersion, failure := c.mergePrincipalPages(ctx, changedAfter, byName)
 		switch {
@@ -117,15 +118,16 @@ func (c *Client) ListPrincipals(ctx context.Context) ([]Principal, error) {
 			supportsChanges = false
 		case failure != nil:
 			return nil, failure
-		case isOneVersion && (changedAfter.IsZero() || len(byName) == first.ManagedCount):
+		// If two successive lists are equal, no listed principal changed between them.
+		case isOneVersion && (changedAfter.IsZero() || len(byName) == first.ManagedCount),
+			changedAfter.IsZero() && maps.EqualFunc(previous, byName, func(a, b Principal) bool { return a.TransactionID == b.TransactionID }):
 			return slices.SortedFunc(maps.Values(byName), func(a, b Principal) int { return strings.Compare(a.Name, b.Name) }), nil
-		case !isOneVersion && supportsChanges && !first.ChangedAt.IsZero():
-			changedAfter = first.ChangedAt
+		case !isOneVersion && supportsChanges && !first.getLastChange().IsZero():
+			changedAfter = first.getLastChange()
 			continue
 		}
 		// No node lists changes, or byName has a principal that the caller no longer manages.
-		clear(byName)
-		changedAfter = TransactionID{}
+		previous, byName, changedAfter = byName, map[string]Principal{}, TransactionID{}
 	}
 }
 
@@ -134,6 +136,17 @@ type principalPage struct {
 	HasMore      bool          `json:"has_more"`
 	ChangedAt    TransactionID `json:"changed_at"`
 	ManagedCount int           `json:"managed_count"`
+}
+
+// getLastChange returns ChangedAt. Release 0.1.0 omits that, and the result is then the last change of Items, which is no later.
+func (p *principalPage) getLastChange() TransactionID {
+	lastChange := p.ChangedAt
+	for _, principal := range p.Items {
+		if p.ChangedAt.IsZero() && principal.TransactionID.Version > lastChange.Version {
+			lastChange = principal.TransactionID
+		}
+	}
+	return lastChange
 }
 
 // mergePrincipalPages adds every page to byName, and returns the first. A zero changedAfter selects all principals.
@@ -149,8 +162,9 @@ func (c *Client) mergePrincipalPages(ctx context.Context, changedAfter Transacti
 		}
 		if startAfter == "" {
 			first, isOneVersion = page, true
+		} else if page.ChangedAt.IsZero() || page.ChangedAt != first.ChangedAt {
+			isOneVersion = false
 		}
-		isOneVersion = isOneVersion && page.ChangedAt == first.ChangedAt
 		for _, principal := range page.Items {
 			byName[principal.Name], startAfter = principal, principal.Name
 		}

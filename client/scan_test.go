@@ -76,6 +76,39 @@ func TestListPrincipalsReturnsOneVersionAfterAChange(t *testing.T) {
 	}
 }
 
+func TestListPrincipalsConfirmsPagesWithoutAVersion(t *testing.T) {
+	const changesQuery, a, b, c = "changed_after=2.7&start_after=", `{"name":"a","transaction_id":"2.8"}`, `{"name":"b","transaction_id":"2.7"}`, `{"name":"c","transaction_id":"2.9"}`
+	mixedPages := [][2]string{{"10000&start_after=", `{"items":[` + b + `],"has_more":true}`}, {"10000&start_after=b", `{"items":[` + c + `]}`}}
+	stablePages := [][2]string{{"10000&start_after=", `{"items":[` + a + `,` + b + `],"has_more":true}`}, mixedPages[1]}
+	for name, exchanges := range map[string][][2]string{
+		"one page":             {{"10000&start_after=", `{"items":[` + a + `,` + b + `,` + c + `]}`}},
+		"a node lists changes": slices.Concat(mixedPages, [][2]string{{changesQuery, `{"items":[` + a + `,` + c + `],"changed_at":"2.9","managed_count":3}`}}),
+		"no node lists changes": slices.Concat(mixedPages, [][2]string{{changesQuery, `{"error":{"code":"invalid_request","message":"unknown query parameter"}}`}},
+			[][2]string{{"10000&start_after=", `{"items":[{"name":"a","transaction_id":"2.6"},` + b + `],"has_more":true}`}, mixedPages[1]}, stablePages, stablePages),
+	} {
+		principals, err := newScriptedClient(t, exchanges...).ListPrincipals(t.Context())
+		require.NoError(t, err, name)
+		require.Equal(t, []Principal{
+			{Name: "a", TransactionID: TransactionID{Term: 2, Version: 8}},
+			{Name: "b", TransactionID: TransactionID{Term: 2, Version: 7}},
+			{Name: "c", TransactionID: TransactionID{Term: 2, Version: 9}},
+		}, principals, name)
+	}
+}
+
+func TestGetManyAsOfDividesKeysWhoseValuesAreTooLarge(t *testing.T) {
+	tooLarge := respondWith(http.StatusRequestEntityTooLarge, formatFailure(ErrTooLarge, OutcomeRefused))
+	found := respondWith(http.StatusOK, `{"items":[{"key":"a"}],"read_at":"2.7"}`)
+	node := startMockNode(t, respondInSequence(tooLarge, found, tooLarge, found, found, tooLarge))
+	_, err := newMockClient(t, Options{}, node).GetManyAsOf(t.Context(), strings.Split("abcde", ""), TransactionID{Term: 2, Version: 7})
+	require.ErrorIs(t, err, ErrTooLarge, "one key cannot be divided")
+	expected := []string{`["a","b","c","d","e"]`, `["a","b"]`, `["c","d"]`, `["c"]`, `["d"]`, `["e"]`}
+	require.Len(t, node.getRequests(), len(expected))
+	for index, request := range node.getRequests() {
+		require.Contains(t, request, expected[index])
+	}
+}
+
 func TestReadAsOfSkipsNodesThatLackTheParameter(t *testing.T) {
 	refuseAsOf := func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(http.StatusBadRequest)
