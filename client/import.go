@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -153,6 +154,9 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 		if batch, r.pending, err = spool.readBatch(); err != nil {
 			return err
 		}
+		if batch = r.skipExecutedRows(ctx, stream, batch); len(batch) == 0 {
+			continue
+		}
 		stream.findExecutedRows(ctx, batch)
 		if _, result := stream.executeBatch(ctx, batch); result.failure != nil && r.failure == nil {
 			result.failure.Outcome = ""
@@ -170,22 +174,56 @@ func (s *Stream) findExecutedRows(ctx context.Context, batch []streamEntry) {
 		return
 	}
 	deadline := s.client.getDeadline(ctx)
-	isNew := func(index int) bool {
-		var body struct {
-			HasExecuted bool `json:"request_executed"`
-		}
-		r := request{target: whoamiPath, principalName: s.matching.principalName, class: classLinearizableRead, deadline: deadline, matching: s.matching}
-		r.matching.soughtNumber = assigned[index].requestID.Number
-		result := s.client.executeRequest(ctx, r)
-		return result.failure != nil || decodeBody(result.body, &body) != nil || !body.HasExecuted
-	}
-	executedCount := len(assigned)
-	if isNew(executedCount - 1) {
-		executedCount = sort.Search(executedCount-1, isNew)
-	}
-	if executedCount > 0 {
+	if executedCount := s.countExecutedRows(ctx, deadline, assigned); executedCount > 0 {
 		s.executedNumber = assigned[executedCount-1].requestID.Number
 	}
+}
+
+// countExecutedRows returns a lower bound for the executed rows, which are a prefix of assigned.
+func (s *Stream) countExecutedRows(ctx context.Context, deadline time.Time, assigned []streamEntry) int {
+	isNew := func(index int) bool { return !s.isRowExecuted(ctx, deadline, assigned[index]) }
+	if isNew(len(assigned) - 1) {
+		return sort.Search(len(assigned)-1, isNew)
+	}
+	return len(assigned)
+}
+
+// isRowExecuted reports false if the lookup fails.
+func (s *Stream) isRowExecuted(ctx context.Context, deadline time.Time, entry streamEntry) bool {
+	var body struct {
+		ReadAt      TransactionID `json:"read_at"`
+		HasExecuted bool          `json:"request_executed"`
+	}
+	r := request{target: whoamiPath, principalName: s.matching.principalName, class: classLinearizableRead, deadline: deadline, matching: s.matching}
+	r.matching.soughtNumber = entry.requestID.Number
+	result := s.client.executeRequest(ctx, r)
+	if result.failure != nil || decodeBody(result.body, &body) != nil || !body.HasExecuted {
+		return false
+	}
+	s.client.AdvanceSessionToken(body.ReadAt)
+	return true
+}
+
+// skipExecutedRows counts the leading rows without traits that an earlier call executed, and returns the rest of batch.
+// A context's deadline is not renewed, so on a slow link every call would otherwise end while it sends those rows again.
+func (r *importRun) skipExecutedRows(ctx context.Context, stream *Stream, batch []streamEntry) []streamEntry {
+	deadline, hasDeadline := ctx.Deadline()
+	candidateCount, sizeBytes := 0, 0
+	for ; candidateCount < len(batch) && r.pending[candidateCount].traits == 0; candidateCount++ {
+		sizeBytes += len(batch[candidateCount].line)
+	}
+	if !hasDeadline || r.result.CommittedCount > 0 || sizeBytes <= minLinkLimitBytes {
+		return batch
+	}
+	// The lookups leave most of the time to the rows.
+	deadline = time.Now().Add(time.Until(deadline) / 4)
+	if !stream.isRowExecuted(ctx, deadline, batch[0]) {
+		return batch
+	}
+	skippedCount := max(1, stream.countExecutedRows(ctx, deadline, batch[:candidateCount]))
+	r.result.SkippedCount += skippedCount
+	r.pending = r.pending[skippedCount:]
+	return batch[skippedCount:]
 }
 
 // countResult returns an error if the row was not executed and could still be. The node

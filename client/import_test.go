@@ -1,9 +1,14 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -70,4 +75,38 @@ func TestImportSkipsExportedPrincipalChanges(t *testing.T) {
 		rows = append(rows, row)
 	}
 	require.Equal(t, []ImportRow{{Line: 2, Transaction: Transaction{Writes: []Write{{Key: "system_key", Value: []byte("1")}}}}}, rows)
+}
+
+func TestImportUnderADeadlineOmitsExecutedRows(t *testing.T) {
+	const rowCount = 10
+	for _, row := range []struct {
+		executedCount, conditionNumber, expectedSentCount int
+	}{{0, 0, 10}, {1, 0, 9}, {6, 0, 4}, {10, 0, 0}, {6, 4, 7}, {6, 1, 10}} {
+		var sentCount atomic.Int64
+		var node *mockNode
+		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == whoamiPath {
+				number, err := strconv.Atoi(request.Header.Get(headerFindRequest))
+				fmt.Fprintf(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.7","request_executed":%t}`, err == nil && number <= row.executedCount)
+				return
+			}
+			requests := node.getRequests()
+			sentCount.Store(int64(strings.Count(requests[len(requests)-1], "\n")))
+			fmt.Fprint(writer, strings.Repeat(`{"status":"committed","transaction_id":"2.8"}`+"\n", int(sentCount.Load())))
+		})
+		var input strings.Builder
+		for number := 1; number <= rowCount; number++ {
+			conditions := ""
+			if number == row.conditionNumber {
+				conditions = `"conditions":[{"key":"a","transaction_id":"2.3"}],`
+			}
+			fmt.Fprintf(&input, `{%s"writes":[{"key":"%d","value":"%s"}]}`, conditions, number, strings.Repeat("v", minLinkLimitBytes))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		result, err := newMockClient(t, Options{}, node).Import(ctx, strings.NewReader(input.String()), ImportOptions{})
+		cancel()
+		require.NoError(t, err)
+		require.Equal(t, []int{row.expectedSentCount, row.expectedSentCount, rowCount - row.expectedSentCount},
+			[]int{int(sentCount.Load()), result.CommittedCount, result.SkippedCount}, "sent, committed and skipped rows of %+v", row)
+	}
 }

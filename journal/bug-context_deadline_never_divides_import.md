@@ -1,13 +1,14 @@
-# A context's deadline never divides the batch of a stream or an import (still open)
+# An import under a context's deadline sent its executed rows in every run
 
 Case `context_deadline_never_divides_import`. A model noted it as a limit of the [fix for outboxes](bug-context_deadline_never_divides_batch.md).
 
-**How it shows.** An import of 1 MB over 1 Mbit/s, under a deadline of 5 s, reports no finished row in any of three processes. With `Options.Timeout` of 5 s instead, the first one finishes.
+**How it showed.** An import of 1 MB over 1 Mbit/s, under a deadline of 5 s, reported no finished row in any of three processes. With `Options.Timeout` of 5 s instead, the first one finishes.
 
-**Cause.** Only the end of the deadline shows that the link is too slow, since a node responds at the end of the body. A stream and an import have no file that could tell the next process.
+**Cause.** A node executes the rows as they arrive, but responds at the end of the body. Every run sent the same batch, and ended within the rows that the first had executed.
 
-**Failed attempt.** Starting at the limit of 4 KiB under a deadline below twice `AttemptTimeout` passed the case, but failed calls that succeed today.
-Against a mock that answers after 700 ms, a stream of 50 transactions took 1.4 s before, and timed out after 7 results with it. Any division adds round trips, so it fails some batch that needs most of its deadline.
-The import did not finish either: every run ended after 30 of 50 rows, because a rerun sends the executed rows again.
+**Fix.** Under a deadline, the import asks with `Ledger-Find-Request` which leading rows of a batch are executed, counts them as skipped, and sends the rest. The second run of the case finishes all 50 rows.
+That covers rows that nothing can refuse. [The other rows, and streams, are still affected](bug-context_deadline_never_divides_conditional_import.md).
 
-**Not tried.** A rerun could skip the rows that `Ledger-Find-Request` reports as executed. That would not help a stream, a row with a condition or an addition, whose outcome is needed, or a client behind a proxy that buffers requests.
+**Test.** `client/TestImportUnderADeadlineOmitsExecutedRows`, with the mutation `import-skips-conditional-row`.
+
+**Cost.** Under a deadline, a new import above 4 KiB takes one more round trip. The lookups for a batch take at most a quarter of the remaining time.

@@ -27,6 +27,8 @@ func init() {
 		"client/stream.go", "if mayNeedTag ||", "if mayNeedTag && s.identity.mayTakeTag ||")
 	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",
 		"client/import.go", "stream.findExecutedRows(ctx, batch)", "")
+	register("import-skips-conditional-row", "./client", "TestImportUnderADeadlineOmitsExecutedRows", "sent, committed and skipped rows",
+		"client/import.go", " && r.pending[candidateCount].traits == 0", "")
 	register("outbox-entry-is-not-claimed", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "statuses of concurrent copies",
 		"internal/server/service/request_claim.go", "!needsClaims(call.Matching, requests)", "true")
 	register("earlier-outbox-entry-is-not-claimed", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of the second copy",
