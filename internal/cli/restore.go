@@ -13,7 +13,6 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -85,8 +84,7 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 		if err := resolveArchiveLocation(&location); err != nil {
 			return target, nil, err
 		}
-		parsed, _ := objectstore.ParseLocation(location) // openLocation has validated it.
-		target.HistoryBuckets, target.HistoryLocations = append(target.HistoryBuckets, bucket), append(target.HistoryLocations, parsed.String())
+		target.HistoryBuckets, target.HistoryLocations = append(target.HistoryBuckets, bucket), append(target.HistoryLocations, location)
 	}
 	if certificates := &target.Cluster.Certificates; certificates.ClientAuthorities == nil && !f.insecure {
 		if certificates.ClientAuthorities, err = provision.FindClientAuthorities(f.trustPath); err != nil {

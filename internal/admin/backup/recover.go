@@ -197,9 +197,9 @@ func (r *recovery) describeArchiveUse(ctx context.Context) (string, error) {
 }
 
 func (r *recovery) hasSurvivorUsed(location string) bool {
-	return slices.ContainsFunc(r.Directories, func(directory string) bool {
-		isUsed, _ := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, location) // An unreadable file shows no use.
-		return isUsed
+	parsed, err := objectstore.ParseLocation(location)
+	return err == nil && slices.ContainsFunc(r.Directories, func(directory string) bool {
+		return archive.HasUsedLocationAndEndpoint(retryingFileSystem{vfs.Default}, directory, parsed)
 	})
 }
 
@@ -294,7 +294,9 @@ func (r *recovery) loadReadableState(ctx context.Context, directory string) (*me
 // loadNewestState keeps fewer records than the survivors show only with AcceptLoss.
 func (r *recovery) loadNewestState(ctx context.Context, directory string) error {
 	merged, err := r.loadConfirmedState(ctx, directory)
-	if err != nil {
+	if contradictsCheckpoint(err) {
+		return fmt.Errorf("%w%s", err, r.describeQuarantinedCopies())
+	} else if err != nil {
 		return err
 	}
 	loss := merged.loss

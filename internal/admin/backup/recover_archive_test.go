@@ -101,3 +101,22 @@ func TestRecoverRequiresTheArchiveThatASurvivorUsed(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverComparesTheEndpointOfAnArchive(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:2")
+	for _, test := range []struct {
+		storedEndpoint, parameters string
+		isUsed                     bool
+	}{
+		{"http://127.0.0.1:1", "?endpoint=http://127.0.0.1:1/", true},
+		{"http://127.0.0.1:1", "?endpoint=http://127.0.0.1:2", false},
+		{"http://127.0.0.1:1", "", false},
+		{"http://127.0.0.1:2", "", true},
+		{"", "", false},
+	} {
+		r := recovery{RecoverOptions: RecoverOptions{Directories: []string{t.TempDir()}}}
+		progress := fmt.Appendf(nil, `{"format_version":1,"location":"s3://bucket/ports","endpoint":%q}`, test.storedEndpoint)
+		require.NoError(t, os.WriteFile(filepath.Join(r.Directories[0], datadir.ArchiveProgressFileName), progress, 0o600))
+		require.Equal(t, test.isUsed, r.hasSurvivorUsed("s3://bucket/ports"+test.parameters), "use of the location in %+v", test)
+	}
+}

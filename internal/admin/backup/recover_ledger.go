@@ -32,6 +32,8 @@ type mergedLedger struct {
 	gaps []ledgerGap
 	// loss is why the records after lastID are omitted, or nil.
 	loss error
+	// openPath is the incomplete chunk that ends at lastID, or is empty.
+	openPath string
 }
 
 // mergeLedger writes the chunks from the one that starts at first, at most through version last.
@@ -57,6 +59,10 @@ func (m *mergedLedger) writeConsecutiveChunks(ctx context.Context, first, last l
 	if err == nil && m.lastID.IsZero() && first > m.genesis.GetFirstAvailableVersion() {
 		err = durable.ReplaceFile(vfs.Default, m.directory+ledger.PrunedMarkerSuffix, header.AppendEncoding(nil, m.genesis))
 	}
+	if err == nil && m.openPath != "" {
+		// In the middle of the ledger, an incomplete chunk leaves a gap.
+		err, m.openPath = os.Remove(m.openPath), ""
+	}
 	if err != nil {
 		return err
 	}
@@ -73,7 +79,8 @@ func (m *mergedLedger) writeConsecutiveChunks(ctx context.Context, first, last l
 		header = *end.builder.GetNextHeader()
 		m.lastID, m.root = header.GetPreviousID(), header.Tree.GetRootHash()
 		if !end.isSealed {
-			return cmp.Or(m.writeIncompleteChunk(name, content, last), end.damage)
+			m.openPath = filepath.Join(m.directory, name.String())
+			return cmp.Or(durable.ReplaceFile(vfs.Default, m.openPath, content), end.damage)
 		}
 		name.LastVersion = m.lastID.Version
 		if err := m.writeSealedChunk(name, end.builder.AppendFooter(content)); err != nil {
@@ -94,14 +101,6 @@ func (m *mergedLedger) writeSealedChunk(name ledger.ChunkName, content []byte) e
 		}
 	}
 	return durable.ReplaceFile(vfs.Default, path, content)
-}
-
-// writeIncompleteChunk writes the open chunk. In the middle of the ledger, it leaves a gap.
-func (m *mergedLedger) writeIncompleteChunk(name ledger.ChunkName, content []byte, last ledger.Version) error {
-	if next := m.findNextStart(m.lastID.Version + 1); next != 0 && next <= last {
-		return nil
-	}
-	return durable.ReplaceFile(vfs.Default, filepath.Join(m.directory, name.String()), content)
 }
 
 // findLocalStart returns the first version of the chunk files that lead without a gap to the one that starts at first.

@@ -129,7 +129,7 @@ func (s *Survivor) readLedger(ctx context.Context, genesis *ledger.Genesis) (err
 		}
 	}
 	s.CommittedID, s.LastID = s.ledgerID, s.ledgerID
-	s.quarantinedChunks, err = s.listQuarantinedCopies()
+	s.quarantinedChunks, err = s.listQuarantinedCopies(genesis)
 	return cmp.Or(err, ctx.Err())
 }
 

@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,7 +19,7 @@ var quarantinedNamePattern = regexp.MustCompile(`^(.+\.(?:open|chunk))(?:\.from-
 
 // listQuarantinedCopies returns the files in ledger.damaged with an intact frame after s.ledgerID. A start of the node
 // moves all records after damage there, although they are committed, and the log may have been trimmed beyond them.
-func (s *Survivor) listQuarantinedCopies() (copies []chunkCopy, _ error) {
+func (s *Survivor) listQuarantinedCopies(genesis *ledger.Genesis) (copies []chunkCopy, _ error) {
 	directory := filepath.Join(s.Directory, datadir.LedgerDirectoryName+datadir.DamagedSuffix)
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
@@ -34,12 +37,26 @@ func (s *Survivor) listQuarantinedCopies() (copies []chunkCopy, _ error) {
 		if isOutage(err) {
 			return nil, err
 		}
+		if _, err := readHeader(genesis, name.FirstVersion, bytes.NewReader(content)); errors.Is(err, ledger.ErrForeignLedger) {
+			continue
+		}
 		lastVersion := searchFrames(content, name.FirstVersion-1, func([]byte) {})
 		if lastVersion >= name.FirstVersion && lastVersion > s.ledgerID.Version {
 			copies = append(copies, candidate)
 		}
 	}
 	return copies, ignoreLostFile(err)
+}
+
+// describeQuarantinedCopies names the files that may explain a root mismatch. They are not omitted
+// automatically, because their checkpoint may instead show that an earlier record was altered.
+func (r *recovery) describeQuarantinedCopies() (description string) {
+	for _, survivor := range r.candidates {
+		for _, candidate := range survivor.quarantinedChunks {
+			description += fmt.Sprintf("\n%s may hold an altered record; moving that file away omits its records and revocations", candidate.location)
+		}
+	}
+	return description
 }
 
 // newQuarantinedCopy returns the copy whose bytes from offset on are in path. Its earlier bytes are zeros, which count as damage.

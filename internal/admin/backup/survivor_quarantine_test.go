@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,4 +66,64 @@ func TestQuarantinedRecordNeverReplacesALoggedOne(t *testing.T) {
 	actual, err := source.recoverDirectories(RecoverOptions{AcceptLoss: true}, survivor)
 	require.NoError(t, err, "the altered record is used")
 	require.Equal(t, expected.Parent.TreeRoot, actual.Parent.TreeRoot, "the altered record is used")
+}
+
+func writeQuarantinedChunk(t *testing.T, dataDirectory string, chunk testChunk) {
+	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, "ledger.damaged"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "ledger.damaged", chunk.name.String()), chunk.content, 0o600))
+}
+
+func TestRecoverKeepsTheRecordsBeforeDamageInAQuarantinedSealedChunk(t *testing.T) {
+	source := newTestLedger(t).extendLedger(12, 'a')
+	chunks := source.buildChunks(damageVersions())
+	require.Greater(t, len(chunks), 2)
+	damagedVersion := chunks[len(chunks)-2].name.FirstVersion + 12
+	chunks = source.buildChunks(damageVersions(damagedVersion))
+	open := &chunks[len(chunks)-1]
+	open.content = invertByte(open.content, ledger.GetChunkHeaderSize(open.name.FirstVersion)-2)
+	survivor := source.writeSurvivor(chunks)
+	source.reopenLedger(survivor)
+	_, err := source.recoverDirectories(RecoverOptions{}, survivor)
+	require.ErrorContains(t, err, "--accept-loss")
+	result, err := source.recoverDirectories(RecoverOptions{AcceptLoss: true}, survivor)
+	require.NoError(t, err, "the records before the damage are not kept")
+	require.Equal(t, source.computeRoot(damagedVersion-1).String(), result.Parent.TreeRoot)
+}
+
+func TestUnrelatedQuarantinedFileDoesNotPreventARecovery(t *testing.T) {
+	source := newTestLedger(t).extendLedger(1, 'a')
+	foreign := newTestLedger(t).extendLedger(1, 'a')
+	foreign.genesis.LedgerID = strings.Repeat("f", len(source.genesis.LedgerID))
+	foreign.appendRevocation()
+	for name, test := range map[string]struct {
+		chunk           testChunk
+		needsAcceptLoss bool
+	}{
+		"stale":    {chunk: newTestLedger(t).extendLedger(1, 'b').buildChunks(damageVersions())[0]},
+		"foreign":  {chunk: foreign.buildChunks(damageVersions())[0]},
+		"orphaned": {chunk: source.extendLedger(12, 'a').buildChunks(damageVersions())[2], needsAcceptLoss: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			survivor := source.writeSurvivor(source.buildChunks(damageVersions()))
+			writeQuarantinedChunk(t, survivor, test.chunk)
+			if test.needsAcceptLoss {
+				_, err := source.recoverDirectories(RecoverOptions{}, survivor)
+				require.ErrorContains(t, err, "--accept-loss")
+			}
+			result, err := source.recoverDirectories(RecoverOptions{AcceptLoss: test.needsAcceptLoss}, survivor)
+			require.NoError(t, err, "the quarantined file prevents the recovery")
+			require.Equal(t, source.computeRoot(source.getLastVersion()).String(), result.Parent.TreeRoot)
+			require.Empty(t, result.LaterPrincipals)
+		})
+	}
+}
+
+func TestRecoverNamesTheQuarantinedFileThatContradictsACheckpoint(t *testing.T) {
+	source := newTestLedger(t).extendLedger(1, 'a')
+	altered := source.extendLedger(1, 'a')
+	altered.frames[source.getLastVersion()] = source.extendLedger(1, 'b').frames[source.getLastVersion()]
+	survivor := source.writeSurvivor(source.buildChunks(damageVersions()))
+	writeQuarantinedChunk(t, survivor, altered.buildChunks(damageVersions())[0])
+	_, err := source.recoverDirectories(RecoverOptions{AcceptLoss: true}, survivor)
+	require.ErrorContains(t, err, filepath.Join(survivor, "ledger.damaged"))
 }

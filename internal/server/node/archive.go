@@ -65,6 +65,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	s.archiver = archive.NewArchiver(archive.Options{
 		Bucket:              bucket,
 		Location:            settings.Location.String(),
+		Endpoint:            settings.Location.ResolveEndpoint(),
 		FS:                  n.fileSystem,
 		DataDirectory:       n.options.DataDirectory,
 		Genesis:             n.config.Genesis,

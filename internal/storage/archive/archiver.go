@@ -39,7 +39,9 @@ const (
 type Options struct {
 	Bucket objectstore.Bucket
 	// Location names Bucket in the status and in the progress file.
-	Location      string
+	Location string
+	// Endpoint is the URL of Bucket's server for the progress file, and empty for a directory.
+	Endpoint      string
 	FS            vfs.FS
 	DataDirectory string
 	Genesis       *ledger.Genesis

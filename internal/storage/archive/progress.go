@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -41,6 +42,8 @@ type progress struct {
 	DamagedVersion ledger.Version `json:"damaged_version,omitempty"`
 	// HasDamagedSnapshot makes a restarted node of any rank read the snapshot files again.
 	HasDamagedSnapshot bool `json:"has_damaged_snapshot,omitempty"`
+	// Endpoint is the server of Location. It is empty for a directory, and in the file of an earlier release.
+	Endpoint string `json:"endpoint,omitempty"`
 }
 
 // scrubProgress is the position of the scrubber's pass.
@@ -70,6 +73,7 @@ func (a *Archiver) loadProgress() {
 		a.options.Logger.Warn("comparing all local chunks with the archive again", "file", a.getProgressPath(), "error", err)
 	}
 	a.saved = a.progress
+	a.progress.Endpoint = a.options.Endpoint
 	if version := a.progress.DamagedVersion; version >= a.getFirstRequiredVersion() {
 		a.alarms[alarmKey{alarmPruned, version}] = fmt.Sprintf("%v: the chunk with version %d was missing or differed before this node restarted", ErrDamaged, version)
 	}
@@ -90,6 +94,13 @@ func HasUsedLocation(fileSystem vfs.FS, dataDirectory, location string) (bool, e
 	var stored progress
 	err := readLocalJSON(fileSystem, fileSystem.PathJoin(dataDirectory, datadir.ArchiveProgressFileName), maxProgressBytes, &stored)
 	return err == nil && resolveLinks(stored.Location) == resolveLinks(location), err
+}
+
+// HasUsedLocationAndEndpoint is HasUsedLocation that also requires the same server. An unreadable progress file shows no use.
+func HasUsedLocationAndEndpoint(fileSystem vfs.FS, dataDirectory string, location objectstore.Location) bool {
+	var stored progress
+	err := readLocalJSON(fileSystem, fileSystem.PathJoin(dataDirectory, datadir.ArchiveProgressFileName), maxProgressBytes, &stored)
+	return err == nil && resolveLinks(stored.Location) == resolveLinks(location.String()) && stored.Endpoint == location.ResolveEndpoint()
 }
 
 // resolveLinks resolves the part of path that exists.

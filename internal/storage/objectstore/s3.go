@@ -24,8 +24,16 @@ type s3Bucket struct {
 	bucket, prefix string
 }
 
+// ResolveEndpoint returns the URL of the server that this process uses for the bucket, or an empty string for a directory.
+func (l Location) ResolveEndpoint() string {
+	if l.Directory != "" {
+		return ""
+	}
+	return strings.TrimSuffix(cmp.Or(l.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint), "/")
+}
+
 func newS3Bucket(location Location, credentialsFile string) (*s3Bucket, error) {
-	endpoint, err := parseEndpoint(cmp.Or(location.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	endpoint, err := parseEndpoint(location.ResolveEndpoint())
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,10 @@ func init() {
 		backupPackage, "TestRecoverRequiresTheArchiveThatASurvivorUsed", "refusal of the archive")
 	register("quarantine-ignored", "admin/backup/recover.go", "survivor.quarantinedChunks...", "",
 		backupPackage, "TestRecoverReadsQuarantinedRecords", "quarantined records are dropped")
+	register("foreign-quarantine-counts", "admin/backup/survivor_quarantine.go", "errors.Is(err, ledger.ErrForeignLedger)", "errors.Is(err, io.EOF)",
+		backupPackage, "TestUnrelatedQuarantinedFileDoesNotPreventARecovery", "prevents the recovery")
+	register("other-endpoint-is-the-archive", "storage/archive/progress.go", "stored.Endpoint == location.ResolveEndpoint()", "true",
+		backupPackage, "TestRecoverComparesTheEndpointOfAnArchive", "use of the location")
 	register("quarantine-precedes-log", "admin/backup/chunk_copies.go", " || cursor.isQuarantined", "",
 		backupPackage, "TestQuarantinedRecordNeverReplacesALoggedOne", "the altered record is used")
 	register("moved-archive-is-new", "admin/backup/recover.go", "isArchive || err != nil {", "isArchive || err == nil {",
