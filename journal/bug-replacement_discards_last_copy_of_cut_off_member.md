@@ -6,8 +6,8 @@ Case: `replacement_discards_last_copy_of_cut_off_member`. A model developer repr
 
 **Cause.** The leader removes a replaced node without a check of its own once the replacement has ended its copy. That copy took a peer for lost after 30 s of silence towards the replacement alone.
 
-**Fix.** That timeout restarts while [any member is connected](bug-removal_discards_last_copy_of_cut_off_member.md) to the replaced node.
+**Fix.** The replaced node is not lost while any member is connected to it, by [the common rule](bug-rebuild_ignores_cut_off_holder.md).
 
-**Test.** Only the case. CI does not run it, because on a loaded machine it comes close to the limit of 115 s.
+**Tests.** `catchup/TestSilentMemberIsAPossibleHolderUntilItIsLost`, and the case. CI does not run the case, because on a loaded machine it comes close to the limit of 115 s.
 
-**Cost.** With an archive, such a replacement waits until the link returns or the replaced node stops. The leader still removes a replaced node that has been silent towards it for 30 s.
+**Cost.** With an archive, such a replacement reads the whole archive. If that is damaged, it waits until the link returns or the replaced node stops.

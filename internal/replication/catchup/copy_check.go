@@ -40,7 +40,7 @@ type CopyCheck struct {
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
 	WaitForBytes func(ctx context.Context, bytes int) error
-	// Silences, unless nil, makes a silent peer a possible holder of every chunk for membership.SilentMemberTimeout.
+	// Silences, unless nil, makes a silent peer a possible holder of every chunk until it is lost.
 	Silences *SilenceTracker
 }
 
@@ -49,8 +49,11 @@ type memberCopies struct {
 	holder Holder
 	chunkstore.Holding
 	err error
-	// isAwaited is set for a silent member whose timeout has not expired.
+	// isAwaited is set for a silent member that may soon answer or be lost.
 	isAwaited bool
+	// isAssumedHolder is set instead for a running member that has been silent for membership.SilentMemberTimeout.
+	// It may have every chunk, and only the archive or other members can replace those copies.
+	isAssumedHolder bool
 	// lastAbsentVersion, for a member of an earlier release, ends the versions that it has shown to lack.
 	lastAbsentVersion ledger.Version
 }
@@ -79,6 +82,16 @@ func (m *memberCopies) isSilent() bool {
 	return m.FirstVersion == 0 && !m.isEarlierRelease()
 }
 
+// classifySilence records the survey, and sets isAwaited or isAssumedHolder for a silent member that is not lost.
+func (m *memberCopies) classifySilence(silences *SilenceTracker, peerID ledger.NodeID, now time.Time) {
+	silence := silences.recordSurvey(peerID, m.isSilent(), now)
+	hasAnswered := errors.Is(m.err, errPeerUnavailable)
+	if m.isSilent() && (hasAnswered || !silences.IsLost(peerID, now)) {
+		m.isAssumedHolder = silence >= membership.SilentMemberTimeout && silences.getRecentProbes(peerID, now).result == Reachable
+		m.isAwaited = !m.isAssumedHolder
+	}
+}
+
 func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder, last ledger.Version) []*memberCopies {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -94,8 +107,7 @@ func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder, last le
 				member.lastAbsentVersion = last
 			}
 			if isPeer && c.Silences != nil {
-				silence := c.Silences.recordSurvey(peer.PeerID, member.isSilent(), time.Now())
-				member.isAwaited = member.isSilent() && silence < membership.SilentMemberTimeout
+				member.classifySilence(c.Silences, peer.PeerID, time.Now())
 			}
 		})
 	}
@@ -127,9 +139,12 @@ func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context, last ledger.Versio
 func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version {
 	first, hasPruned := ledger.Version(math.MaxUint64), false
 	for _, member := range members {
-		if member.err == nil {
+		switch {
+		case member.err == nil:
 			first, hasPruned = min(first, member.FirstVersion), hasPruned || !member.IsDeferred
-		} else if member.isEarlierRelease() {
+		case member.isAssumedHolder:
+			return c.FirstAvailableVersion
+		case member.isEarlierRelease():
 			first, hasPruned = min(first, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1, member.lastAbsentVersion+1)), true
 		}
 	}
@@ -187,9 +202,11 @@ func (c *CopyCheck) isLeavingRunning(leaving *memberCopies) bool {
 }
 
 // CheckArchivedCopies is for versions through AcceptedLossVersion. It requires the archived copy of each chunk through version
-// last that a member shows intact. It fails unless every member has answered in full, or one has and the others are no longer awaited.
+// last that a member shows intact. It fails unless every member has answered in full, or one has and the others are lost.
 func (c *CopyCheck) CheckArchivedCopies(ctx context.Context, last ledger.Version) error {
-	members := slices.DeleteFunc(c.surveyMembers(ctx, c.Members, last), func(member *memberCopies) bool { return member.isSilent() && !member.isAwaited })
+	members := slices.DeleteFunc(c.surveyMembers(ctx, c.Members, last), func(member *memberCopies) bool {
+		return member.isSilent() && !member.isAwaited && !member.isAssumedHolder
+	})
 	if len(members) == 0 || last > c.AcceptedLossVersion {
 		return fmt.Errorf("%w: %d members answer for version %d, and accept_loss_through is %d", ErrTooFewCopies, len(members), last, c.AcceptedLossVersion)
 	}
@@ -225,11 +242,16 @@ func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCo
 }
 
 // CheckReplacedMember applies the rule to the detached chunks of Leaving, which its replacement cannot copy.
-func (c *CopyCheck) CheckReplacedMember(ctx context.Context) error {
+// If Leaving runs but does not list them, the rule applies to each chunk through version last.
+func (c *CopyCheck) CheckReplacedMember(ctx context.Context, last ledger.Version) error {
 	members := c.surveyMembers(ctx, append(slices.Clip(c.Members), c.Leaving), 0)
 	leaving := members[len(c.Members)]
 	if leaving.isAwaited {
 		return fmt.Errorf("%w: the replaced node did not answer: %w", ErrTooFewCopies, leaving.err)
+	} else if leaving.isAssumedHolder {
+		removal := *c
+		removal.IsLeavingConnected = true
+		return removal.CheckVersions(ctx, last)
 	}
 	return c.checkDetachedChunks(ctx, members[:len(c.Members)], leaving)
 }

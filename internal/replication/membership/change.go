@@ -15,7 +15,7 @@ import (
 // MaxMemberCount bounds the voters and learners of a cluster.
 const MaxMemberCount = 15
 
-// SilentMemberTimeout is how long a member must be silent before its copies of the old chunks count as lost.
+// SilentMemberTimeout is how long a member must be unreachable before its copies of the old chunks count as lost.
 const SilentMemberTimeout = 30 * time.Second
 
 // ErrRefused reports a change that was not made, and that no delayed copy of the request will make.
@@ -171,7 +171,7 @@ func HasRemainingSteps(current *ledger.Membership) bool {
 }
 
 // PlanRemainingStep returns the membership after the first such step that is safe now, or nil.
-// lostIDs have been silent for SilentMemberTimeout.
+// lostIDs have been unreachable for SilentMemberTimeout.
 func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID, lostIDs ...ledger.NodeID) *ledger.Membership {
 	for index, node := range current.Nodes {
 		var next *ledger.Membership

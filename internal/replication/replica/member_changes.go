@@ -102,9 +102,10 @@ func (r *Replica) advanceMemberChanges() {
 	}
 }
 
+// listLostIDs needs IsMemberLost because a member with a closed replica, or without a link to the leader, is silent too.
 func (r *Replica) listLostIDs(current *ledger.Membership) (ids []ledger.NodeID) {
 	for _, node := range current.Nodes {
-		if r.consensus.IsSilentFor(node.ID, membership.SilentMemberTimeout) {
+		if r.consensus.IsSilentFor(node.ID, membership.SilentMemberTimeout) && r.options.IsMemberLost(node.ID, r.now) {
 			ids = append(ids, node.ID)
 		}
 	}

@@ -185,25 +185,15 @@ func (m *maintainer) waitForDetachedCopies(ctx context.Context) bool {
 	if own.ReplacedID == 0 {
 		return true
 	}
-	m.resetReplacedSilence(ctx)
 	voterIDs := slices.DeleteFunc(slices.Clone(members.GetVoterIDs()), func(id ledger.NodeID) bool { return id == own.ReplacedID })
 	check := m.newCopyCheck(m.current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
 	check.Leaving, check.Silences = m.getHolder(m.current, own.ReplacedID), &m.current.peerSilences
-	err := check.CheckReplacedMember(ctx)
+	err := check.CheckReplacedMember(ctx, m.current.replica.GetChunks().GetLastSealedVersion())
 	if err != nil && ctx.Err() == nil {
 		m.logger.Warn("the replaced node must stay", "replaced_id", own.ReplacedID, "reason", err)
 		timing.SleepContext(ctx, maxRepairDelay)
 	}
 	return err == nil
-}
-
-// resetReplacedSilence keeps the node that this one replaces awaited while any member is connected to it.
-func (m *maintainer) resetReplacedSilence(ctx context.Context) {
-	if members := m.current.getStatus().Membership; members != nil {
-		if own, _ := members.GetNode(m.config.NodeID); own.ReplacedID != 0 && m.isConnectedToAnyMember(ctx, own.ReplacedID) {
-			m.current.peerSilences.ResetSilence(own.ReplacedID)
-		}
-	}
 }
 
 // mayOmitRest reports whether each deferred chunk is on no peer, or has just been read from the archive.
@@ -216,7 +206,6 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 	defer func(startedAt time.Time) {
 		c.surveyDueAt = time.Now().Add(max(surveyInterval, 4*time.Since(startedAt)))
 	}(time.Now())
-	c.resetReplacedSilence(ctx)
 	check := c.newPeerCopyCheck()
 	first, isFinal := check.FindFirstHeldVersion(ctx, last)
 	if c.firstHeldVersion = first; !isFinal {

@@ -18,7 +18,7 @@ func (n *Node) addReadinessRoute(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.URL.Path == peerConnectionPath:
-			n.serveConnectionState(writer, request)
+			n.newConnectionProber().serveConnectionState(writer, request)
 		case request.URL.Path != peerReadinessPath:
 			routes.ServeHTTP(writer, request)
 		case n.GetStatus().Ready:

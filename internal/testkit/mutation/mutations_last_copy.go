@@ -18,6 +18,14 @@ func init() {
 		replaceText("server/node/member_backend.go", "change.Kind != membership.RemoveMember {", "true {"))
 	register("remove-before-the-replacement-has-copied", "./internal/replication/membership", "TestRunningNodeStaysUntilItsReplacementHasTheOldChunks", "a holder is removed",
 		replaceText("replication/membership/change.go", "!slices.Contains(lostIDs, node.ReplacedID)", "false"))
+	register("remove-a-node-that-is-silent-towards-the-leader", "./internal/testkit/simulation", "TestLeaderKeepsAReplacedNodeUntilItIsLost", "a running holder is removed",
+		replaceText("replication/replica/member_changes.go", " && r.options.IsMemberLost(node.ID, r.now)", ""))
+	register("lose-a-reachable-member", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost/reachable", "the copy ends",
+		replaceText("replication/catchup/silence.go", "series.result == Unreachable && ", ""))
+	register("lose-a-member-by-survey-silence", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost", "the copy ends",
+		replaceText("replication/catchup/copy_check.go", "!silences.IsLost(peerID, now)", "silence < membership.SilentMemberTimeout"))
+	register("lose-a-member-without-a-majority", "./internal/server/node", "TestProbeFindsAnyPathToAMember/minority", "reachability of node 3",
+		replaceText("server/node/peer_connection.go", "answerCount < cluster.GetMajority(voterCount)", "answerCount < 0"))
 	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
 		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
 	register("prune-by-losing-a-marker", catchup, "TestLossOfTheIncompleteMarkerPrunesNothing", "count as pruned",

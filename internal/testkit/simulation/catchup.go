@@ -24,7 +24,7 @@ var errPeerUnreachable = errors.New("peer is unreachable")
 func (p *process) startCatchUp(behind *consensus.BehindError) {
 	c := p.cluster
 	options := catchup.Options{Store: p.getStoreOptions(), NodeID: p.node.ID, RequiredIndex: behind.RequiredIndex}
-	if known := p.node.knownMembership.Current; known == nil || known.IsVoter(p.node.ID) {
+	if known := p.node.knownMembership.Current; known == nil || known.IsVoter(p.node.ID) || p.node.staysIncomplete {
 		options.MinChunkHolderCount = len(c.Nodes)/2 + 1
 	}
 	var err error

@@ -22,7 +22,7 @@ func (p *process) copyDeferredChunks() {
 	}
 	c, chunks := p.cluster, p.replica.GetChunks()
 	c.timeline.scheduleStep(deferredChunkInterval, p.copyDeferredChunks)
-	if p.paused {
+	if p.paused || p.node.staysIncomplete {
 		return
 	}
 	peers := p.listPeers(func(struct{}) bool { return true })

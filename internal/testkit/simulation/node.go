@@ -38,6 +38,8 @@ type Node struct {
 	wasWALCorrupted bool
 	// runsFirstBuild makes the node state the build of release 0.1.0. It still runs this build's code.
 	runsFirstBuild bool
+	// staysIncomplete makes the node defer its old chunks even as a learner, as with an archive, and copy none of them.
+	staysIncomplete bool
 	// minVersion stands for the format version in identity.json, or is 0 for that of the genesis record.
 	minVersion ledger.ClusterVersion
 
