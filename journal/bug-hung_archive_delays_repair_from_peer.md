@@ -8,6 +8,6 @@ Case: `hung_archive_delays_repair_from_peer`. A model tester found it. Release 0
 
 **Fix.** The one worker first tries every reported chunk with only the peers' files. A new report cancels the second pass, which reads the archive, and the delay after it.
 
-**Test.** The case, which CI requires.
+**Test.** The case, which CI requires, and `node/TestDamageReportCancelsARepairFromTheArchive`. Mutations: `last-copy/read-the-archive-in-the-first-pass`, `last-copy/queue-a-report-behind-the-archive`.
 
 **Cost.** With an archive, a chunk that no peer has is verified twice in each attempt, and a new report restarts the transfer of one chunk.

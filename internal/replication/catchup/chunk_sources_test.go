@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"testing/iotest"
 
@@ -90,4 +91,33 @@ func TestRepairFromTheArchiveWaitsForAnUnreadableInode(t *testing.T) {
 	damage, _ := errors.AsType[*chunkstore.DamageError](node.chunks.VerifyChunk(1, nil))
 	err := RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Archive: h.newNode(t, 30).openSource()}, nil)
 	require.ErrorIs(t, err, ErrNoSource, "a failed rename would close the replica")
+}
+
+func TestPeersSupplyTheEndOfAMissingRangeWithoutAnArchive(t *testing.T) {
+	h := generateSmallHistory(t, 12, 30)
+	source, pruned, node := h.newNode(t, 30), h.newNode(t, 30), h.newNode(t, 30)
+	holder, prunedPeer := source.openSource(), pruned.openSource()
+	names := pruned.chunks.ListSealedChunks()
+	require.NoError(t, pruned.chunks.Prune(names[3].FirstVersion))
+	paths := node.listFiles("ledger", ".chunk")
+	for _, path := range paths[1:6] {
+		require.NoError(t, node.options.FS.Remove(path))
+	}
+	node.openFiles()
+	defer node.closeFiles()
+	damage, _ := errors.AsType[*chunkstore.DamageError](node.chunks.VerifyChunk(names[1].FirstVersion, nil))
+	failing := &failingArchive{}
+	for _, isSplitExpected := range []bool{true, false} {
+		isSplit, err := RepairHeldSuffix(t.Context(), node.chunks, damage, ChunkSources{Peers: []Peer{prunedPeer}, Archive: failing}, nil)
+		require.NoError(t, err)
+		require.Equal(t, slices.Concat(paths[:1], paths[3:]), node.listFiles("ledger", ".chunk"), "the files of the peer are not copied")
+		require.Equal(t, isSplitExpected, isSplit)
+	}
+	err := RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Peers: []Peer{prunedPeer}, Archive: failing, OmitsArchive: true}, nil)
+	require.Zero(t, failing.openCount, "the pass for the files of the peers reads the archive")
+	require.ErrorIs(t, err, ErrNoSource)
+
+	require.NoError(t, RepairChunk(t.Context(), node.chunks, damage, ChunkSources{Peers: []Peer{prunedPeer}, Archive: holder}, nil))
+	require.Equal(t, names, node.chunks.ListSealedChunks())
+	require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"))
 }

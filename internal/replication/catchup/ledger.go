@@ -56,8 +56,12 @@ func (s *session) checkRoot(ctx context.Context, version ledger.Version, expecte
 		return nil
 	}
 	root, err := s.chunks.GetRootHash(version)
-	if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
-		if err = s.repairChunk(ctx, damage); err == nil {
+	// The first repair may leave the start of a missing range.
+	for range 2 {
+		if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
+			if err := s.repairChunk(ctx, damage); err != nil {
+				return err
+			}
 			root, err = s.chunks.GetRootHash(version)
 		}
 	}

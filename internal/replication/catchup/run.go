@@ -172,9 +172,14 @@ func (r *receiver) closeStore() error {
 	return closing.Close()
 }
 
+// repairChunk may leave the start of a missing range, which only an archive has. A caller that needs it gets a shorter damage report.
 func (r *receiver) repairChunk(ctx context.Context, damage *chunkstore.DamageError) error {
 	r.startStep("replacing chunk %s", damage.FileName)
-	return RepairChunk(ctx, r.chunks, damage, ChunkSources{Peers: r.Peers, Archive: r.Archive}, r.recordReceivedBytes)
+	sources := ChunkSources{Peers: r.Peers, Archive: r.Archive}
+	if isSplit, err := RepairHeldSuffix(ctx, r.chunks, damage, sources, r.recordReceivedBytes); isSplit || err != nil {
+		return err
+	}
+	return RepairChunk(ctx, r.chunks, damage, sources, r.recordReceivedBytes)
 }
 
 func (r *receiver) startStep(format string, arguments ...any) {

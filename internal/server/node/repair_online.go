@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -147,6 +148,10 @@ func (n *Node) listDamagedChunks() (damaged []*chunkstore.DamageError) {
 func (m *maintainer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, omitsArchive bool, throttle pacing.Throttle) (isRepaired bool) {
 	sources := catchup.ChunkSources{Peers: m.listPeers(m.current.getStatus().LeaderID), Archive: m.archive.getChunkSource(), OmitsArchive: omitsArchive}
 	err := catchup.RepairChunk(ctx, m.current.replica.GetChunks(), damage, sources, throttle)
+	if omitsArchive && errors.Is(err, catchup.ErrNoSource) {
+		_, suffixErr := catchup.RepairHeldSuffix(ctx, m.current.replica.GetChunks(), damage, sources, throttle)
+		err = cmp.Or(suffixErr, err)
+	}
 	if ctx.Err() != nil || omitsArchive && errors.Is(err, catchup.ErrNoSource) {
 		return false
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // ReplaceChunk installs another replica's copy of the sealed chunk that starts
-// at first. A copy may cover the start of a run of missing files; the rest stays
+// at first. A copy may cover any part of a run of missing files; the rest stays
 // listed. If damage to a later chunk prevents its authentication, a well-formed
 // copy is installed, and VerifyChunk decides once that chunk is repaired.
 // A rejected copy changes nothing, and its error is not a *DamageError.
@@ -45,7 +45,7 @@ func (s *Store) CheckReplaceable(first ledger.Version) error {
 func (s *Store) replaceChunk(first ledger.Version, source io.Reader, openSuccessor ChunkOpener) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
-	listedName, err := s.findSealedChunk(first)
+	listedName, err := s.findReplaceableRange(first)
 	if err != nil {
 		return err
 	}
@@ -61,6 +61,16 @@ func (s *Store) replaceChunk(first ledger.Version, source io.Reader, openSuccess
 		return err
 	}
 	return durable.SyncDirectory(s.fs, s.directory)
+}
+
+// findReplaceableRange returns the sealed chunk that starts at first, or the rest of the run of missing files that holds first.
+func (s *Store) findReplaceableRange(first ledger.Version) (ledger.ChunkName, error) {
+	if name, exists := s.FindSealedChunk(first); exists && name.FirstVersion < first {
+		if _, err := s.fs.Stat(s.getChunkPath(name)); errors.Is(err, fs.ErrNotExist) {
+			return ledger.ChunkName{FirstVersion: first, LastVersion: name.LastVersion}, nil
+		}
+	}
+	return s.findSealedChunk(first)
 }
 
 // getMaxChunkBytes returns a size above that of any valid chunk that starts at first. A restore may have changed the chunk size.
@@ -149,9 +159,12 @@ func (s *Store) installCopy(path string, name, listedName ledger.ChunkName) erro
 		return err
 	}
 	s.summaries.Remove(name)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index, isListed := slices.BinarySearch(s.sealedFirsts, name.FirstVersion); !isListed {
+		s.sealedFirsts = slices.Insert(s.sealedFirsts, index, name.FirstVersion)
+	}
 	if name != listedName {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		index, _ := slices.BinarySearch(s.sealedFirsts, name.LastVersion+1)
 		s.sealedFirsts = slices.Insert(s.sealedFirsts, index, name.LastVersion+1)
 	}

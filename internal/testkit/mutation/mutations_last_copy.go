@@ -34,6 +34,14 @@ func init() {
 		replaceText("replication/catchup/http_client.go", "buffer[:min(len(buffer), maxTimedReadBytes)]", "buffer"))
 	register("transfer-records-for-their-hashes", catchup, "TestDeferredReadTransfersOnlyTheRecordsOfItsOwnChunk", "frames of other chunks",
 		replaceText("storage/chunkstore/leaf_hashes.go", "if hashes == nil {", "if true {"))
+	register("ask-a-stalled-peer-again", catchup, "TestFailedRequestForLeafHashesRotatesThePeers", "rotation after",
+		replaceText("replication/catchup/deferred.go", "p.firstIndex.CompareAndSwap(index, index+1)", ""))
+	register("read-the-archive-in-the-first-pass", catchup, "TestPeersSupplyTheEndOfAMissingRangeWithoutAnArchive", "reads the archive",
+		replaceText("replication/catchup/chunk_sources.go", "s.OmitsArchive || ", ""))
+	register("repair-a-range-only-from-its-start", catchup, "TestPeersSupplyTheEndOfAMissingRangeWithoutAnArchive", "are not copied",
+		replaceText("storage/chunkstore/repair.go", "s.findReplaceableRange(first)", "s.findSealedChunk(first)"))
+	register("queue-a-report-behind-the-archive", "./internal/server/node", "TestDamageReportCancelsARepairFromTheArchive", "waits for the archive",
+		replaceText("server/node/repair_online.go", "\t\t\t\tcancel()\n", ""))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
 		replaceText("storage/archive/pruner.go", "p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
 	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
