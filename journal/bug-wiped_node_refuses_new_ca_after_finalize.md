@@ -1,15 +1,18 @@
-# A wiped node of a finalized cluster refuses the members of a second CA (open)
+# A wiped node of a finalized cluster refused the members of a second CA
 
 **Found by** a model tester, as a regression of [the check of a sender's CA](bug-client_ca_in_ca_file_issues_member_certificate.md).
 
-**How it shows.** Members of a second CA replace two of three nodes of an upgraded and finalized 0.1.0 cluster. The third starts on an empty disk without `members.json`, and refuses both.
+**How it showed.** Members of a second CA replaced two of three nodes of an upgraded and finalized 0.1.0 cluster. The third started on an empty disk without `members.json`, and refused both.
 
-**Cause.** An empty disk has cluster version 1, at which a CA must have been seen at a known member's address. No such address answers.
+**Cause.** An empty disk has cluster version 1, at which a CA must have been seen at a known member's address. No such address answered.
+The version in the request's headers is the sender's own claim, so accepting it would let the holder of a clients' CA in again.
 
-**Why it is open.** The node has only the files of `init`, in which `ca.crt` names both CAs. They are the same in a cluster that is not finalized and whose second CA is for clients.
-The version in the request's headers is the sender's own claim, so accepting it would let that CA's holder in again. A fix needs a proof that starts at the keys in `trust.json`,
-before the sender is admitted, which is a new handshake. No code was tried. The check stays, because a disclosure of records is worse than a refusal with a remedy.
+**Fix.** A refused sender posts its chain of handovers and a signature of its TLS certificate to `/member-proof/v1`. The receiver verifies the chain from `trust.json`,
+and that the signer is a voter at its end. It then accepts that one certificate until it exits, and no other of its CA. The holder of a clients' CA has no signing key,
+and a copied proof names a certificate whose key it lacks.
 
-**Remedy.** Copy a member's `members.json` beside the node's `config.toml`, and start it. The case passed with that step added.
+**Tests.** The case, `TestClusterVersion1AcceptsOnlyTheCertificateOfAValidProof` and `TestMemberProofBindsTheVoterAndTheCertificate`, with three mutations under `trust/`.
 
-**Test.** The case of this name, as an expected failure.
+**Cost.** One new route, and one request after each such refusal of a control stream. A proof may have 1 MiB.
+A former voter can present a shortened chain, so only a node that knows no membership change accepts a proof. Such a node accepts that voter's own certificate too.
+If its `members.json` is outdated, or the senders run 0.2.0-dev, the operator still copies a member's `members.json` beside its `config.toml`.

@@ -207,6 +207,11 @@ func (i *Identity) GetExpiry() time.Time {
 	return getExpiry(i.current.Load().chain)
 }
 
+// GetCertificateDER returns the node's own certificate.
+func (i *Identity) GetCertificateDER() []byte {
+	return i.getMaterial().certificate.Certificate[0]
+}
+
 // CheckNodeName returns an error unless certificate names member id of this ledger.
 func (i *Identity) CheckNodeName(certificate *x509.Certificate, id ledger.NodeID) error {
 	expected := GetNodeURI(i.ledgerID, id).String()

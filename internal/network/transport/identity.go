@@ -148,8 +148,17 @@ func checkResponseIdentity(response *http.Response) error {
 	}
 	// A truncated reason is still the best available description.
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
-	return fmt.Errorf("%w: %s", ErrIdentityMismatch, strings.Map(dropUnprintable, string(reason)))
+	err := fmt.Errorf("%w: %s", ErrIdentityMismatch, strings.Map(dropUnprintable, string(reason)))
+	if response.StatusCode == http.StatusForbidden {
+		return authorityRefusalError{err}
+	}
+	return err
 }
+
+// authorityRefusalError is a peer's errUnusedAuthority.
+type authorityRefusalError struct{ error }
+
+func (e authorityRefusalError) Unwrap() error { return e.error }
 
 func dropUnprintable(character rune) rune {
 	if unicode.IsPrint(character) {

@@ -137,7 +137,11 @@ func (l *link) dialPeer() (upgradedConnection, error) {
 	ctx, cancel := context.WithCancel(l.peer.ctx)
 	defer cancel()
 	l.cancelDial.Store(&cancel)
-	return l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.streamType))
+	connection, err := l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.streamType))
+	if errors.As(err, new(authorityRefusalError)) && l.streamType == cluster.ControlStream {
+		l.transport.sendMemberProof(ctx, l.peer)
+	}
+	return connection, err
 }
 
 // activateStream makes connection the stream type's stream at both ends.

@@ -20,7 +20,7 @@ func (t *Transport) checkSenderAuthority(request *http.Request, senderID ledger.
 		return nil
 	}
 	identity, presented := t.options.Identity, request.TLS.PeerCertificates
-	if identity.HasMemberAuthority(presented) {
+	if proven, _ := t.provenCertificates.Load(senderID); proven == string(presented[0].Raw) || identity.HasMemberAuthority(presented) {
 		return nil
 	}
 	// A member may have been renewed since the last dial. A non-member has no address, so any member may show its CA.

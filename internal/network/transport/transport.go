@@ -87,6 +87,8 @@ type Options struct {
 	Listener net.Listener
 	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.
 	Identity *pki.Identity
+	// Prover, unless nil, lets a member pass the check of its CA at cluster version 1.
+	Prover MemberProver
 	// Peers applies until SetPeers.
 	Peers Peers
 	// OnRemoved, unless nil, is called whenever a peer refuses this node as retired.
@@ -109,6 +111,8 @@ type Transport struct {
 	server *http.Server
 
 	unknownPeerLog rate.Sometimes
+	// provenCertificates maps a ledger.NodeID to the certificate of its last valid proof, as a string.
+	provenCertificates sync.Map
 
 	// ctx is cancelled by Close, while it holds closeMutex.
 	ctx        context.Context
@@ -220,6 +224,10 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 
 	writer.Header().Set(instanceHeader, t.instanceID)
 	senderID, err := t.identifySender(request.Header)
+	if err == nil && request.URL.Path == memberProofPath {
+		t.serveMemberProof(writer, request, senderID)
+		return
+	}
 	if err == nil {
 		err = t.checkSenderCertificate(request, senderID)
 	}

@@ -145,6 +145,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		GenesisVersion: n.config.Genesis.GetClusterVersion(),
 		Listener:       listener,
 		Identity:       n.security.identity,
+		Prover:         memberProver{n},
 		Peers:          n.members.getPeers(),
 		OnRemoved:      n.handleRemoval,
 		Handler:        peerHandler{n},

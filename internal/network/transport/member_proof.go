@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// memberProofPath receives a proof before checkSenderAuthority. Only a node that has answered with errUnusedAuthority gets one.
+	memberProofPath     = "/member-proof/v1"
+	maxMemberProofBytes = 1 << 20
+)
+
+// MemberProver binds a TLS certificate, in DER, to the signing key of a member.
+type MemberProver interface {
+	CreateProof(certificate []byte) ([]byte, error)
+	VerifyProof(id ledger.NodeID, certificate, proof []byte) error
+}
+
+// sendMemberProof reports no failure, since the next dial is then refused again.
+func (t *Transport) sendMemberProof(ctx context.Context, peer *peerState) {
+	if t.options.Identity == nil || t.options.Prover == nil {
+		return
+	}
+	proof, err := t.options.Prover.CreateProof(t.options.Identity.GetCertificateDER())
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+peer.address+memberProofPath, bytes.NewReader(proof))
+	if err != nil {
+		return
+	}
+	t.setIdentityHeaders(request.Header, peer.id)
+	if response, err := peer.client.RoundTrip(request); err == nil {
+		response.Body.Close()
+	}
+}
+
+// acceptMemberProof exempts the sender's certificate, and no other of its CA, from checkSenderAuthority.
+// The TLS handshake has shown that the sender has that certificate's key, so a copied proof is useless.
+func (t *Transport) acceptMemberProof(request *http.Request, senderID ledger.NodeID) error {
+	if t.options.Identity == nil || t.options.Prover == nil {
+		return fmt.Errorf("node %d accepts no membership proof", t.options.NodeID)
+	}
+	certificate := request.TLS.PeerCertificates[0].Raw
+	proof, err := io.ReadAll(io.LimitReader(request.Body, maxMemberProofBytes))
+	if err == nil {
+		err = t.options.Prover.VerifyProof(senderID, certificate, proof)
+	}
+	if err != nil {
+		return fmt.Errorf("membership proof of node %d: %w", senderID, err)
+	}
+	t.provenCertificates.Store(senderID, string(certificate))
+	return nil
+}
+
+// serveMemberProof logs nothing: the sender's refused dial is already in the log.
+func (t *Transport) serveMemberProof(writer http.ResponseWriter, request *http.Request, senderID ledger.NodeID) {
+	writer.Header().Set("Connection", "close")
+	if err := t.acceptMemberProof(request, senderID); err != nil {
+		http.Error(writer, err.Error(), http.StatusForbidden)
+	}
+}
