@@ -221,6 +221,12 @@ func (r *importRun) skipExecutedRows(ctx context.Context, stream *Stream, batch 
 		return batch
 	}
 	skippedCount := max(1, stream.countExecutedRows(ctx, deadline, batch[:candidateCount]))
+	// A skipped row is bound to its principal like one that was sent.
+	requestIDs := listRequestIDs(batch[:skippedCount])
+	if _, failure := stream.client.principals.beginWrite(ctx, deadline, requestIDs, r.principalName); failure != nil {
+		return batch
+	}
+	stream.client.principals.endWrite(requestIDs, true)
 	r.result.SkippedCount += skippedCount
 	r.pending = r.pending[skippedCount:]
 	return batch[skippedCount:]
