@@ -52,9 +52,10 @@ func (m *maintainer) hasOnlyPeersBehindLog(ctx context.Context) bool {
 }
 
 // canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening, or a failed checksum
-// for which requestRebuild has closed it. A lagging peer may then never become a source. Any other damage may be a wrong state, which the deltas share.
+// that the replica has met again or for which requestRebuild has closed it. A lagging peer may then never become a source.
+// Any other damage may be a wrong state, which the deltas share.
 func (s *supervisor) canFallBackToLocalRebuild(cause error) bool {
-	if errors.Is(cause, errRebuildDue) && s.repairs.canRepairChecksumMismatchLocally() {
+	if (errors.Is(cause, errRebuildDue) || store.IsChecksumMismatch(cause.Error())) && s.repairs.canRepairChecksumMismatchLocally() {
 		return true
 	}
 	damage := s.repairs.storeDamage.Load()

@@ -81,6 +81,10 @@ func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
 			s.recordStoreDamage(earlierDamage)
 		}
 		s.recordStoreDamage(checksumMismatch)
-		require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(errRebuildDue), "the local rebuild after earlier_damage=%v", earlierDamage)
+		s.hasOpenedReplica.Store(true)
+		for _, cause := range []error{errRebuildDue, checksumMismatch, fmt.Errorf("read another table: %w", checksumMismatch)} {
+			require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(cause), "the local rebuild after earlier_damage=%v and cause=%v", earlierDamage, cause)
+		}
+		require.False(t, s.canFallBackToLocalRebuild(fmt.Errorf("%w: rows are out of order", store.ErrDamaged)), "the local rebuild after another kind of damage")
 	}
 }
