@@ -78,11 +78,14 @@ type router struct {
 	readsWaitingSince, writesWaitingSince       time.Time
 	probingSince, relayingSince, routelessSince time.Time
 	queryAt, relayUntil, backlogEndAt           time.Time
+	// majorityTimeout runs from the last confirmed read, which shows that a majority is reachable.
+	majorityTimeout Timeout
 }
 
 // RecordReply notes that the leader has confirmed a read. That uses the control stream, so it leaves the timer of the writes running.
 func (d *Detector) RecordReply() {
 	d.router.readsWaitingSince = time.Time{}
+	d.router.majorityTimeout = NewTimeout(d.round.now, d.router.getUnreachableDelay())
 }
 
 // RecordWriteReply notes that the leader has answered a write.
@@ -250,7 +253,7 @@ func (r *router) getReachability() Reachability {
 		return Reachable
 	case r.route.RelayID != 0:
 		return RelayOnly
-	case !d.isMajority(true, isReachable), r.route.LeaderID == 0 && d.round.now.Sub(r.routelessSince) >= LeaderlessTimeout:
+	case !d.isMajority(true, isReachable) && r.majorityTimeout.checkExpiry(d.round), r.route.LeaderID == 0 && d.round.now.Sub(r.routelessSince) >= LeaderlessTimeout:
 		return Unreachable
 	}
 	return Reachable
@@ -275,6 +278,7 @@ func (r *router) getNextCheckTime() time.Time {
 	}
 	addTime(r.routelessSince.Add(LeaderlessTimeout))
 	addTime(r.getDepositionTime())
+	addTime(r.majorityTimeout.DueAt)
 	for _, member := range r.detector.peers {
 		addTime(member.probe.queriedAt.Add(overdueDelay))
 		addTime(member.probe.timeout.DueAt)

@@ -52,6 +52,9 @@ type network struct {
 	// Each stream from or to one of slowNodes carries linkBytesPerSecond.
 	slowNodes          []*Node
 	linkBytesPerSecond int
+	// Each message from or to one of distantNodes takes linkDelay longer.
+	distantNodes []*Node
+	linkDelay    time.Duration
 	// resetCounts counts the calls of resetDataStream.
 	resetCounts     map[streamKey]int
 	changesByLogEnd map[cluster.LogPosition]changeIndexes
@@ -70,6 +73,11 @@ func (c *Cluster) SetNetworkFaults(faults NetworkFaults) {
 // LimitLinkRate gives each stream from or to one of nodes a rate of bytesPerSecond.
 func (c *Cluster) LimitLinkRate(bytesPerSecond int, nodes ...*Node) {
 	c.network.slowNodes, c.network.linkBytesPerSecond = nodes, bytesPerSecond
+}
+
+// DelayLinks adds delay to each message from or to one of nodes.
+func (c *Cluster) DelayLinks(delay time.Duration, nodes ...*Node) {
+	c.network.distantNodes, c.network.linkDelay = nodes, delay
 }
 
 // isCongested approximates transport.Transport.IsCongested for the streams of LimitLinkRate.
@@ -150,7 +158,11 @@ func (n *network) transmitMessage(message *Message) {
 
 func (n *network) scheduleInOrder(link streamKey, deliver func()) {
 	c := n.cluster
-	n.deliveryAt[link] = max(n.deliveryAt[link], c.timeline.now+c.drawLatency(c.config.NetworkLatency)+c.drawRetransmissionDelay(link))
+	delay := c.drawLatency(c.config.NetworkLatency) + c.drawRetransmissionDelay(link)
+	if containsID(n.distantNodes, link.from) || containsID(n.distantNodes, link.to) {
+		delay += n.linkDelay
+	}
+	n.deliveryAt[link] = max(n.deliveryAt[link], c.timeline.now+delay)
 	c.timeline.scheduleStep(n.deliveryAt[link]-c.timeline.now, deliver)
 }
 
