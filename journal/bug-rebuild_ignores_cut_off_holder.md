@@ -9,7 +9,7 @@ Case: `rebuild_ignores_cut_off_holder`. A model tester found it.
 **Fix.** `catchup.SilenceTracker.IsLost` decides for all three. While a node copies old chunks or a replacement is incomplete, it probes every member once per second. A probe asks the connected members, which pass it on to the others.
 A member is lost after 30 s in which a majority of the voters answered each probe, and none reported a connection. A connected member that has not answered a survey for 30 s is assumed to have every chunk, so that an intact archive ends the wait.
 
-**Tests.** `catchup/TestSilentMemberIsAPossibleHolderUntilItIsLost`, `catchup/TestMemberIsLostOnlyAfterContinuousUnreachableProbes` and `node/TestProbeFindsAnyPathToAMember`. Mutations: `last-copy/lose-a-*`.
+**Tests.** `catchup/TestSilentMemberIsAPossibleHolderUntilItIsLost`, `catchup/TestMemberIsLostOnlyAfterContinuousUnreachableProbes` and `node/TestProbeFindsAnyPathToAMember`. `tests/TestReplacementOfADeadNodeEndsItsCopy` shows that a dead node is still given up. Mutations: `last-copy/lose-a-*`.
 
 **Cost and limits.** Beside a connected member that does not answer, a rebuilt node or a replacement reads the whole archive. If that is damaged or has an accepted loss, it waits until the member answers or stops.
 A member that is stopped, or cut off from all others, for 30 s still counts as lost. So does one whose only connections are to members of an earlier release, which report none.

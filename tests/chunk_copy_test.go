@@ -40,6 +40,21 @@ func TestRebuildsKeepTheChunkThatTheArchiveHasLost(t *testing.T) {
 	}
 }
 
+// Only the probes end the wait for a dead node, which may have chunks that the others have pruned.
+func TestReplacementOfADeadNodeEndsItsCopy(t *testing.T) {
+	t.Parallel()
+	c := startCopyCluster(t, pruneEverything)
+	added, err := c.AddMember(c.ctx, c.target.ID)
+	require.NoError(t, err)
+	require.NoError(t, c.target.Kill())
+	require.NoError(t, added.Start())
+	runCommand(c.ctx, t, "member", "list", "--wait", "2m", "--timeout", "1m", "--endpoints", c.Nodes[0].Endpoint)
+	waitUntil(c.ctx, t, "the replacement has ended its copy", func() bool {
+		status, err := added.GetStatus(c.ctx)
+		return err == nil && status.Ready && !strings.Contains(strings.Join(status.Alarms, "\n"), cluster.IncompleteLedgerAlarm)
+	})
+}
+
 func TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies(t *testing.T) {
 	t.Parallel()
 	c, _, releaseCopy := wipeTargetAndHoldCopy(t)
