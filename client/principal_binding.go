@@ -27,8 +27,31 @@ type principalBindings struct {
 // principalBinding covers every request ID that may have been submitted under name.
 type principalBinding struct {
 	name string
-	// maxNumbers has the highest request number for each hash of a client ID, which bounds its size. A collision can only refuse a write.
-	maxNumbers map[uint16]uint64
+	// maxNumbers has the highest request number of each of the first maxBoundClientIDs client IDs.
+	maxNumbers map[string]uint64
+	// overflowNumbers has it for each hash of a further client ID, which bounds the size. A collision can only refuse a write.
+	overflowNumbers map[uint16]uint64
+}
+
+const maxBoundClientIDs = 1 << 16
+
+func (b *principalBinding) containsID(id RequestID) bool {
+	if maxNumber, isExact := b.maxNumbers[id.ClientID]; isExact {
+		return id.Number <= maxNumber
+	}
+	return id.Number <= b.overflowNumbers[hashClientID(id.ClientID)]
+}
+
+func (b *principalBinding) addID(id RequestID) {
+	if b.maxNumbers == nil {
+		b.maxNumbers, b.overflowNumbers = map[string]uint64{}, map[uint16]uint64{}
+	}
+	if maxNumber, isExact := b.maxNumbers[id.ClientID]; isExact || len(b.maxNumbers) < maxBoundClientIDs {
+		b.maxNumbers[id.ClientID] = max(maxNumber, id.Number)
+	} else {
+		hash := hashClientID(id.ClientID)
+		b.overflowNumbers[hash] = max(b.overflowNumbers[hash], id.Number)
+	}
 }
 
 func hashClientID(clientID string) uint16 {
@@ -101,7 +124,7 @@ func (p *principalBindings) beginWrite(ctx context.Context, deadline time.Time, 
 
 func (p *principalBindings) findNameLocked(id RequestID) string {
 	for _, binding := range p.former {
-		if id.Number <= binding.maxNumbers[hashClientID(id.ClientID)] {
+		if binding.containsID(id) {
 			return binding.name
 		}
 	}
@@ -113,12 +136,8 @@ func (p *principalBindings) endWrite(requestIDs []RequestID, maybeSubmitted bool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if maybeSubmitted {
-		if p.current.maxNumbers == nil {
-			p.current.maxNumbers = map[uint16]uint64{}
-		}
 		for _, id := range requestIDs {
-			hash := hashClientID(id.ClientID)
-			p.current.maxNumbers[hash] = max(p.current.maxNumbers[hash], id.Number)
+			p.current.addID(id)
 		}
 	}
 	p.activeCount--

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,4 +33,25 @@ func TestPrincipalChangesAfterTheActiveWrites(t *testing.T) {
 	require.ErrorIs(t, failure, ErrUnauthenticated, "batch of two principals")
 	_, failure = bindings.beginWrite(t.Context(), time.Now(), submitted, "current")
 	require.ErrorIs(t, failure, ErrUnauthenticated, "import that is repeated as another principal")
+}
+
+func TestFormerPrincipalKeepsExactlyItsRequestIDs(t *testing.T) {
+	var bindings principalBindings
+	bindings.setName("former")
+	const clientCount = maxBoundClientIDs + 1000
+	newID := func(index, offset int) RequestID {
+		return RequestID{ClientID: fmt.Sprint("scanner-", index), Number: uint64(1 + index + offset)}
+	}
+	for index := range clientCount {
+		bindings.activeCount++
+		bindings.endWrite([]RequestID{newID(index, 0)}, true)
+	}
+	require.Len(t, bindings.current.maxNumbers, maxBoundClientIDs)
+	bindings.setName("current")
+	for index := range clientCount {
+		require.Equal(t, "former", bindings.findNameLocked(newID(index, 0)), "submitted request of client %d", index)
+		if index < maxBoundClientIDs {
+			require.Equal(t, "current", bindings.findNameLocked(newID(index, 1)), "new request of client %d", index)
+		}
+	}
 }

@@ -19,6 +19,6 @@ Python also reported `not_submitted` while a hedged attempt was still connecting
 
 **Failed attempt.** An earlier design changed the name while writes were active. It needed ranges of numbers and a set of active IDs, and still stopped an outbox.
 
-**Cost.** A client stores the highest request number for each of up to 65,536 hashes of client IDs. After a change of principal, a collision refuses a new request, which is likely only in a program that has used thousands of client IDs.
+**Cost.** A client stores the highest request number of [each client ID](bug-many_client_ids_stop_writes_after_readmission.md).
 
 **Limits.** If an attempt of the first write after the change gets no answer from a node, as on a connection that a NAT has dropped, the client cannot tell whether it preceded the change. That write has the outcome `unknown`, and an outbox stops with `principal_changed`. The same holds if a proxy replaces the body of the 401. Later writes of a client continue.

@@ -63,6 +63,8 @@ func init() {
 		"internal/server/service/earlier_delivery.go", "else if !wasHolder {", "else if !wasHolder && false {")
 	register("claimed-request-is-not-submitted", "./internal/server/service", "TestFailureAfterAClaimHasAnUnknownOutcome", "ClaimsIDs=true",
 		"internal/server/service/writes.go", "if call.mayHoldClaim &&", "if false &&")
+	register("overflowing-client-id-is-not-bound", "./client", "TestFormerPrincipalKeepsExactlyItsRequestIDs", "submitted request",
+		"client/principal_binding.go", "return id.Number <= b.overflowNumbers[hashClientID(id.ClientID)]", "return false")
 	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
 		"client/request_scope.go", "!c.options.hasCredential()", "!c.options.reloadsCertificate()")
 	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",
