@@ -32,6 +32,8 @@ type attempt struct {
 	sent bool
 	// cancel interrupts an attempt that runs on its own goroutine.
 	cancel context.CancelFunc
+	// dialScope, unless nil, interrupts the attempt only while it is connecting.
+	dialScope context.Context
 	// progress is nil unless a call compares this attempt with others.
 	progress *responseProgress
 
@@ -107,6 +109,9 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, d
 	if a.connection == nil {
 		dialCtx, cancel := context.WithDeadline(ctx, dialDeadline)
 		defer cancel()
+		if a.dialScope != nil {
+			defer context.AfterFunc(a.dialScope, cancel)()
+		}
 		if a.connection, err = dialEndpoint(dialCtx, a.endpoint, &c.options); err != nil {
 			return response{}, err
 		}

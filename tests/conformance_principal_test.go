@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -350,4 +351,26 @@ func TestPrincipalMismatchSearchesOnlyAFormerHolderOfTheCredential(t *testing.T)
 		require.Contains(t, sendWrite(token, path, 2), `"outcome":"not_submitted"`, "new request at %s", path)
 		require.Contains(t, sendWrite(otherToken, path, 1), `"outcome":"not_submitted"`, "credential of an unrelated principal at %s", path)
 	}
+}
+
+func TestConformanceOfAPausedNodeAfterAChangeOfPrincipal(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		// Like a paused node, it completes no TLS handshake.
+		paused, err := (&net.ListenConfig{}).Listen(ctx, "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer paused.Close()
+		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch readRequestBody(request); {
+			case request.Method == http.MethodGet:
+				fmt.Fprint(writer, `{"name":"former"}`)
+			case request.Header.Get("Ledger-Principal") == "current":
+				fmt.Fprint(writer, mockCommitBody)
+			default:
+				time.Sleep(500 * time.Millisecond) // The write is hedged meanwhile.
+				writePrincipalMismatch(writer, "current")
+			}
+		})
+		endpoints := []string{endpoint, "https://" + paused.Addr().String()}
+		startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: endpoints, AttemptTimeoutSeconds: 3600}).putValue("key", nil)
+	})
 }
