@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -85,12 +86,14 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 		options := cluster.GetClientOptions()
 		admin := connectToCluster(t, options)
 		addPrincipal := func(name, token string) { addTokenPrincipal(ctx, t, options, name, token) }
-		for name, whoamiStatus := range map[string]int{"commit": 200, "outbox": 200, "commit-after-404": 404, "commit-after-503": 503} {
+		whoamiStatuses := map[string]int{"commit": 200, "outbox": 200, "commit-after-404": 404, "commit-after-503": 503}
+		// A commit comes first, since a claim hides a missing header from the outbox's count of executions.
+		for _, name := range slices.Sorted(maps.Keys(whoamiStatuses)) {
 			directory, token := t.TempDir(), strings.Repeat(name, 8)
 			addPrincipal(name, token)
 			require.NoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte(token), 0o600))
 			executed, resumed := make(chan struct{}), make(chan struct{})
-			endpoint := startLossyProxy(t, options, whoamiStatus, executed, resumed)
+			endpoint := startLossyProxy(t, options, whoamiStatuses[name], executed, resumed)
 			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: directory, Endpoints: []string{endpoint}, AttemptTimeoutSeconds: 3600})
 			increment := formatEntry(`{"writes":[{"key":%q,"add":1}]}`, name)
 			if name == "outbox" {
