@@ -223,8 +223,8 @@ func (s *Scanner) endSnapshotSessionLocked(key sessionKey, current *session) {
 	current.mustEndSnapshot = false
 }
 
-// evictSessionLocked ends an unused session, if there is one. It prefers a finished scan, and then one of the
-// principal with the most unfinished scans. Among those, it selects the session that would expire first.
+// evictSessionLocked ends an unused session, if there is one. It prefers a finished scan, and then one of the principal with
+// the most unfinished scans, if those exceed a quarter of the sessions. Among the equally preferred, it selects the session that would expire first.
 func (s *Scanner) evictSessionLocked() bool {
 	unfinishedCounts := map[string]int{}
 	for _, current := range s.sessions {
@@ -236,7 +236,10 @@ func (s *Scanner) evictSessionLocked() bool {
 		if current.isFinished {
 			return len(s.sessions) + 1
 		}
-		return unfinishedCounts[current.principal]
+		if count := unfinishedCounts[current.principal]; count > len(s.sessions)/4 {
+			return count
+		}
+		return 0
 	}
 	var first *session
 	var firstKey sessionKey

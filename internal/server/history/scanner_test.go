@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -281,6 +282,29 @@ func TestFinishedScansAreEvictedBeforeRunningScans(t *testing.T) {
 	}
 	require.Contains(t, scanner.sessions, sessionKey{prefix: "a"}, "running scan")
 	require.Contains(t, scanner.sessions, sessionKey{prefix: "b"}, "running scan")
+}
+
+func TestAbandonedScansAreEvictedBeforeRunningScans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := DefaultScanLimits
+		limits.SessionCount = 16
+		scanner := newModelReplica().newScanner(t, limits)
+		useSession := func(principal, prefix string) *session {
+			time.Sleep(time.Millisecond)
+			key := sessionKey{prefix: prefix}
+			current, err := scanner.acquireSession(key, nil, principal)
+			require.NoError(t, err)
+			scanner.releaseSession(key, current, false)
+			return current
+		}
+		first, second := useSession("reports", "a"), useSession("reports", "b")
+		for index := range 2 * limits.SessionCount {
+			name := fmt.Sprintf("gate-%d", index)
+			useSession(name, name)
+			require.Same(t, first, useSession("reports", "a"), "running scan")
+			require.Same(t, second, useSession("reports", "b"), "running scan")
+		}
+	})
 }
 
 func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {

@@ -37,6 +37,8 @@ func init() {
 		"server/history/scanner.go", "current.principal = principal", "current.principal = principal[:0]")
 	register("finished-scan-evicts-running-scan", "server/history", "TestFinishedScansAreEvictedBeforeRunningScans", "running scan",
 		"server/history/scanner.go", "return len(s.sessions) + 1", "return 0")
+	register("abandoned-scan-evicts-running-scan", "server/history", "TestAbandonedScansAreEvictedBeforeRunningScans", "running scan",
+		"server/history/scanner.go", "count > len(s.sessions)/4", "count > 0")
 	register("pages-take-every-scan-session", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
 		"server/admission/limits.go", "scanCount / 2", "scanCount")
 	register("revocation-conflicts-with-every-change", "model/access", "TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin", "conditions for manager",
