@@ -100,6 +100,7 @@ type Detector struct {
 	// negligibleDelay is the delay of a round that clients hardly notice.
 	negligibleDelay time.Duration
 	router          router
+	roundTrip       roundTripMeter
 }
 
 type peer struct {
@@ -248,6 +249,7 @@ func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report 
 		d.pacer.interval = max(report.Interval, minInterval)
 		d.adoptCommitLatency(report)
 		d.leader.recordReport(term, report, d.round)
+		d.sendDuePing()
 		if report.Flags&FlagStalledDisk != 0 {
 			d.RecordStalledDiskTransfer()
 		}

@@ -20,6 +20,10 @@ const (
 	RouteQuery
 	// RouteAnswer names the leader of Term to which its sender can relay requests, if there is one.
 	RouteAnswer
+	// Ping asks for a Pong. Its Term is a sequence number, because release 0.2.0-dev, which ignores both types, decodes no further field.
+	Ping
+	// Pong repeats the Term of a Ping.
+	Pong
 )
 
 // Message is sent only to a peer that supports cluster version 2.
@@ -60,5 +64,9 @@ func (d *Detector) HandleMessage(peerID ledger.NodeID, message Message) {
 		d.sendMessage(peerID, selectProbeStream(d.isLeading() && message.Term != 0), d.router.getAnswer().Encode())
 	case RouteAnswer:
 		member.probe = pathProbe{answer: message}
+	case Ping:
+		d.sendMessage(peerID, cluster.ControlStream, Message{Type: Pong, Term: message.Term}.Encode())
+	case Pong:
+		d.handlePong(peerID, uint64(message.Term))
 	}
 }

@@ -142,9 +142,9 @@ func (r *router) getOverdueDelay() time.Duration {
 func (r *router) getUnreachableDelay() time.Duration {
 	d := r.detector
 	if d.pacer.needsKeepAlives() && d.commitLatency > 0 {
-		return unreachableIntervalCount*d.pacer.interval + d.getJitter() + 2*d.commitLatency
+		return unreachableIntervalCount*d.pacer.interval + d.getJitter() + 2*d.getAnswerLatency()
 	}
-	return lightUnreachableDelay + jitterFactor*d.getJitter() + 2*d.commitLatency
+	return lightUnreachableDelay + jitterFactor*d.getJitter() + 2*d.getAnswerLatency()
 }
 
 func (r *router) isOverdue(since time.Time) bool {

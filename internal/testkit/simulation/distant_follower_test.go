@@ -8,7 +8,52 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 )
+
+// isNotPingOrPong must follow the filter OfKind(cluster.DetectorMessage).
+func isNotPingOrPong(message *Message) bool {
+	decoded, err := detector.DecodeMessage(message.payload[1:])
+	return err != nil || decoded.Type != detector.Ping && decoded.Type != detector.Pong
+}
+
+func TestDistantFollowerRefusesRequestsOnlyIfItIsCutOff(t *testing.T) {
+	t.Parallel()
+	for _, linkDelay := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+		t.Run(linkDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startLeaderScript(t, Config{})
+			s.DelayLinks(linkDelay, s.successor)
+			for range 5 {
+				s.RunFor(10 * time.Second)
+				result := s.successor.SubmitRequests(NewRequest("", 0, Put("key", "distant"))).WaitForResult()
+				require.Equal(t, transaction.Committed, result.Code, "the result of the write")
+				s.RunFor(10 * time.Second)
+				_, err := s.successor.ReadKeys("key").WaitForPage()
+				require.NoError(t, err)
+			}
+			s.RunFor(10 * time.Second)
+			s.IsolateNodes(s.successor)
+			submission := s.successor.SubmitRequests(newHandoff(s.Cluster))
+			require.True(t, s.RunUntilOrTimeout(500*time.Millisecond+4*linkDelay, submission.IsDone), "the node holds the request")
+			require.Equal(t, transaction.QuorumLost, submission.Results[0].Code)
+			s.CheckInvariants()
+		})
+	}
+}
+
+func TestOneLatePongDoesNotDelayRefusals(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{})
+	s.RunFor(20 * time.Second)
+	pongs := s.HoldMessages(To(s.successor), OfKind(cluster.DetectorMessage))
+	s.RunUntil("the leader answers a ping", pongs.HasMatched)
+	s.RunFor(2 * time.Second)
+	s.IsolateNodes(s.successor)
+	pongs.Remove()
+	submission := s.successor.SubmitRequests(newHandoff(s.Cluster))
+	require.True(t, s.RunUntilOrTimeout(300*time.Millisecond, submission.IsDone), "the node holds the request")
+}
 
 // No detector message is delivered, so only the reads show that a majority is reachable.
 func TestNodeWhoseReadsAreConfirmedRefusesNoRequest(t *testing.T) {

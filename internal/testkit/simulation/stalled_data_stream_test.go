@@ -28,7 +28,7 @@ func TestConfirmedReadsDoNotDelayTheRelayingOfWrites(t *testing.T) {
 func TestNodeWhoseReadsAreConfirmedQueriesNoRoute(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
-	queries := s.WatchMessages(OfKind(cluster.DetectorMessage))
+	queries := s.WatchMessages(OfKind(cluster.DetectorMessage), isNotPingOrPong)
 	for range 2000 {
 		// The reads overlap, so the node always holds some.
 		s.successor.ReadKeys("key")
