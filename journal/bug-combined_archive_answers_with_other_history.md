@@ -6,7 +6,7 @@ Case: `combined_archive_answers_with_other_history`. A model developer reproduce
 
 **Cause.** A chunk that contradicted the Merkle tree counted as lost, so the chunks before it were accepted on their attestations, which the same keys had signed.
 
-**Fix.** Attestations replace the path only through a chunk that is missing or malformed. [A gap between the histories](bug-combined_archive_beside_lost_chunk_answers_with_other_history.md) stays open.
+**Fix.** Attestations replace the path only through a chunk that is missing or malformed. [A gap between the histories](bug-combined_archive_beside_lost_chunk_answers_with_other_history.md) needed another fix.
 
 **Test.** `archive/TestAttestationsOfACombinedLocationAuthenticateNothing`. Mutation: `trust-a-combined-location`.
 

@@ -265,6 +265,15 @@ func TestAttestationsOfAnExchangedLocationAuthenticateNothing(t *testing.T) {
 }
 
 func TestAttestationsOfACombinedLocationAuthenticateNothing(t *testing.T) {
+	requireCombinedLocationUnreadable(t, func(name ledger.ChunkName) bool { return name.FirstVersion <= 100 }, 100)
+}
+
+func TestAttestationsOfAnotherHistoryBeforeALostChunkAuthenticateNothing(t *testing.T) {
+	requireCombinedLocationUnreadable(t, func(name ledger.ChunkName) bool { return name.LastVersion < 128 }, 128)
+}
+
+// requireCombinedLocationUnreadable deletes the chunks that start by lastDeletedVersion, and adds those of another history for which isCopied holds.
+func requireCombinedLocationUnreadable(t *testing.T, isCopied func(ledger.ChunkName) bool, lastDeletedVersion ledger.Version) {
 	c, sealed := newPrunedCluster(t, 30)
 	other := newTestCluster(t, 4096, 600)
 	other.random.Uint64()
@@ -275,7 +284,7 @@ func TestAttestationsOfACombinedLocationAuthenticateNothing(t *testing.T) {
 	}
 	listObjectPaths := func(owner *testCluster, names []ledger.ChunkName) (paths []string) {
 		for _, name := range names {
-			if name.FirstVersion > 100 {
+			if name.FirstVersion > lastDeletedVersion || owner == other && !isCopied(name) {
 				break
 			}
 			paths = append(paths, owner.getChunkPath(name))

@@ -39,6 +39,10 @@ func (s *Store) findAttestedTree(size, mergeSize ledger.Version) (_ ledger.Tree,
 	if err != nil || ledger.Hash(digest.Sum(nil)) != attested.SHA256 {
 		return ledger.Tree{}, false
 	}
+	// A second deployment of one genesis signs with the same keys.
+	if !s.hasPrunedRoot(builder.GetNextHeader().Tree.GetRootHash()) {
+		return ledger.Tree{}, false
+	}
 	return builder.GetNextHeader().Tree.GetPrefix(size), true
 }
 

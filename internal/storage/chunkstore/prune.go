@@ -64,6 +64,8 @@ func (s *Store) Prune(first ledger.Version, detachedNames ...ledger.ChunkName) e
 	if start.GetFirstVersion() != first {
 		return fmt.Errorf("prune the ledger: a chunk with first version %d is %w", first, ErrNotFound)
 	}
+	// Pruning must work on a full disk. Without a root, a read before a lost archived chunk fails.
+	_ = s.recordPrunedRoots(first)
 	if err := s.writeStart(&start, s.IsIncomplete()); err != nil {
 		return err
 	}

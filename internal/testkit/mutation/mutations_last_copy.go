@@ -72,10 +72,12 @@ func init() {
 		replaceText("storage/archive/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
 	register("no-attested-tree", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "an intact chunk is unreadable",
 		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size, mergeSize); found", "s.findAttestedTree(size, mergeSize); found && false"))
+	ignorePrunedRoots := replaceText("storage/chunkstore/pruned_roots.go", "bytes.Contains(roots, root[:])", "bytes.Contains(roots, nil)")
+	register("trust-an-unknown-root", archive, "TestAttestationsOfAnotherHistoryBeforeALostChunkAuthenticateNothing", "another history is returned", ignorePrunedRoots)
 	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",
-		replaceText("storage/chunkstore/attested.go", " || s.hasWellFormedArchivedChunk(mergeSize)", ""))
+		replaceText("storage/chunkstore/attested.go", " || s.hasWellFormedArchivedChunk(mergeSize)", ""), ignorePrunedRoots)
 	register("trust-an-exchanged-location", archive, "TestAttestationsOfAnExchangedLocationAuthenticateNothing", "another history is returned",
-		replaceText("storage/archive/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""))
+		replaceText("storage/archive/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""), ignorePrunedRoots)
 	register("trust-one-attestation", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "one member's word",
 		replaceText("storage/archive/attested_chunk.go", "voterCount >= cluster.GetMajority(len(members.GetVoterIDs()))", "voterCount >= cluster.GetMajority(1)"))
 	register("stale-manifest-reports-a-loss", "./internal/storage/deletionindex", "TestManifestThatStartsAfterAvailableRecordsReportsNoLoss", "reported as lost",
