@@ -48,6 +48,8 @@ type Clock struct {
 	// isProvisional is set while agreed is only the first estimate after a restart, which a later record refutes.
 	isProvisional bool
 	recordTime    ledger.Timestamp
+	// pendingEstimate is the time that waits for the peers' confirmation, or zero.
+	pendingEstimate reading
 }
 
 // New returns the Clock of a node.
@@ -99,6 +101,7 @@ func (c *Clock) AddBoundedReading(peerID ledger.NodeID) {
 // a follower's its own, so the readings of one term must not count in the next.
 func (c *Clock) DiscardReadings() {
 	clear(c.peers)
+	c.pendingEstimate = reading{}
 }
 
 // SetRecordTime takes the time of the newest record, which no right clock is behind.
@@ -147,7 +150,6 @@ func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown b
 func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timestamp, isKnown bool) {
 	// possibleTimes has the local time in place of each earlier one that further readings are about to settle.
 	times, possibleTimes, voterCount := make([]ledger.Timestamp, 0, 16), make([]ledger.Timestamp, 0, 16), 0
-	hasUnconfirmedReading := false
 	for index := range membership.Nodes {
 		member := &membership.Nodes[index]
 		if member.IsLearner {
@@ -159,7 +161,6 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 		} else if peerTime, isKnown := c.GetPeerTime(member.ID); isKnown {
 			times = append(times, peerTime)
 			peer := c.peers[member.ID]
-			hasUnconfirmedReading = hasUnconfirmedReading || peer.isCurrent(c.now) && !peer.isConfirmed()
 			if peer.observedTime < peer.settledAt {
 				peerTime = max(peerTime, c.wallTime)
 			}
@@ -171,14 +172,15 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 		return 0, false
 	}
 	median, isAgreed := c.estimateMedian(times, majority)
+	hasAgreedTime, lead := !c.agreed.receivedAt.IsZero(), median.Subtract(c.agreed.extrapolateTo(c.now))
+	// A reading that waited may be from a clock that has been corrected since. It then matches no other clock, unless by coincidence.
+	if (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority && !c.confirmEstimate(median, membership) {
+		return 0, false
+	}
 	if possibleMedian, _ := c.estimateMedian(possibleTimes, majority); possibleMedian.Subtract(median) > Tolerance {
 		return 0, false
 	}
-	hasAgreedTime, lead := !c.agreed.receivedAt.IsZero(), median.Subtract(c.agreed.extrapolateTo(c.now))
-	// A reading that waited may be from a clock that has been corrected since. It then matches no other clock, unless by coincidence.
-	if hasUnconfirmedReading && (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority {
-		return 0, false
-	}
+	c.pendingEstimate = reading{}
 	if isAgreed || !hasAgreedTime || lead > 0 {
 		c.agreed, c.isProvisional = reading{median, c.now}, !isAgreed && (c.isProvisional || !hasAgreedTime)
 	}
@@ -186,6 +188,21 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 		return c.wallTime, true
 	}
 	return median, true
+}
+
+// confirmEstimate reports whether no voter's current reading can have waited since before estimate arose. Either its readings are continuous,
+// or they have been observed for settlingTime since then. Jitter does not extend the latter wait; only a rise of estimate restarts it.
+func (c *Clock) confirmEstimate(estimate ledger.Timestamp, membership *ledger.Membership) bool {
+	if c.pendingEstimate.receivedAt.IsZero() || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance {
+		c.pendingEstimate = reading{estimate, c.now}
+		for _, peer := range c.peers {
+			peer.estimateConfirmedAt = peer.observedTime + settlingTime
+		}
+	}
+	return !slices.ContainsFunc(membership.Nodes, func(member ledger.Node) bool {
+		peer := c.peers[member.ID]
+		return !member.IsLearner && peer != nil && peer.isCurrent(c.now) && !peer.isConfirmed()
+	})
 }
 
 func countMatchingTimes(times []ledger.Timestamp, target ledger.Timestamp) (count int) {

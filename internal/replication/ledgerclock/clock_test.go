@@ -236,3 +236,87 @@ func TestRecordsOfTheTermDoNotRefuteADelayedClock(t *testing.T) {
 	leader.SetRecordTime(ledger.NewTimestamp(startTime.Add(leader.elapsed)))
 	leader.requireDeviation(t, 0)
 }
+
+func TestJitterDoesNotLeaveTheTimeUnknown(t *testing.T) {
+	const linkDelay = 300 * time.Millisecond
+	for _, burstInterval := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second} {
+		for _, offset := range []time.Duration{0, time.Hour} {
+			leader := &testLeader{Clock: New(1), offset: offset}
+			for burstIndex := range 20 {
+				leader.advanceTime(burstInterval)
+				leader.addPeerReading(-linkDelay - burstInterval)
+				leader.addPeerReading(-linkDelay)
+				deviation, isKnown := leader.getDeviation()
+				require.Equal(t, burstIndex >= int(settlingTime/maxReadingGap), isKnown, "is_known: burst_interval=%s offset=%s burst_index=%d", burstInterval, offset, burstIndex)
+				if isKnown {
+					require.Equal(t, -linkDelay, deviation)
+				}
+			}
+		}
+	}
+}
+
+func TestHigherEstimateRestartsTheConfirmation(t *testing.T) {
+	leader := &testLeader{Clock: New(1)}
+	// differences are those of nodes 2 to 4. Node 5 is down.
+	addReadings := func(gap time.Duration, differences ...time.Duration) (isKnown bool) {
+		leader.advanceTime(gap)
+		for index, difference := range differences {
+			leader.AddReading(ledger.NodeID(index+2), ledger.NewTimestamp(startTime.Add(leader.elapsed+difference)))
+		}
+		_, isKnown = leader.GetMajorityTime(newMembership(5))
+		return isKnown
+	}
+	for range settlingTime / maxReadingGap {
+		require.False(t, addReadings(maxReadingGap, time.Hour, time.Hour, 0))
+	}
+	// During a pause, the clock of node 2 is corrected, and then that of node 4 becomes wrong.
+	require.False(t, addReadings(time.Minute, time.Hour-time.Minute, time.Hour, time.Hour), "a reading from before the pause is confirmed")
+}
+
+func TestDelayedVoteDoesNotBackdateAnAgreedTime(t *testing.T) {
+	leader := &testLeader{Clock: New(1)}
+	leader.runHeartbeats(time.Second, 0)
+	leader.requireDeviation(t, 0)
+	leader.DiscardReadings()
+	// The monotonic clock stops, so the agreed time is as old as the vote.
+	leader.suspendedTime += time.Minute
+	leader.advanceTime(time.Minute)
+	leader.addPeerReading(-time.Minute)
+	if deviation, isKnown := leader.getDeviation(); isKnown {
+		require.Zero(t, deviation, "backdated")
+	}
+}
+
+func TestOldReadingOfASlowClockDoesNotBackdateTheTime(t *testing.T) {
+	leader := &testLeader{Clock: New(1)}
+	leader.runHeartbeats(time.Second, 0)
+	leader.requireDeviation(t, 0)
+	leader.runHeartbeats(2*readingLifetime, -time.Hour)
+	leader.requireDeviation(t, 0)
+	// The peer becomes silent, and its clock may be corrected before the local one becomes slow.
+	leader.offset = -time.Hour
+	leader.advanceTime(2 * currentReadingLifetime)
+	deviation, _ := leader.getDeviation()
+	require.Zero(t, deviation, "backdated")
+}
+
+func TestRecordRefutesAProvisionalTime(t *testing.T) {
+	leader := &testLeader{Clock: New(1)}
+	leader.runHeartbeats(time.Second, -time.Hour)
+	leader.requireDeviation(t, -time.Hour)
+	leader.SetRecordTime(ledger.NewTimestamp(startTime))
+	deviation, _ := leader.getDeviation()
+	require.Zero(t, deviation, "backdated")
+}
+
+func TestAgreedTimeRisesWithTheEarliestClock(t *testing.T) {
+	leader := &testLeader{Clock: New(1), offset: time.Hour}
+	leader.runHeartbeats(time.Second, -time.Second)
+	leader.requireDeviation(t, -time.Second)
+	leader.runHeartbeats(time.Second, 0)
+	leader.requireDeviation(t, 0)
+	leader.runHeartbeats(heartbeatInterval, -time.Second)
+	deviation, _ := leader.getDeviation()
+	require.Zero(t, deviation, "backdated")
+}

@@ -32,8 +32,8 @@ type peerClock struct {
 	highest, previousHighest reading
 	newest                   reading
 	observedTime             time.Duration
-	// settledAt and confirmedAt are observed times.
-	settledAt, confirmedAt time.Duration
+	// settledAt, confirmedAt and estimateConfirmedAt are observed times.
+	settledAt, confirmedAt, estimateConfirmedAt time.Duration
 }
 
 func newPeerClock(first reading) *peerClock {
@@ -58,9 +58,10 @@ func (p *peerClock) getHighestTime(now time.Time) ledger.Timestamp {
 	return max(p.highest.extrapolateTo(now), p.previousHighest.extrapolateTo(now))
 }
 
-// isConfirmed reports whether the readings have been continuous for settlingTime. One that waited is a discontinuity.
+// isConfirmed reports whether the readings have been continuous for settlingTime, or observed for that long since
+// the Clock's pendingEstimate was set. One that waited is a discontinuity.
 func (p *peerClock) isConfirmed() bool {
-	return p.observedTime >= max(p.settledAt, p.confirmedAt)
+	return p.observedTime >= max(p.settledAt, min(p.confirmedAt, p.estimateConfirmedAt))
 }
 
 func (p *peerClock) isCurrent(now time.Time) bool {

@@ -6,7 +6,17 @@ func init() {
 	newScheduleMutation := func(name string, edits ...overlay.Replacement) mutation {
 		return mutation{name: "clock/" + name, edits: edits, packagePath: "./internal/replication/ledgerclock", test: "TestRandomSchedulesKeepTheTimeRight", expectedFailure: "wrong time"}
 	}
+	newClockMutation := func(name, test, expectedFailure, oldText, newText string) mutation {
+		edits := []overlay.Replacement{replaceText("replication/ledgerclock/clock.go", oldText, newText)}
+		return mutation{name: "clock/" + name, edits: edits, packagePath: "./internal/replication/ledgerclock", test: test, expectedFailure: expectedFailure}
+	}
 	registerMutations(
+		newClockMutation("jitter-extends-confirmation", "TestJitterDoesNotLeaveTheTimeUnknown", "is_known", "c.pendingEstimate = reading{estimate, c.now}", ""),
+		newClockMutation("higher-estimate-keeps-confirmation", "TestHigherEstimateRestartsTheConfirmation", "before the pause",
+			" || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance", ""),
+		newClockMutation("old-slow-reading-counts", "TestOldReadingOfASlowClockDoesNotBackdateTheTime", "backdated", "case !c.isProvisional:", "case false:"),
+		newClockMutation("provisional-time-never-refuted", "TestRecordRefutesAProvisionalTime", "backdated", "c.agreed, c.isProvisional = reading{}, false", ""),
+		newClockMutation("agreed-time-never-rises", "TestAgreedTimeRisesWithTheEarliestClock", "backdated", " || lead > 0", ""),
 		newSimulationMutation("clock/leader-clock-trusted", "TestMinorityOfClocksDoesNotMoveRecordTime", "record time",
 			replaceText("replication/ledgerclock/clock.go", "c.wallTime.Subtract(median).Abs() <= Tolerance", "true")),
 		newScheduleMutation("highest-reading-after-restart",

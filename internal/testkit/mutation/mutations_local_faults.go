@@ -34,7 +34,7 @@ func init() {
 			replaceText("storage/chunkstore/sync.go", "\t\tif err := written.chunk.flushFile(vfs.File.SyncData)", "\t\twritten.chunk.syncFile, _ = s.fs.Open(s.getChunkPath(written.chunk.getOpenName()))\n\t\tif err := written.chunk.flushFile(vfs.File.SyncData)")),
 		newMutation("pause-expires-readings", "./internal/replication/ledgerclock", "TestReadingsFromBeforeAPauseDoNotBackdateTheTime", "backdated",
 			replaceText("replication/ledgerclock/peer_clock.go", "min(added.receivedAt.Sub(p.newest.receivedAt), maxReadingGap)", "added.receivedAt.Sub(p.newest.receivedAt)")),
-		newMutation("first-reading-trusted", "./internal/replication/ledgerclock", "TestRandomSchedulesKeepTheTimeRight", "wrong time",
+		newMutation("first-reading-trusted", "./internal/replication/ledgerclock", "TestDelayedVoteDoesNotBackdateAnAgreedTime", "backdated",
 			replaceText("replication/ledgerclock/clock.go", "if peer.observedTime < peer.settledAt", "if peer == nil")),
 		newMutation("peer-without-readings-agrees", "./internal/replication/ledgerclock", "TestPeerWithoutReadingsBoundsTheLocalClock", "Not equal",
 			replaceText("replication/ledgerclock/clock.go", "min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds()))", "max(c.wallTime, earliest)")),

@@ -24,8 +24,11 @@ def set_clock_offset(process_id, offset_seconds):
     """Makes clock_gettime(CLOCK_REALTIME) of process_id return the true time plus offset_seconds."""
     with open(f"/proc/{process_id}/maps") as maps:
         start, end = (int(text, 16) for text in next(line for line in maps if "[vdso]" in line).split()[0].split("-"))
-    # mov eax, 228; syscall; test edi, edi; jnz +7; add qword [rsi], offset_seconds; ret
-    stub = bytes.fromhex("b8e4000000" "0f05" "85ff" "7507" "488106") + struct.pack("<i", offset_seconds) + b"\xc3"
+    seconds, nanoseconds = divmod(round(offset_seconds * 10**9), 10**9)
+    # mov eax, 228; syscall; test edi, edi; jnz end; add qword [rsi], seconds; add qword [rsi+8], nanoseconds
+    stub = bytes.fromhex("b8e4000000" "0f05" "85ff" "7524" "488106") + struct.pack("<i", seconds) + bytes.fromhex("48814608") + struct.pack("<i", nanoseconds)
+    # cmp qword [rsi+8], 1e9; jb end; sub qword [rsi+8], 1e9; inc qword [rsi]; end: ret
+    stub += bytes.fromhex("48817e0800ca9a3b" "720b" "48816e0800ca9a3b" "48ff06" "c3")
     with open(f"/proc/{process_id}/mem", "r+b", buffering=0) as memory:
         image = os.pread(memory.fileno(), end - start, start)
         entry_offset, stub_offset = find_symbol_offset(image, b"__vdso_clock_gettime"), len(image) - STUB_BYTES
