@@ -6,7 +6,7 @@ Case: `repeated_log_requests_stall_log_copy`. Found by a model tester. No releas
 
 **Cause.** `startCampaign` sent another log request in every round, and `HandleLogEntries` requested the next part after each duplicate. Every round thus added one more copy of all remaining parts.
 
-**Fix.** Only a part that ends after the previous ones requests the next. After any part that the log holds, the periodic request waits for 500 ms plus twice the time that this part took, and for 30 s at most.
+**Fix.** Only a part that ends after the previous ones requests the next. After any part that the log holds, the periodic request waits for 500 ms plus twice the time that this part took, and for 30 s at most. A [reconnection](bug-flapping_link_stalls_log_copy.md) ends that wait.
 A source whose parts do not continue the log defers no request. The rules for accepting a part and the messages are unchanged.
 
 **Tests.** `TestLogCopyOnASlowLinkRepeatsOnlyItsFirstPart` did not complete its copy before the fix. The mutations are `elections/duplicate-part-continues-the-copy` and `elections/copy-timeout-ignores-the-rate`.

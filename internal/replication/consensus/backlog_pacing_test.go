@@ -83,7 +83,7 @@ func TestIdleLeaderDoesNotPace(t *testing.T) {
 	leader := c.members[1].node
 	require.True(t, c.runUntil(func() bool { return leader.detector.GetHeartbeatInterval() > detector.MinHeartbeatInterval }))
 	c.connectOnly(c.memberIDs...)
-	leader.HandleConnect()
+	leader.HandleConnect(3)
 	c.runTick()
 	require.True(t, c.isCurrent(c.members[3]))
 }

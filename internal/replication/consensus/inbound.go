@@ -94,8 +94,9 @@ func (n *Node) HandleDisconnect(peerID ledger.NodeID) {
 }
 
 // HandleConnect reports a new connection to a peer; earlier messages may be lost.
-func (n *Node) HandleConnect() {
+func (n *Node) HandleConnect(peerID ledger.NodeID) {
 	n.detector.HandleConnect()
+	n.rejoiner.resumeLogCopy(peerID)
 	n.rejoiner.nextProbeAt, n.leadership.heartbeatAt, n.election.failedRoundCount = n.now, n.now, 0
 }
 

@@ -37,7 +37,9 @@ const maxLogPartTimeout = 30 * time.Second
 type logCopyProgress struct {
 	// copiedIndex is the highest end of a part since the last request to all voters.
 	copiedIndex cluster.LogIndex
-	// waitingSince is the time of the last part, or else of the first request.
+	// sourceID is the sender of the last part.
+	sourceID ledger.NodeID
+	// waitingSince is the time of the last part or of a later connection to its sender, or else of the first request.
 	waitingSince time.Time
 	// retryAt is the earliest time of the next request to all voters.
 	retryAt time.Time
@@ -142,7 +144,7 @@ func (r *Rejoiner) startLogCopy() {
 	if now.Before(r.logCopy.retryAt) {
 		return
 	}
-	r.logCopy = logCopyProgress{waitingSince: cmp.Or(r.logCopy.waitingSince, now)}
+	r.logCopy = logCopyProgress{sourceID: r.logCopy.sourceID, waitingSince: cmp.Or(r.logCopy.waitingSince, now)}
 	for _, voterID := range r.getKnownVoterIDs() {
 		r.requestLogEntries(voterID, 0)
 	}
@@ -153,10 +155,18 @@ func (r *Rejoiner) startLogCopy() {
 func (r *Rejoiner) continueLogCopy(peerID ledger.NodeID, partEndIndex cluster.LogIndex) {
 	now, progress := r.node.now, &r.logCopy
 	partInterval := now.Sub(cmp.Or(progress.waitingSince, now))
-	progress.waitingSince, progress.retryAt = now, now.Add(min(maxBackoff+2*partInterval, maxLogPartTimeout))
+	progress.sourceID, progress.waitingSince, progress.retryAt = peerID, now, now.Add(min(maxBackoff+2*partInterval, maxLogPartTimeout))
 	if partEndIndex > progress.copiedIndex {
 		progress.copiedIndex = partEndIndex
 		r.requestLogEntries(peerID, partEndIndex)
+	}
+}
+
+// resumeLogCopy follows a new connection to peerID. If that is the source, the requested part may be lost,
+// so the retry is due, and the time since the last part is no transfer time.
+func (r *Rejoiner) resumeLogCopy(peerID ledger.NodeID) {
+	if peerID == r.logCopy.sourceID {
+		r.logCopy.waitingSince, r.logCopy.retryAt = r.node.now, r.node.now
 	}
 }
 

@@ -81,7 +81,7 @@ func (r *Replica) handleRequests(peerID ledger.NodeID, requests []forward.Reques
 
 // HandleConnect reports a new connection to a peer; earlier messages may be lost.
 func (r *Replica) HandleConnect(peerID ledger.NodeID) {
-	r.consensus.HandleConnect()
+	r.consensus.HandleConnect(peerID)
 	if peerID == r.routing.usedRoute.LeaderID || peerID == r.routing.usedRoute.RelayID {
 		r.resubmitHeldRequests()
 	}

@@ -53,6 +53,8 @@ func init() {
 			replaceText("replication/consensus/log_copy.go", "if partEndIndex > progress.copiedIndex {", "if true {")),
 		newSimulationMutation("elections/copy-timeout-ignores-the-rate", "TestLogCopyOnASlowLinkRepeatsOnlyItsFirstPart", "the requested indexes",
 			replaceText("replication/consensus/log_copy.go", "2*partInterval", "0*partInterval")),
+		newSimulationMutation("elections/copy-ignores-a-reconnection", "TestLogCopyResumesAfterEachReconnection", "the copy is incomplete",
+			replaceText("replication/consensus/log_copy.go", "if peerID == r.logCopy.sourceID {", "if false {")),
 		newSimulationMutation("elections/copy-keeps-the-term", "TestCopyThatReplacesEntriesEndsTheTerm", "the term after the copy",
 			replaceText("replication/consensus/log_copy.go", "term++", "")),
 		newSimulationMutation("elections/copy-omits-the-commit-index", "TestNodeAppliesTheMembershipChangesOfACopiedLog", "campaigns with outdated voters",

@@ -124,3 +124,31 @@ func TestLogCopyOnASlowLinkRepeatsOnlyItsFirstPart(t *testing.T) {
 		})
 	}
 }
+
+func TestLogCopyResumesAfterEachReconnection(t *testing.T) {
+	t.Parallel()
+	// Two writes fill one part, and one part arrives between two resets.
+	const writeCount, valueBytes, bytesPerSecond, resetInterval = 16, 400 << 10, 800_000, 2 * time.Second
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 16 << 20, ChunkSizeBytes: 16 << 20})
+	leader, source, receiver := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	receiver.CutPower()
+	for range writeCount {
+		leader.CommitRequests(NewRequest("", 0, Put("document", strings.Repeat("v", valueBytes))))
+	}
+	id := commitWrites(leader, 1)
+	c.RunFor(time.Second)
+	loss := c.DropMessages(To(receiver), OfKind(cluster.RaftMessage))
+	rejoinWithDisk(c, receiver, receiver.SaveDisk())
+	logEnd := source.GetReplica().DescribeRejoin().LogEnd
+	c.IsolateNodes(leader)
+	source.KillProcess()
+	source.StartWithFullDisk(true)
+	c.LimitLinkRate(bytesPerSecond, receiver)
+	for resetCount := 0; !c.RunUntilOrTimeout(resetInterval, func() bool { return receiver.GetReplica().DescribeRejoin().LogEnd == logEnd }); resetCount++ {
+		require.Less(t, resetCount, writeCount, "the copy is incomplete")
+		source.process.resetDataStream(receiver.ID)
+	}
+	c.LimitLinkRate(0)
+	loss.Remove()
+	requireWriteSurvives(t, c, id)
+}
