@@ -6,10 +6,12 @@
 
 **Cause.** A reading travels one way, in a heartbeat. A constant delay of 3 s and a local clock that is 3 s ahead give the follower the same readings, so no filter of those can tell them apart.
 
-**Fix.** While its clock appears 2 s to a minute ahead, a node requests the `Date` header of its peers, which every release sends. The round trip bounds a peer's clock from above.
-The status, the log and the metric show that offset only if the local clock exceeds one of those bounds. Negative and larger offsets need no confirmation. Record times are unchanged.
+**Fix.** The transport measures the age of the oldest unacknowledged message of each control stream, which bounds the delay of a reading. Every release sends those acknowledgements.
+The status, the log and the metric omit an offset that is at most that age plus 250 ms. Negative offsets are always shown. Record times are unchanged.
 
-**Tests.** The case, which CI requires, and `TestRoundTripDistinguishesClockOffsetFromLinkDelay`.
+**Failed attempt.** A request for the peers' `Date` headers [hid true alarms](bug-delayed_tls_link_hides_clock_alarm.md).
 
-**Cost.** The alarm for such an offset comes up to 2 s later. It may be absent while the offset is less than the request's duration plus 1.25 s, or while no peer completes a request.
-A delayed link can still raise the alarm while a peer's clock is behind.
+**Tests.** The case, which CI requires, `TestOnlyAMeasuredDelayExplainsAClockOffset` and `TestDelayIsTheAgeOfTheOldestUnacknowledgedFrame`.
+
+**Cost.** A clock that is ahead by less than the delay towards the leader plus about 0.5 s raises no alarm. That matters only above a delay of 1.5 s, or while the leader acknowledges nothing.
+A delayed link can still raise the alarm while the node has no control stream to the leader.

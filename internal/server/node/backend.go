@@ -148,7 +148,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
 		}
 		status.Detail = cmp.Or(status.Detail, current.describeStall())
-		if needsClockConfirmation(status.ClockOffset) && !current.isClockOffsetConfirmed.Load() {
+		if status.ClockOffset > maxClockOffset && isOffsetExplainedByDelay(status, n.transport.GetAcknowledgementDelays()) {
 			status.ClockOffset = 0
 		}
 		return status

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,36 +15,17 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// deploy/alerts.yml repeats maxClockOffset.
-	maxClockOffset = 2 * time.Second
-	// A reading travels one way, so its delay adds to the clock offset. An offset above maxReadingDelay is not attributed to that.
-	maxReadingDelay          = time.Minute
-	clockConfirmationTimeout = 15 * time.Second
-)
+// deploy/alerts.yml repeats maxClockOffset.
+const maxClockOffset = 2 * time.Second
 
-// needsClockConfirmation reports whether offset would raise an alarm, although delayed readings can explain it.
-func needsClockConfirmation(offset time.Duration) bool {
-	return offset > maxClockOffset && offset <= maxReadingDelay
-}
-
-// isClockAheadOfPeer reports whether a round trip to one of members proves that the local clock is ahead of that member's.
-func isClockAheadOfPeer(ctx context.Context, members []ledger.Node, requestBounds func(context.Context, ledger.NodeID, time.Duration) (ledgerclock.Bounds, error)) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var requests sync.WaitGroup
-	var isAhead atomic.Bool
-	for _, member := range members {
-		requests.Go(func() {
-			bounds, err := requestBounds(ctx, member.ID, clockConfirmationTimeout)
-			if err == nil && ledger.NewTimestamp(bounds.At).Subtract(bounds.Earliest) > bounds.Width+ledgerclock.Tolerance {
-				isAhead.Store(true)
-				cancel()
-			}
-		})
+// isOffsetExplainedByDelay reports whether delayed readings can cause status.ClockOffset. A reading travels one way, so it is
+// at most one round trip old. A follower has the readings of its leader; for any other node the shortest of delays counts.
+func isOffsetExplainedByDelay(status replica.Status, delays map[ledger.NodeID]time.Duration) bool {
+	delay, hasLeaderStream := delays[status.LeaderID]
+	if !hasLeaderStream && len(delays) > 0 {
+		delay = slices.Min(slices.Collect(maps.Values(delays)))
 	}
-	requests.Wait()
-	return isAhead.Load()
+	return status.ClockOffset <= delay+ledgerclock.Tolerance
 }
 
 func listClockAlarms(status replica.Status) (alarms []string) {
@@ -62,7 +43,6 @@ func listClockAlarms(status replica.Status) (alarms []string) {
 func (m *maintainer) logClockAlarms(ctx context.Context) {
 	limiter := rate.Sometimes{Interval: time.Minute}
 	for timing.SleepUntilTick(ctx, maxClockOffset) {
-		m.current.isClockOffsetConfirmed.Store(needsClockConfirmation(m.current.getStatus().ClockOffset) && isClockAheadOfPeer(ctx, m.members.list(), m.requestClockBounds))
 		if alarms := listClockAlarms(m.getReplicaStatus()); len(alarms) > 0 {
 			limiter.Do(func() { m.logger.Error("clock alarm", "alarms", alarms) })
 		}

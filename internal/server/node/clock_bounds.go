@@ -31,7 +31,7 @@ func (m *maintainer) pollClocksOfFirstRelease(ctx context.Context) {
 			}
 			askedAt[member.ID] = time.Now()
 			requests.Go(func() {
-				if bounds, err := m.requestClockBounds(ctx, member.ID, clockRequestTimeout); err == nil {
+				if bounds, err := m.requestClockBounds(ctx, member.ID); err == nil {
 					m.current.postAction(func() { m.current.replica.SetClockBounds(member.ID, bounds) })
 				}
 			})
@@ -39,8 +39,8 @@ func (m *maintainer) pollClocksOfFirstRelease(ctx context.Context) {
 	}
 }
 
-func (n *Node) requestClockBounds(ctx context.Context, peerID ledger.NodeID, timeout time.Duration) (ledgerclock.Bounds, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (n *Node) requestClockBounds(ctx context.Context, peerID ledger.NodeID) (ledgerclock.Bounds, error) {
+	ctx, cancel := context.WithTimeout(ctx, clockRequestTimeout)
 	defer cancel()
 	sentAt := time.Now()
 	response, err := n.transport.Get(ctx, peerID, "/", nil)

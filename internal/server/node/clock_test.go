@@ -1,13 +1,11 @@
 package node
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -20,34 +18,21 @@ func TestClockAlarms(t *testing.T) {
 	require.Contains(t, alarms[1], "1h0m0s ahead")
 }
 
-func TestOnlyOffsetsThatADelayExplainsNeedConfirmation(t *testing.T) {
-	for offset, expected := range map[time.Duration]bool{-3 * time.Second: false, time.Second: false, 3 * time.Second: true, time.Hour: false} {
-		require.Equal(t, expected, needsClockConfirmation(offset), "offset=%v", offset)
-	}
-}
-
-func TestRoundTripDistinguishesClockOffsetFromLinkDelay(t *testing.T) {
-	const failingID, hungID, answeringID = 1, 2, 3
+func TestOnlyAMeasuredDelayExplainsAClockOffset(t *testing.T) {
 	for _, test := range []struct {
-		clockOffset, responseDelay time.Duration
-		expected                   bool
-	}{{0, 3 * time.Second, false}, {0, 0, false}, {2100 * time.Millisecond, 0, true}, {10 * time.Second, 3 * time.Second, true}} {
-		members := []ledger.Node{{Member: ledger.Member{ID: failingID}}, {Member: ledger.Member{ID: answeringID}}}
-		if test.expected {
-			members = append(members, ledger.Node{Member: ledger.Member{ID: hungID}})
-		}
-		isAhead := isClockAheadOfPeer(t.Context(), members, func(ctx context.Context, peerID ledger.NodeID, _ time.Duration) (ledgerclock.Bounds, error) {
-			now := time.Now()
-			if peerID == hungID {
-				<-ctx.Done()
-			}
-			if peerID != answeringID {
-				return ledgerclock.Bounds{At: now}, context.DeadlineExceeded
-			}
-			date := now.Add(-test.clockOffset - test.responseDelay).Truncate(time.Second)
-			return ledgerclock.Bounds{Earliest: ledger.NewTimestamp(date), Width: time.Second + test.responseDelay, At: now}, nil
-		})
-		require.Equal(t, test.expected, isAhead, "clock_offset=%v response_delay=%v", test.clockOffset, test.responseDelay)
+		leaderID ledger.NodeID
+		delays   map[ledger.NodeID]time.Duration
+		expected bool
+	}{
+		{1, nil, false},
+		{1, map[ledger.NodeID]time.Duration{1: 6 * time.Second, 2: 0}, true},
+		{1, map[ledger.NodeID]time.Duration{1: 2 * time.Second, 2: 6 * time.Second}, false},
+		{3, map[ledger.NodeID]time.Duration{1: 6 * time.Second, 2: 0}, false},
+		{3, map[ledger.NodeID]time.Duration{1: 6 * time.Second, 2: 4 * time.Second}, true},
+	} {
+		status := replica.Status{ClockOffset: 3 * time.Second}
+		status.LeaderID = test.leaderID
+		require.Equal(t, test.expected, isOffsetExplainedByDelay(status, test.delays), "leader_id=%d delays=%v", test.leaderID, test.delays)
 	}
 }
 

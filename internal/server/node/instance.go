@@ -46,8 +46,6 @@ type instance struct {
 	hasConfirmedCopies atomic.Bool
 	peerSilences       catchup.SilenceTracker
 	interruptedRemoval atomic.Pointer[interruptedRemoval]
-	// isClockOffsetConfirmed is set while the clock offset needs a confirmation and isClockAheadOfPeer gives it.
-	isClockOffsetConfirmed atomic.Bool
 
 	// lifetime is held for reading by every use of the replica outside the loop.
 	lifetime sync.RWMutex
