@@ -13,4 +13,4 @@ To ignore the confirmations would not do: continuous reads would then count as o
 
 **Tests.** The case, `TestConfirmedReadsDoNotDelayTheRelayingOfWrites` with the mutation `detector/reads-restart-timer-of-writes`, and `TestNodeWhoseReadsAreConfirmedQueriesNoRoute`.
 
-**Cost.** A node with continuous reads now treats slow writes as a node without reads does: it queries its peers, and if it then relays for 200 ms or more, it may refuse linearizable reads.
+**Cost.** A node with continuous reads now queries its peers when its writes are slow. That made it refuse requests on [distant](bug-distant_follower_with_reads_refuses_writes.md) and [slow](bug-large_writes_on_slow_link_refuse_reads.md) links, which later fixes corrected.

@@ -34,6 +34,8 @@ const (
 	// A relay stays in use for relayHoldFactor times as long as it was needed, so a flapping link is avoided.
 	relayHoldFactor = 10
 	maxRelayHold    = 2 * time.Second
+	// While the leader confirms reads, its data stream counts as slow, not as stalled, for maxDataStreamDelay.
+	maxDataStreamDelay = 2 * time.Second
 )
 
 // Route is the way from this node to the leader.
@@ -80,11 +82,14 @@ type router struct {
 	queryAt, relayUntil, backlogEndAt           time.Time
 	// majorityTimeout runs from the last confirmed read, which shows that a majority is reachable.
 	majorityTimeout Timeout
+	// readConfirmedAt is zero once a later read has stayed unconfirmed. Unlike readsWaitingSince, unconfirmedSince ignores replies to writes.
+	readConfirmedAt, unconfirmedSince time.Time
 }
 
 // RecordReply notes that the leader has confirmed a read. That uses the control stream, so it leaves the timer of the writes running.
 func (d *Detector) RecordReply() {
 	d.router.readsWaitingSince = time.Time{}
+	d.router.readConfirmedAt, d.router.unconfirmedSince = d.round.now, time.Time{}
 	d.router.majorityTimeout = NewTimeout(d.round.now, d.router.getUnreachableDelay())
 }
 
@@ -99,6 +104,10 @@ func (d *Detector) SelectRoute(hasWaitingWrites, hasWaitingReads bool) (_ Route,
 	r, now := &d.router, d.round.now
 	trackCondition(&r.writesWaitingSince, hasWaitingWrites, now)
 	trackCondition(&r.readsWaitingSince, hasWaitingReads, now)
+	trackCondition(&r.unconfirmedSince, hasWaitingReads, now)
+	if hasWaitingReads && now.Sub(r.unconfirmedSince) >= r.getUnreachableDelay() {
+		r.readConfirmedAt = time.Time{}
+	}
 	if !r.needsProbe() {
 		r.route, r.probingSince, r.routelessSince = Route{Term: d.term, LeaderID: d.leaderID}, time.Time{}, time.Time{}
 		if waitingSince := r.getWaitingSince(); !waitingSince.IsZero() {
@@ -248,7 +257,7 @@ func (r *router) getReachability() Reachability {
 		return Unreachable
 	case r.route.LeaderID != 0 && !d.isLeading() && isReachable(d.findPeer(r.route.LeaderID)):
 		return Reachable
-	case r.route.RelayID != 0 && d.leaderID != 0 && d.round.now.Sub(r.relayingSince) < lightUnreachableDelay:
+	case r.route.RelayID != 0 && d.leaderID != 0 && (d.round.now.Sub(r.relayingSince) < lightUnreachableDelay || r.isDataStreamSlow()):
 		// The leader's messages still arrive, so it may only be slow to answer.
 		return Reachable
 	case r.route.RelayID != 0:
@@ -257,6 +266,12 @@ func (r *router) getReachability() Reachability {
 		return Unreachable
 	}
 	return Reachable
+}
+
+// isDataStreamSlow reports whether the leader confirms reads, and the query to it may still wait behind a large write.
+func (r *router) isDataStreamSlow() bool {
+	now, leader := r.detector.round.now, r.detector.findPeer(r.detector.leaderID)
+	return leader != nil && now.Sub(r.readConfirmedAt) < maxDataStreamDelay && now.Sub(leader.probe.queriedAt) < maxDataStreamDelay
 }
 
 // getDepositionTime returns when a busy leader without a majority must assume that it has been replaced, or the zero time.

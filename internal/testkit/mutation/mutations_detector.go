@@ -41,6 +41,8 @@ func init() {
 			replaceText(route, "d.router.readsWaitingSince = time.Time{}", "d.RecordWriteReply()")),
 		newSimulationMutation("detector/isolated-node-holds-requests", "TestIdleNodeThatIsCutOffAnswersWithinTheAttemptTimeout", "holds the request",
 			replaceText(route, "!d.isMajority(true, isReachable) && r.majorityTimeout.checkExpiry(d.round), ", "")),
+		newSimulationMutation("detector/slow-data-stream-refuses-reads", "TestRelayingNodeRefusesConfirmedReadsOnlyAfterALongStall", "whether a read is refused",
+			replaceText(route, " || r.isDataStreamSlow()", "")),
 		newSimulationMutation("detector/round-trip-is-not-measured", "TestDistantFollowerRefusesRequestsOnlyIfItIsCutOff", "the result of the write",
 			replaceText("replication/detector/detector.go", "d.sendDuePing()", "")),
 		newSimulationMutation("detector/one-stall-raises-round-trip", "TestOneLatePongDoesNotDelayRefusals", "holds the request",

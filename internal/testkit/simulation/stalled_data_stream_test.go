@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,4 +37,24 @@ func TestNodeWhoseReadsAreConfirmedQueriesNoRoute(t *testing.T) {
 		s.RunFor(s.config.NetworkLatency / 2)
 	}
 	require.Empty(t, queries.Matched, "route queries")
+}
+
+func TestRelayingNodeRefusesConfirmedReadsOnlyAfterALongStall(t *testing.T) {
+	t.Parallel()
+	const readInterval = 10 * time.Millisecond
+	for stallDuration, expectsRefusal := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		s := startLeaderScript(t, Config{})
+		stall := s.HoldMessages(Across(s.leader), Across(s.successor), func(message *Message) bool { return message.StreamType == cluster.DataStream })
+		s.successor.SubmitRequests(NewRequest("", 0, Put("key", "relayed")))
+		var reads []*Read
+		for range stallDuration / readInterval {
+			reads = append(reads, s.successor.ReadKeys("key"))
+			s.RunFor(readInterval)
+		}
+		stall.Remove()
+		s.RunFor(time.Second)
+		hasRefusal := slices.ContainsFunc(reads, func(read *Read) bool { return errors.Is(read.Err, cluster.ErrRelayOnly) })
+		require.Equal(t, expectsRefusal, hasRefusal, "whether a read is refused at stall_duration=%v", stallDuration)
+		s.CheckInvariants()
+	}
 }
