@@ -14,5 +14,6 @@ and a copied proof names a certificate whose key it lacks.
 **Tests.** The case, `TestClusterVersion1AcceptsOnlyTheCertificateOfAValidProof` and `TestMemberProofBindsTheVoterAndTheCertificate`, with three mutations under `trust/`.
 
 **Cost.** One new route, and one request after each such refusal of a control stream. A proof may have 1 MiB.
-A former voter can present a shortened chain, so only a node that knows no membership change accepts a proof. Such a node accepts that voter's own certificate too.
-If its `members.json` is outdated, or the senders run 0.2.0-dev, the operator still copies a member's `members.json` beside its `config.toml`.
+A former voter can present a shortened chain, so the chain must [contain the receiver's membership](bug-outdated_members_file_disables_member_proof.md). A receiver that still takes that voter for current accepts its certificate.
+By reading, a majority of such voters can also prove a new ID, whose certificate stays accepted after the node has learned the real membership.
+If the senders run 0.2.0-dev, the operator still copies a member's `members.json` beside its `config.toml`.

@@ -45,9 +45,13 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 	return context.WithValue(ctx, acceptedConnectionKey{}, getSocket(connection))
 }
 
+func getAcceptedConnection(ctx context.Context) *pki.LimitedConnection {
+	return ctx.Value(acceptedConnectionKey{}).(*pki.LimitedConnection)
+}
+
 // markIdentified lifts the limits from the connection of a request's context.
 func markIdentified(ctx context.Context) {
-	accepted := ctx.Value(acceptedConnectionKey{}).(*pki.LimitedConnection)
+	accepted := getAcceptedConnection(ctx)
 	accepted.FinishHandshake()
 	accepted.MarkAuthenticated()
 }

@@ -14,6 +14,8 @@ const (
 	// memberProofPath receives a proof before checkSenderAuthority. Only a node that has answered with errUnusedAuthority gets one.
 	memberProofPath     = "/member-proof/v1"
 	maxMemberProofBytes = 1 << 20
+	// maxConcurrentProofs bounds the memory of senders that are not admitted. It exceeds the number of members.
+	maxConcurrentProofs = 16
 )
 
 // MemberProver binds a TLS certificate, in DER, to the signing key of a member.
@@ -49,22 +51,38 @@ func (t *Transport) acceptMemberProof(request *http.Request, senderID ledger.Nod
 	if t.options.Identity == nil || t.options.Prover == nil {
 		return fmt.Errorf("node %d accepts no membership proof", t.options.NodeID)
 	}
-	certificate := request.TLS.PeerCertificates[0].Raw
-	proof, err := io.ReadAll(io.LimitReader(request.Body, maxMemberProofBytes))
-	if err == nil {
-		err = t.options.Prover.VerifyProof(senderID, certificate, proof)
+	certificate := request.TLS.PeerCertificates[0]
+	if err := t.options.Identity.CheckNodeName(certificate, senderID); err != nil {
+		return err
 	}
+	defer t.proofCount.Add(-1)
+	if t.proofCount.Add(1) > maxConcurrentProofs {
+		return fmt.Errorf("node %d is already reading %d proofs", t.options.NodeID, maxConcurrentProofs)
+	}
+	// The connection still counts as unidentified, and closes after this request.
+	getAcceptedConnection(request.Context()).FinishHandshake()
+	proof, err := io.ReadAll(io.LimitReader(request.Body, maxMemberProofBytes+1))
 	if err != nil {
-		return fmt.Errorf("membership proof of node %d: %w", senderID, err)
+		return err
+	} else if len(proof) > maxMemberProofBytes {
+		return fmt.Errorf("the proof exceeds the limit of %d bytes", maxMemberProofBytes)
 	}
-	t.provenCertificates.Store(senderID, string(certificate))
+	t.proofMutex.Lock()
+	defer t.proofMutex.Unlock()
+	if err := t.options.Prover.VerifyProof(senderID, certificate.Raw, proof); err != nil {
+		return err
+	}
+	t.provenCertificates.Store(senderID, string(certificate.Raw))
 	return nil
 }
 
-// serveMemberProof logs nothing: the sender's refused dial is already in the log.
+// serveMemberProof has its own log limiter, since the sender's refused dial has just used that of refuseRequest.
 func (t *Transport) serveMemberProof(writer http.ResponseWriter, request *http.Request, senderID ledger.NodeID) {
 	writer.Header().Set("Connection", "close")
 	if err := t.acceptMemberProof(request, senderID); err != nil {
+		t.proofLog.Do(func() {
+			t.options.Logger.Error("refused a membership proof", "peer_id", senderID, "remote_address", request.RemoteAddr, "error", err)
+		})
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	}
 }

@@ -113,6 +113,11 @@ type Transport struct {
 	unknownPeerLog rate.Sometimes
 	// provenCertificates maps a ledger.NodeID to the certificate of its last valid proof, as a string.
 	provenCertificates sync.Map
+	// proofCount is the number of proofs in progress.
+	proofCount atomic.Int32
+	// proofMutex serializes verification, since a decoded proof can be many times larger than its encoding.
+	proofMutex sync.Mutex
+	proofLog   rate.Sometimes
 
 	// ctx is cancelled by Close, while it holds closeMutex.
 	ctx        context.Context
@@ -133,6 +138,7 @@ func Start(options Options) *Transport {
 		options:        options,
 		instanceID:     rand.Text(),
 		unknownPeerLog: rate.Sometimes{Interval: logInterval},
+		proofLog:       rate.Sometimes{Interval: logInterval},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.server = &http.Server{

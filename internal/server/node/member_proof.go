@@ -1,8 +1,8 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -22,17 +22,25 @@ func (p memberProver) CreateProof(certificate []byte) ([]byte, error) {
 }
 
 func (p memberProver) VerifyProof(id ledger.NodeID, certificate, encoded []byte) error {
-	// Former voters can sign another chain, so a proof counts only while this node takes those of trust.json for current.
-	if p.members.view.Load().knownMembership.Current != nil {
-		return errors.New("the receiver already knows a later membership than that of trust.json")
-	}
 	var proof memberProof
 	if err := json.Unmarshal(encoded, &proof); err != nil {
 		return err
 	}
 	verifier, err := ledger.NewVerifier(p.config.Genesis, proof.Chain...)
-	if err == nil && !verifier.VerifyCertificateSignature(id, certificate, proof.Signature) {
-		err = fmt.Errorf("the certificate lacks the signature of voter %d", id)
+	if err != nil {
+		return err
 	}
-	return err
+	// Former voters can sign another chain, but none that continues from a membership in which they lack a majority.
+	if known := p.members.view.Load().knownMembership.Current; known != nil && !containsMembership(verifier, known) {
+		return fmt.Errorf("the chain lacks the receiver's membership of version %d", known.Version)
+	}
+	if !verifier.VerifyCertificateSignature(id, certificate, proof.Signature) {
+		return fmt.Errorf("the certificate lacks the signature of voter %d", id)
+	}
+	return nil
+}
+
+func containsMembership(verifier *ledger.Verifier, expected *ledger.Membership) bool {
+	actual := verifier.GetSigningMembership(expected.Version + 1)
+	return actual.Version == expected.Version && bytes.Equal(actual.AppendPayload(nil), expected.AppendPayload(nil))
 }

@@ -28,5 +28,13 @@ func TestMemberProofBindsTheVoterAndTheCertificate(t *testing.T) {
 	require.ErrorContains(t, prover.VerifyProof(2, []byte("other"), proof), "lacks the signature")
 	require.ErrorContains(t, prover.VerifyProof(2, certificate, []byte(`{"chain":[{"record":"AA=="}]}`)), "handover 1 of 1")
 	prover.members.storeKnownMembership(rejoin.KnownMembership{Current: genesis.GetMembership()})
-	require.ErrorContains(t, prover.VerifyProof(2, certificate, proof), "later membership")
+	require.NoError(t, prover.VerifyProof(2, certificate, proof))
+
+	laterMembership, otherKeyMembership := genesis.GetMembership(), genesis.GetMembership()
+	laterMembership.Version += 5
+	otherKeyMembership.Nodes[1].PublicKey = otherKeyMembership.Nodes[0].PublicKey
+	for _, known := range []*ledger.Membership{laterMembership, otherKeyMembership} {
+		prover.members.storeKnownMembership(rejoin.KnownMembership{Current: known})
+		require.ErrorContains(t, prover.VerifyProof(2, certificate, proof), "lacks the receiver's membership")
+	}
 }
