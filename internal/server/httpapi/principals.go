@@ -37,6 +37,10 @@ func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
 		return failure
 	}
 	hasExecuted, failure := s.findOwnRequest(e)
+	if failure == nil && hasExecuted && readAt != (ledger.TransactionID{}) {
+		// The request may have committed after readAt, which becomes the client's session token.
+		readAt, failure = s.service.GetLastAppliedID(e.call, readAt)
+	}
 	if failure != nil {
 		return failure
 	}

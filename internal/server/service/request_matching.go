@@ -153,6 +153,12 @@ func (s *Service) HasExecutedRequest(call *Call, clientID string, number uint64)
 	return findRecordedState(states) >= 0, s.ConvertError(err)
 }
 
+// GetLastAppliedID returns the position of this node's store, which is at least minID.
+func (s *Service) GetLastAppliedID(call *Call, minID ledger.TransactionID) (ledger.TransactionID, *Error) {
+	page, err := s.backend.GetItems(call, nil, 0, Consistency{Session: true, MinID: minID})
+	return page.ReadAt, s.ConvertError(err)
+}
+
 // findRecordedState returns the index of the first retained outcome, or else of the first expired one, or else -1.
 func findRecordedState(states []transaction.RequestState) int {
 	if index := slices.Index(states, transaction.RequestDecided); index >= 0 {

@@ -1,0 +1,13 @@
+# An import's session token could precede a skipped row
+
+A lead of a model tester, from reading. It has no case, since only a mock has shown the race.
+
+**How it showed.** `/v1/whoami` reported `request_executed` with a `read_at` before that request. The import skips such a row and takes `read_at` as its session token, so a session read could miss the row.
+
+**Cause.** The node determined `read_at` before the lookup, and the request could commit between the two.
+
+**Fix.** After a lookup that finds the request, the node reads its store's position again.
+
+**Test.** `httpapi/TestReadAtIncludesTheFoundRequest`.
+
+**Cost and limits.** One local read for each such lookup. A relaying node's answer has no `read_at`, and so advances no token.
