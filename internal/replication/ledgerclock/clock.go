@@ -25,7 +25,8 @@ const (
 	readingLifetime = 5 * time.Second
 	// currentReadingLifetime is how long a reading can be evidence of a later time than the agreed one.
 	currentReadingLifetime = time.Second
-	boundsLifetime         = time.Minute
+	// Bounds are renewed every second. After currentBoundsLifetime they only support the agreed time, until boundsLifetime.
+	currentBoundsLifetime, boundsLifetime = 2 * time.Second, time.Minute
 )
 
 // Bounds is a coarse reading of a peer whose messages carry none. At the local monotonic
@@ -91,10 +92,21 @@ func (c *Clock) SetBounds(peerID ledger.NodeID, bounds Bounds) {
 // AddBoundedReading takes a message without a reading. It records the time within the peer's
 // bounds that is nearest to the local one, so the peer may count as up to their width too late.
 func (c *Clock) AddBoundedReading(peerID ledger.NodeID) {
-	if bounds, found := c.bounds[peerID]; found && c.now.Sub(bounds.At) <= boundsLifetime {
-		earliest := reading{bounds.Earliest, bounds.At}.extrapolateTo(c.now)
-		c.AddReading(peerID, min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds())))
+	bounds, found := c.bounds[peerID]
+	age := c.now.Sub(bounds.At)
+	if !found || age > boundsLifetime {
+		return
 	}
+	earliest := reading{bounds.Earliest, bounds.At}.extrapolateTo(c.now)
+	peerTime := min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds()))
+	if age > currentBoundsLifetime {
+		// The peer's clock may have been corrected since.
+		if c.agreed.receivedAt.IsZero() {
+			return
+		}
+		peerTime = c.agreed.extrapolateTo(c.now)
+	}
+	c.AddReading(peerID, peerTime)
 }
 
 // DiscardReadings forgets all peers. A leader's messages carry the majority's time and

@@ -320,3 +320,25 @@ func TestAgreedTimeRisesWithTheEarliestClock(t *testing.T) {
 	deviation, _ := leader.getDeviation()
 	require.Zero(t, deviation, "backdated")
 }
+
+func TestOldBoundsDoNotMoveTheTimeAhead(t *testing.T) {
+	for _, hasAgreedTime := range []bool{false, true} {
+		leader := &testLeader{Clock: New(1)}
+		leader.advanceTime(0)
+		if hasAgreedTime {
+			leader.AddLeaderReading(3, ledger.NewTimestamp(startTime))
+			leader.DiscardReadings()
+		}
+		// The peer's clock is corrected after these bounds, and no later request for them succeeds.
+		leader.SetBounds(2, Bounds{Earliest: ledger.NewTimestamp(startTime.Add(time.Hour)), Width: time.Second, At: leader.now})
+		leader.advanceTime(readingLifetime)
+		leader.offset = time.Hour
+		for range time.Second / heartbeatInterval {
+			leader.advanceTime(heartbeatInterval)
+			leader.AddBoundedReading(2)
+		}
+		deviation, isKnown := leader.getDeviation()
+		require.False(t, isKnown && deviation != 0, "wrong time: deviation=%s has_agreed_time=%t", deviation, hasAgreedTime)
+		require.Equal(t, hasAgreedTime, isKnown)
+	}
+}

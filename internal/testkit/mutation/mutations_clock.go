@@ -14,6 +14,7 @@ func init() {
 		newClockMutation("jitter-extends-confirmation", "TestJitterDoesNotLeaveTheTimeUnknown", "is_known", "c.pendingEstimate = reading{estimate, c.now}", ""),
 		newClockMutation("higher-estimate-keeps-confirmation", "TestHigherEstimateRestartsTheConfirmation", "before the pause",
 			" || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance", ""),
+		newClockMutation("old-bounds-count", "TestOldBoundsDoNotMoveTheTimeAhead", "wrong time", "age > currentBoundsLifetime", "false"),
 		newClockMutation("old-slow-reading-counts", "TestOldReadingOfASlowClockDoesNotBackdateTheTime", "backdated", "case !c.isProvisional:", "case false:"),
 		newClockMutation("provisional-time-never-refuted", "TestRecordRefutesAProvisionalTime", "backdated", "c.agreed, c.isProvisional = reading{}, false", ""),
 		newClockMutation("agreed-time-never-rises", "TestAgreedTimeRisesWithTheEarliestClock", "backdated", " || lead > 0", ""),
