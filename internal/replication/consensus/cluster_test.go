@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/detector"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
@@ -44,6 +45,9 @@ type testMessage struct {
 }
 
 type testMember struct {
+	// clock, unless nil, outlasts startProcess.
+	clock *ledgerclock.Clock
+
 	cluster *testCluster
 	id      ledger.NodeID
 	// node is nil while the process is stopped.
@@ -105,7 +109,7 @@ func (m *testMember) startProcess() {
 	m.node, err = NewNode(Options{
 		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
-		Applied: cluster.GenesisPosition,
+		Applied: cluster.GenesisPosition, Clock: m.clock,
 		Detector: detector.New(detector.Options{
 			NodeID: m.id, Send: m.Send, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
 			GetCPUTime: func() time.Duration { return 0 },

@@ -80,6 +80,8 @@ type Options struct {
 	// OnReadIndex receives the answers to RequestReadIndex.
 	OnReadIndex func(context []byte, index cluster.LogIndex)
 
+	// Clock, unless nil, keeps the agreed time of the earlier Nodes of this process. None of them may still use it.
+	Clock *ledgerclock.Clock
 	// Detector is told of the rounds, the members, the leader and the Raft messages.
 	Detector  *detector.Detector
 	Network   Network
@@ -130,7 +132,11 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk, clock: clockExchange{ledgerclock.New(options.NodeID)}}
+	if options.Clock == nil {
+		options.Clock = ledgerclock.New(options.NodeID)
+	}
+	options.Clock.DiscardReadings()
+	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk, clock: clockExchange{options.Clock}}
 	n.outbox, n.rejoiner, n.election = outbox{node: n}, Rejoiner{node: n, disk: disk}, election{node: n}
 	n.applied.index, disk.writer.onWritten = options.Applied.Index, n.completeWrites
 	n.detector.SetMembership(n.membership)

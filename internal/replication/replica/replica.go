@@ -21,6 +21,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/sequencer"
@@ -50,7 +51,8 @@ type Options struct {
 	// GetCrowding is host.GetCrowding.
 	GetCrowding func() float64
 
-	// SyncMarker, HasJoined and OnJoined are those of consensus.Options.
+	// Clock, SyncMarker, HasJoined and OnJoined are those of consensus.Options.
+	Clock      *ledgerclock.Clock
 	SyncMarker *rejoin.SyncMarker
 	HasJoined  bool
 	OnJoined   func() error
@@ -164,7 +166,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetCPUTime: options.GetCPUTime, MaxContactInterval: options.MaxContactInterval,
 	}, now)
 	consensusOptions := options.getConsensusOptions(r.log, recovery)
-	consensusOptions.Detector = r.detector
+	consensusOptions.Detector, consensusOptions.Clock = r.detector, options.Clock
 	consensusOptions.Membership = r.verifier.GetMembership()
 	consensusOptions.KnownMemberships = append(consensusOptions.KnownMemberships, r.getAppliedKnownMembership())
 	consensusOptions.OnKnownMembership = r.handleKnownMembership

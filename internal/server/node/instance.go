@@ -110,7 +110,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
 	options.Scheduler, options.Timer = current.runner, n.recordStep
-	options.IsMemberLost = current.peerSilences.IsLost
+	options.IsMemberLost, options.Clock = current.peerSilences.IsLost, n.ledgerClock
 	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {
 		current.runner.Stop()

@@ -22,6 +22,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/trash"
 	"hubbard.example/ledgerkv/internal/network/transport"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
@@ -76,6 +77,8 @@ type Node struct {
 	// probes holds the rejoin probes that arrive while no replica is open.
 	probes       chan peerProbe
 	loggedAdmins loggedAdminCache
+	// ledgerClock belongs to the loop of the open replica. It keeps the agreed time for the next one.
+	ledgerClock *ledgerclock.Clock
 
 	// instance is nil while no replica is open; unavailableReason then says why.
 	instance          atomic.Pointer[instance]
@@ -93,6 +96,7 @@ func Run(ctx context.Context, options Options) error {
 func (n *Node) runOnFileSystem(ctx context.Context, options Options, base vfs.FS) (err error) {
 	fileSystem := newCountingFileSystem(base, options.DataDirectory)
 	n.options, n.config, n.logger, n.fileSystem, n.repairs = options, options.Config, options.Logger, fileSystem, newRepairState()
+	n.ledgerClock = ledgerclock.New(n.config.Signer.GetNodeID())
 	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
 	n.governor = pacing.NewGovernor(fileSystem.counters[n.getDataPath(datadir.LedgerDirectoryName)].getWrittenBytes)
 	if n.admission, err = n.newAdmissionController(); err != nil {

@@ -18,6 +18,10 @@ func init() {
 		newClockMutation("old-slow-reading-counts", "TestOldReadingOfASlowClockDoesNotBackdateTheTime", "backdated", "case !c.isProvisional:", "case false:"),
 		newClockMutation("provisional-time-never-refuted", "TestRecordRefutesAProvisionalTime", "backdated", "c.agreed, c.isProvisional = reading{}, false", ""),
 		newClockMutation("agreed-time-never-rises", "TestAgreedTimeRisesWithTheEarliestClock", "backdated", " || lead > 0", ""),
+		mutation{
+			name: "clock/reopened-node-forgets-time", packagePath: "./internal/replication/consensus", test: "TestReopenedNodeKeepsTheAgreedTime", expectedFailure: "backdated",
+			edits: []overlay.Replacement{replaceText("replication/consensus/node.go", "options.Clock == nil", "true")},
+		},
 		newSimulationMutation("clock/leader-clock-trusted", "TestMinorityOfClocksDoesNotMoveRecordTime", "record time",
 			replaceText("replication/ledgerclock/clock.go", "c.wallTime.Subtract(median).Abs() <= Tolerance", "true")),
 		newScheduleMutation("highest-reading-after-restart",
