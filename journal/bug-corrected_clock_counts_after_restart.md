@@ -18,11 +18,11 @@ The same change closes four paths that were found by reading and by the new prop
 
 **Failed attempts.** A cap at the local time fails if the local clock is the second error. A cap at its lowest value since the start fails with five voters, where two clocks may be wrong.
 
-**Test.** `ledgerclock/TestRandomSchedulesKeepTheTimeRight` runs three to five clocks through wrong and corrected times, crashes, restarts, elections, pauses, and stalled or delayed links. Three mutations in `mutations_clock.go` use it.
+**Test.** `ledgerclock/TestRandomSchedulesKeepTheTimeRight` runs three to five clocks through wrong and corrected times, crashes, restarts, elections, pauses, and stalled or delayed links. Two mutations in `mutations_clock.go` use it.
 `local-fault/first-reading-trusted` uses `TestDelayedVoteDoesNotBackdateAnAgreedTime`, since the new wait also protects the node of its previous test.
 The refutation, the rise of the agreed time and the old slow reading each have a direct test and a mutation. `TestRecordsOfTheTermDoNotRefuteADelayedClock` covers the second path.
 
-**Limits.** A clock counts as wrong until a second after its last wrong reading has arrived, so a lasting link delay extends an error. A restarted follower whose only heartbeats were delayed learns too early a time.
+**Limits.** A clock counts as wrong until a second after its last wrong reading has arrived, so a lasting link delay [extends an error](bug-link_delay_joins_clock_errors.md). A restarted follower whose only heartbeats were delayed [learns too early a time](bug-delayed_heartbeats_backdate_next_term.md).
 If it then leads while a voter is silent, records can be early by that delay until a majority's current readings agree.
 
 **Cost.** A restarted leader beside a wrong clock waits for 300 ms of continuous readings before its first write, or four heartbeats if those are over 100 ms apart. Jitter made that wait unbounded, which was a [new bug](bug-jitter_after_restart_stalls_writes.md).

@@ -10,7 +10,7 @@ Case: `tests/cases/01-store/stale_date_bounds_move_record_times_ahead.py`. A mod
 
 **Rejected.** A longer timeout widens the bounds, and so what a wrong clock can add.
 
-**Limit.** Such a clock counts as wrong for up to 3 s after its last wrong `Date` has arrived. That is the open bug of [consecutive errors](bug-consecutive_clock_errors_move_record_times_ahead.md).
+**Limit.** Such a clock counts as wrong for up to 3 s after its last wrong `Date` has arrived. That belongs to the open bug of [delayed readings](bug-link_delay_joins_clock_errors.md).
 
 **Test.** `ledgerclock/TestOldBoundsDoNotMoveTheTimeAhead`, with the mutation `clock/old-bounds-count`.
 

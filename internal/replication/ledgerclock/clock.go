@@ -27,6 +27,9 @@ const (
 	currentReadingLifetime = time.Second
 	// Bounds are renewed every second. After currentBoundsLifetime they only support the agreed time, until boundsLifetime.
 	currentBoundsLifetime, boundsLifetime = 2 * time.Second, time.Minute
+	// maxUnconfirmedLead is how far matching clocks may move the agreed time ahead at once. It exceeds the usual
+	// link delays, because the end of a delay also moves that time ahead, and should not make writes wait.
+	maxUnconfirmedLead = 5 * time.Second
 )
 
 // Bounds is a coarse reading of a peer whose messages carry none. At the local monotonic
@@ -186,7 +189,10 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 	median, isAgreed := c.estimateMedian(times, majority)
 	hasAgreedTime, lead := !c.agreed.receivedAt.IsZero(), median.Subtract(c.agreed.extrapolateTo(c.now))
 	// A reading that waited may be from a clock that has been corrected since. It then matches no other clock, unless by coincidence.
-	if (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority && !c.confirmEstimate(median, membership) {
+	isUnmatched := (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority
+	// Even a current reading may be from a clock that was corrected just before another became wrong.
+	isJump := hasAgreedTime && lead > maxUnconfirmedLead
+	if (isUnmatched || isJump) && !c.confirmEstimate(median, membership, isJump) {
 		return 0, false
 	}
 	if possibleMedian, _ := c.estimateMedian(possibleTimes, majority); possibleMedian.Subtract(median) > Tolerance {
@@ -204,7 +210,8 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 
 // confirmEstimate reports whether no voter's current reading can have waited since before estimate arose. Either its readings are continuous,
 // or they have been observed for settlingTime since then. Jitter does not extend the latter wait; only a rise of estimate restarts it.
-func (c *Clock) confirmEstimate(estimate ledger.Timestamp, membership *ledger.Membership) bool {
+// With needsNewReadings, continuity does not suffice.
+func (c *Clock) confirmEstimate(estimate ledger.Timestamp, membership *ledger.Membership, needsNewReadings bool) bool {
 	if c.pendingEstimate.receivedAt.IsZero() || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance {
 		c.pendingEstimate = reading{estimate, c.now}
 		for _, peer := range c.peers {
@@ -213,7 +220,7 @@ func (c *Clock) confirmEstimate(estimate ledger.Timestamp, membership *ledger.Me
 	}
 	return !slices.ContainsFunc(membership.Nodes, func(member ledger.Node) bool {
 		peer := c.peers[member.ID]
-		return !member.IsLearner && peer != nil && peer.isCurrent(c.now) && !peer.isConfirmed()
+		return !member.IsLearner && peer != nil && peer.isCurrent(c.now) && (!peer.isConfirmed() || needsNewReadings && peer.observedTime < peer.estimateConfirmedAt)
 	})
 }
 

@@ -342,3 +342,24 @@ func TestOldBoundsDoNotMoveTheTimeAhead(t *testing.T) {
 		require.Equal(t, hasAgreedTime, isKnown)
 	}
 }
+
+func TestConsecutiveClockErrorsAreNoMajority(t *testing.T) {
+	leader := &testLeader{Clock: New(1)}
+	leader.runHeartbeats(time.Second, 0)
+	leader.requireDeviation(t, 0)
+	leader.runHeartbeats(time.Second, time.Hour)
+	leader.requireDeviation(t, 0)
+	// The peer's clock is corrected, and the local one becomes wrong before the next reading.
+	leader.offset = time.Hour
+	leader.advanceTime(heartbeatInterval)
+	_, isKnown := leader.getDeviation()
+	require.False(t, isKnown, "wrong time")
+	leader.runHeartbeats(settlingTime, 0)
+	leader.requireDeviation(t, 0)
+	// A lasting jump of a majority is followed.
+	leader.runHeartbeats(heartbeatInterval, time.Hour)
+	_, isKnown = leader.getDeviation()
+	require.False(t, isKnown, "wrong time")
+	leader.runHeartbeats(settlingTime, time.Hour)
+	leader.requireDeviation(t, time.Hour)
+}

@@ -40,7 +40,7 @@ func init() {
 			replaceText("replication/ledgerclock/clock.go", "min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds()))", "max(c.wallTime, earliest)")),
 		newMutation("slowest-clock-of-a-majority-used", "./internal/replication/ledgerclock", "TestOneWrongClockBesideASilentVoterDoesNotMoveTheTime", "Not equal",
 			replaceText("replication/ledgerclock/clock.go", "return latest, false", "return earliest, false")),
-		newMutation("record-refutes-delayed-reading", "./internal/replication/ledgerclock", "TestRecordsOfTheTermDoNotRefuteADelayedClock", "Not equal",
+		newMutation("record-refutes-delayed-reading", "./internal/replication/ledgerclock", "TestRecordsOfTheTermDoNotRefuteADelayedClock", "Should be true",
 			replaceText("replication/ledgerclock/clock.go", "min(candidates[max(index, 0)], latest)", "candidates[max(index, 0)]")),
 		newMutation("corrected-clock-still-counts", "./internal/replication/ledgerclock", "TestClockErrorsThatDoNotOverlapAreNoMajority", "Not equal",
 			replaceText("replication/ledgerclock/clock.go", "peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))", "")),
