@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -37,7 +38,7 @@ type Options struct {
 	Signer *ledger.Signer
 	// Store also names the file system, the data directory and the genesis record.
 	Store store.Options
-	// WAL is completed with the file system, the directory and the Timer.
+	// WAL is completed with the file system, the directory, the Timer and IsDurableInStore.
 	WAL               wal.Options
 	WALRetentionBytes int64
 	// BatchInterval and BulkBudget are those of sequencer.Options.
@@ -87,7 +88,7 @@ type Options struct {
 // event of RunRound may call it.
 type Replica struct {
 	// isStoreUntrusted is set by DistrustStore.
-	isStoreUntrusted bool
+	isStoreUntrusted atomic.Bool
 
 	options Options
 	nodeID  ledger.NodeID

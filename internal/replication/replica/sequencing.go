@@ -22,7 +22,7 @@ func (r *Replica) rollBack() {
 }
 
 func (r *Replica) advanceSequencer() {
-	if r.observed.Role != cluster.RoleLeader || r.isStoreUntrusted {
+	if r.observed.Role != cluster.RoleLeader || r.isStoreUntrusted.Load() {
 		return
 	}
 	if !r.sequencer.IsActive() {

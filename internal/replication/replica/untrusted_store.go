@@ -3,7 +3,7 @@ package replica
 // DistrustStore resigns, and keeps the replica from evaluating any request even if it is elected.
 // It precedes the first round.
 func (r *Replica) DistrustStore() {
-	r.isStoreUntrusted = true
+	r.isStoreUntrusted.Store(true)
 	r.Resign()
 }
 

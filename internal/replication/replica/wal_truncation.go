@@ -55,6 +55,11 @@ func (r *Replica) ScrubLog(throttle pacing.Throttle) error {
 	return r.log.ScrubSummarizedSegments(r.store.GetDurableIndex(), throttle.WaitForBytes)
 }
 
+// isDurableInStore implements wal.Options.IsDurableInStore. A peer cannot copy a damaged store, so it needs the WAL.
+func (r *Replica) isDurableInStore(index cluster.LogIndex) bool {
+	return !r.isStoreUntrusted.Load() && r.store.GetDamage() == nil && index <= r.store.GetDurableIndex()
+}
+
 // shrinkLogIfIdle drops the WAL once the store and every member hold all of it.
 func (r *Replica) shrinkLogIfIdle() {
 	state := &r.walTruncation

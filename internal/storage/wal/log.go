@@ -29,6 +29,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 const (
@@ -62,6 +63,9 @@ type Options struct {
 	MinSegmentBytes, MaxSegmentBytes int64
 	// OnDroppedDamage, unless nil, receives damage that ReadBacklog or ScrubSummarizedSegments has trimmed away.
 	OnDroppedDamage func(error)
+	// IsDurableInStore reports whether an undamaged store durably holds the entries through index. Only then
+	// is an unreadable segment dropped, since a read error may be transient. If it is nil, none is dropped.
+	IsDurableInStore func(index cluster.LogIndex) bool
 	// IsReadOnly makes Open change no file, and every write fail.
 	IsReadOnly bool
 	// Timer may be nil.

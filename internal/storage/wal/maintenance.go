@@ -104,11 +104,11 @@ func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, reten
 		segmentCount++
 	}
 
-	// Segments that the log has outgrown, or that Append extended far, are not reused.
+	// Segments that are unreadable, that the log has outgrown, or that Append extended far, are not reused.
 	minBytes, maxBytes := l.getNextSegmentBytesLocked()/2, 2*l.options.MaxSegmentBytes
 	dropped = slices.Clone(l.segments[:segmentCount])
 	for _, segment := range dropped {
-		if l.getSpareCountLocked()+len(spares) < maxSpareCount && segment.sizeBytes >= minBytes && segment.sizeBytes <= maxBytes {
+		if !segment.isUnreadable && l.getSpareCountLocked()+len(spares) < maxSpareCount && segment.sizeBytes >= minBytes && segment.sizeBytes <= maxBytes {
 			spares = append(spares, segment.recycleFile())
 		} else {
 			obsolete = append(obsolete, segment)

@@ -122,14 +122,17 @@ func prefetchRecords(records []entryRecord) (count int) {
 }
 
 // ReadBacklog is Entries for a long read. It delays no call of Entries, even during Trim.
-// The entries below high must be applied. Damage to a summarized segment gives raft.ErrCompacted.
+// The entries below high must be applied. A summarized segment that dropDamagedPrefix drops gives raft.ErrCompacted.
 func (l *Log) ReadBacklog(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	l.backlogMutex.Lock()
-	entries, err := l.Entries(low, high, maxSize)
+	entries, err := l.readEntries(low, high, maxSize)
 	l.backlogMutex.Unlock()
-	if damage, isDamaged := errors.AsType[*entryError](err); isDamaged && errors.Is(err, ErrCorrupt) {
+	if damage, isDamaged := errors.AsType[*entryError](err); isDamaged {
 		if isDropped, err := l.dropDamagedPrefix(damage, cluster.LogIndex(high)); isDropped {
 			return nil, cmp.Or(err, raft.ErrCompacted)
+		}
+		if errors.Is(err, ErrCorrupt) {
+			l.removeSummary(damage.segment.number)
 		}
 	}
 	return entries, err

@@ -10,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
-// ScrubSummarizedSegments verifies the segments that Open does not read, and trims the log through each damaged
+// ScrubSummarizedSegments verifies the segments that Open does not read, and trims the log through each corrupt or unreadable
 // one. throttle precedes each read, and its error ends the call. durableIndex is the store's last durable flush point.
 func (l *Log) ScrubSummarizedSegments(durableIndex cluster.LogIndex, throttle func(sizeBytes int) error) error {
 	l.mutex.Lock()
@@ -20,12 +20,14 @@ func (l *Log) ScrubSummarizedSegments(durableIndex cluster.LogIndex, throttle fu
 		if err := throttle(int(full.usedBytes)); err != nil {
 			return err
 		}
-		if err := l.verifySegment(full); errors.Is(err, ErrCorrupt) {
-			if _, err := l.dropDamagedPrefix(&entryError{full, err}, durableIndex+1); err != nil {
-				return err
-			}
-		} else if err != nil {
+		readErr := l.verifySegment(full)
+		if readErr == nil {
+			continue
+		}
+		if isDropped, err := l.dropDamagedPrefix(&entryError{full, readErr}, durableIndex+1); err != nil {
 			return err
+		} else if !isDropped && !errors.Is(readErr, ErrCorrupt) {
+			return readErr
 		}
 	}
 	return nil

@@ -42,6 +42,8 @@ type segment struct {
 	firstSequence Sequence
 	// isSummarized is set if a summary of this use may exist.
 	isSummarized bool
+	// isUnreadable makes Trim delete the file instead of reusing it as a spare.
+	isUnreadable bool
 }
 
 // newSegment starts a new use of file, in which its existing contents are invalid.

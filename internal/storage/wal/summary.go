@@ -2,10 +2,12 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -121,12 +123,20 @@ func (r *replay) loadSummary(full *segment, nextSalt uint64) (isLoaded bool) {
 	return true
 }
 
-// dropDamagedPrefix trims the log through a damaged segment that only a lagging peer needs, which
+// dropDamagedPrefix trims the log through a corrupt or unreadable segment that only a lagging peer needs, which
 // then copies the store instead. A scan would end the log there, and discard every later promise.
 func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) (isDropped bool, _ error) {
 	lastIndex, isSummarized := l.getSummarizedEnd(damage.segment)
 	if !isSummarized || lastIndex >= appliedEnd {
 		return false, nil
+	}
+	if !errors.Is(damage, ErrCorrupt) {
+		if iofault.Classify(damage) != iofault.Unreadable || l.options.IsDurableInStore == nil || !l.options.IsDurableInStore(lastIndex) {
+			return false, nil
+		}
+		l.mutex.Lock()
+		damage.segment.isUnreadable = true
+		l.mutex.Unlock()
 	}
 	if l.options.OnDroppedDamage != nil {
 		l.options.OnDroppedDamage(damage)
