@@ -16,8 +16,6 @@ import (
 var (
 	errNoResponse     = errors.New("no response")
 	errProxyBodyLimit = errors.New("the request exceeds the body size limit of a proxy")
-	// errProxyUnauthorized is status 401 without a node's body, which may have named another principal.
-	errProxyUnauthorized = errors.New("a proxy answered with status 401")
 )
 
 // attempt is one transmission of a request to one endpoint.
@@ -32,8 +30,6 @@ type attempt struct {
 	sent bool
 	// cancel interrupts an attempt that runs on its own goroutine.
 	cancel context.CancelFunc
-	// dialScope, unless nil, interrupts the attempt only while it is connecting.
-	dialScope context.Context
 	// progress is nil unless a call compares this attempt with others.
 	progress *responseProgress
 
@@ -109,9 +105,6 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, d
 	if a.connection == nil {
 		dialCtx, cancel := context.WithDeadline(ctx, dialDeadline)
 		defer cancel()
-		if a.dialScope != nil {
-			defer context.AfterFunc(a.dialScope, cancel)()
-		}
 		if a.connection, err = dialEndpoint(dialCtx, a.endpoint, &c.options); err != nil {
 			return response{}, err
 		}
@@ -245,11 +238,7 @@ func decodeFailure(source *endpoint, result response) *Error {
 	case result.statusCode >= http.StatusInternalServerError || result.statusCode == http.StatusRequestTimeout:
 		code = ErrUnavailable
 	}
-	failure := newError(code, "%s: HTTP status %d with body %.128q", source.url, result.statusCode, result.body)
-	if result.statusCode == http.StatusUnauthorized {
-		failure.causes = []error{errProxyUnauthorized}
-	}
-	return failure
+	return newError(code, "%s: HTTP status %d with body %.128q", source.url, result.statusCode, result.body)
 }
 
 func decodeBody(body []byte, result any) *Error {

@@ -99,9 +99,6 @@ type hedgedCall struct {
 	inFlight   []*attempt
 	completed  chan *attempt
 	transfer   responseTransfer
-	// dialScope is that of every attempt.
-	dialScope   context.Context
-	cancelDials context.CancelFunc
 
 	// timer fires when the next attempt is due: a retry if retryDue, else a hedge.
 	timer         *time.Timer
@@ -124,7 +121,6 @@ func (h *hedgedCall) runAttempts(ctx context.Context, first attempt, firstComple
 	defer cancel()
 	h.timer = time.NewTimer(hedgingDisabled)
 	defer h.timer.Stop()
-	h.dialScope, h.cancelDials = context.WithCancel(context.Background()) // An attempt can outlive the call.
 
 	h.registerAttempt(&first)
 	if firstComplete {
@@ -181,7 +177,6 @@ func (h *hedgedCall) interruptAttempts(contextErr error) callResult {
 func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 	comparison := time.NewTicker(max(min(h.client.options.AttemptTimeout, time.Until(h.request.deadline))/comparisonIntervalDivisor, minHedgeWait))
 	defer comparison.Stop()
-	var mismatch *attempt
 	for {
 		select {
 		case <-ctx.Done():
@@ -192,19 +187,8 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			h.startDueAttempt()
 		case a := <-h.completed:
 			h.releaseAttempt(a)
-			if a.failure.isPrincipalMismatch() {
-				mismatch = a
-			} else if a.isFinal() {
+			if a.isFinal() {
 				return a
-			}
-			if mismatch != nil {
-				if h.maybeSubmitted || len(h.inFlight) == 0 {
-					return mismatch
-				}
-				// The request can pass to the new principal if the other attempts are refused too, or are never sent.
-				h.timer.Stop()
-				h.cancelDials()
-				continue
 			}
 			isLinkSuspected := h.recordLinkTimeout(a)
 			h.scheduleRetry(a)
@@ -269,7 +253,7 @@ func (h *hedgedCall) startDueAttempt() {
 // launchAttempt runs a on its own goroutine, which can outlive the call.
 func (h *hedgedCall) launchAttempt(a *attempt) {
 	ctx, cancel := context.WithCancel(context.Background())
-	a.cancel, a.progress, a.dialScope = cancel, &responseProgress{}, h.dialScope
+	a.cancel, a.progress = cancel, &responseProgress{}
 	go func() {
 		defer cancel()
 		h.client.runAttempt(ctx, a, &h.request)

@@ -95,7 +95,8 @@ type Client struct {
 	// ledgerID is nil until Options or a response names the ledger, and then constant.
 	ledgerID            atomic.Pointer[string]
 	hasAskedForLedgerID atomic.Bool
-	principals          principalBindings
+	// principalName is nil until the first write or import, and then constant.
+	principalName atomic.Pointer[string]
 	// firstPrincipalQuery is an index of principalQueries. It changes when a query outlasts its call.
 	firstPrincipalQuery atomic.Int64
 	// supportsAdditions is set once every node is known to decode an addition.

@@ -40,8 +40,6 @@ type request struct {
 	asksForMembers bool
 	// hasAlternative ends the call once it has had as many failures as endpoints, so that the caller can send another request.
 	hasAlternative bool
-	// hasNewRequestID is set if the call has assigned the request ID, so that no earlier one has sent it.
-	hasNewRequestID bool
 	// isUnrepeatable ends the call with the first attempt that may have been submitted.
 	isUnrepeatable bool
 	// isDivisible ends the call with the first attempt that the link may have failed to carry.
@@ -119,11 +117,6 @@ func (c *connection) isCertificateAccepted() bool {
 	}
 	c.checkedRevision = discovery.owner.revision.Load()
 	return discovery.checkCertificateURIs(secured.ConnectionState().PeerCertificates[0].URIs) == nil
-}
-
-// isClosedByPeer applies to an idle connection, on which a server sends nothing but its end.
-func (c *connection) isClosedByPeer() bool {
-	return isReadable(cmp.Or(c.monitored.Conn, c.socket))
 }
 
 func (c *connection) close() {

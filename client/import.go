@@ -70,7 +70,9 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 	if err != nil {
 		return result, err
 	}
-	c.principals.setName(own.Name)
+	if name := c.recordPrincipal(own.Name); name != own.Name && name != "" {
+		return result, newError(ErrUnauthenticated, "this client writes as principal %q, but the credential belongs to principal %q", name, own.Name)
+	}
 	run := &importRun{options: options, principalName: own.Name, committedBefore: own.ReadAt}
 	spool, err := createImportSpool(options.Name)
 	if err != nil {
@@ -221,12 +223,6 @@ func (r *importRun) skipExecutedRows(ctx context.Context, stream *Stream, batch 
 		return batch
 	}
 	skippedCount := max(1, stream.countExecutedRows(ctx, deadline, batch[:candidateCount]))
-	// A skipped row is bound to its principal like one that was sent.
-	requestIDs := listRequestIDs(batch[:skippedCount])
-	if _, failure := stream.client.principals.beginWrite(ctx, deadline, requestIDs, r.principalName); failure != nil {
-		return batch
-	}
-	stream.client.principals.endWrite(requestIDs, true)
 	r.result.SkippedCount += skippedCount
 	r.pending = r.pending[skippedCount:]
 	return batch[skippedCount:]

@@ -79,8 +79,6 @@ type Outbox struct {
 	principal *string
 	// backlogSequence was the last entry when the cluster named the principal.
 	backlogSequence uint64
-	// isBatchUnsent is set while the last batch is of this opening and no request of it may have been submitted. Another principal can then take it over.
-	isBatchUnsent bool
 
 	mutex       sync.Mutex
 	log         *outboxLog
@@ -172,10 +170,6 @@ func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
 				return err
 			}
 			results, sendErr := o.sendBatch(ctx, records, pending)
-			if failure, _ := errors.AsType[*Error](sendErr); o.isBatchUnsent && failure.isPrincipalMismatch() {
-				o.principal = nil
-				results, sendErr = o.sendBatch(ctx, records, pending)
-			}
 			o.mutex.Lock()
 			o.lastFailure = sendErr
 			o.mutex.Unlock()

@@ -51,7 +51,7 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outb
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	batch := o.log.batch
-	if pending[0].Sequence > batch.LastSequence || o.isBatchUnsent && batch.Principal != *o.principal {
+	if pending[0].Sequence > batch.LastSequence {
 		batch = outboxRecord{
 			Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: pending[len(pending)-1].Sequence,
 			LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal, Reference: pending[len(pending)-1].Reference,
@@ -59,9 +59,7 @@ func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outb
 		if o.log.isCopied(pending[0].Identity) && (batch.LedgerTag != o.log.batch.LedgerTag || batch.Principal != o.log.batch.Principal) {
 			return batch, newError(ErrOutboxCopied, "the entry was copied from another directory, which may have sent it as another principal than %q or before a restore of the ledger; %s", batch.Principal, copiedEntryRemedy)
 		}
-		err := o.log.appendDurably(batch)
-		o.isBatchUnsent = err == nil
-		return batch, err
+		return batch, o.log.appendDurably(batch)
 	}
 	// Request IDs are scoped to the principal.
 	if batch.Principal != *o.principal {
@@ -132,7 +130,6 @@ func (o *Outbox) commitEntries(ctx context.Context, transactions []Transaction, 
 		pending[decidedCount].Failure, _ = errors.AsType[*Error](err)
 		decidedCount++
 	})
-	o.isBatchUnsent = o.isBatchUnsent && decidedCount == 0 && GetOutcome(err) == OutcomeNotSubmitted
 	if failure, isFailure := errors.AsType[*Error](err); isFailure {
 		// An earlier call or process may have submitted the entry.
 		failure.Outcome, failure.RequestID = OutcomeUnknown, transactions[decidedCount].RequestID
@@ -167,7 +164,7 @@ func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, 
 		stream.class = classBulk
 	}
 	if _, result := stream.executeBatch(ctx, entries); result.failure != nil {
-		return result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+		return result.failure
 	}
 	return nil
 }

@@ -13,8 +13,6 @@ const (
 	// spareIdleTimeout closes every idle connection but the newest one to each
 	// of the retainedEndpointCount most recently used endpoints.
 	spareIdleTimeout = 500 * time.Millisecond
-	// After minCheckedIdleTime, a connection is checked before its reuse. A write on a closed one would count as possibly submitted.
-	minCheckedIdleTime = 100 * time.Millisecond
 )
 
 // connectionPool holds a client's idle connections.
@@ -29,7 +27,7 @@ type connectionPool struct {
 func (p *connectionPool) takeConnection(target *endpoint) *connection {
 	for {
 		idle := p.removeNewestConnection(target)
-		if idle == nil || idle.isCertificateAccepted() && (time.Since(idle.lastUsed) < minCheckedIdleTime || !idle.isClosedByPeer()) {
+		if idle == nil || idle.isCertificateAccepted() {
 			return idle
 		}
 		idle.close()

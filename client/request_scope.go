@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"regexp"
 	"time"
 
@@ -77,48 +76,32 @@ func parseActualPrincipal(failure *Error) (name string, isMismatch bool) {
 	return "", false
 }
 
-func (e *Error) isPrincipalMismatch() bool {
-	_, isMismatch := parseActualPrincipal(e)
-	return isMismatch
-}
-
-// executeTransactions is executeChange for a request with requestIDs. An admin can assign any credential to another principal,
+// executeTransactions is executeChange for a request with request IDs. An admin can assign any credential to another principal,
 // and a later handshake can present another certificate, so the request names its principal.
-func (c *Client) executeTransactions(ctx context.Context, r request, requestIDs []RequestID) callResult {
+func (c *Client) executeTransactions(ctx context.Context, r request) callResult {
 	if !c.options.hasCredential() {
 		return c.executeChange(ctx, r)
-	} else if r.matching.claimsIDs { // The log of an outbox binds its entries.
-		r.principalName = r.matching.principalName
-		return c.executeChange(ctx, r)
 	}
-	result := c.executeAsBoundPrincipal(ctx, r, requestIDs)
-	if !result.maybeSubmitted && result.failure.isPrincipalMismatch() {
-		attemptCount := result.attemptCount
-		result = c.executeAsBoundPrincipal(ctx, r, requestIDs)
-		result.attemptCount += attemptCount
-		// An earlier call may have submitted the request as the former principal.
-		result.maybeSubmitted = result.maybeSubmitted || !r.hasNewRequestID && result.failure.isPrincipalMismatch()
+	if r.principalName = r.matching.principalName; r.principalName == "" {
+		if failure := c.bindPrincipal(ctx, r.deadline); failure != nil {
+			failure.Outcome = "" // It describes the query.
+			return callResult{failure: failure}
+		}
+		if name := c.principalName.Load(); name != nil {
+			r.principalName = *name
+		}
+	}
+	result := c.executeChange(ctx, r)
+	if _, isMismatch := parseActualPrincipal(result.failure); isMismatch {
+		result.maybeSubmitted = true // An earlier call or a proxy may have delivered the request before the change.
 	}
 	return result
 }
 
-func (c *Client) executeAsBoundPrincipal(ctx context.Context, r request, requestIDs []RequestID) (result callResult) {
-	if failure := c.bindPrincipal(ctx, r.deadline); failure != nil {
-		failure.Outcome = "" // It describes the query.
-		return callResult{failure: failure}
-	}
-	if r.principalName, result.failure = c.principals.beginWrite(ctx, r.deadline, requestIDs, r.matching.principalName); result.failure != nil {
-		result.maybeSubmitted = result.failure.Code == ErrUnauthenticated
-		return result
-	}
-	result = c.executeChange(ctx, r)
-	if name, isMismatch := parseActualPrincipal(result.failure); isMismatch {
-		c.principals.setName(name)
-	} else if result.failure != nil && errors.Is(result.failure, errProxyUnauthorized) {
-		c.principals.invalidateName()
-	}
-	c.principals.endWrite(requestIDs, result.maybeSubmitted)
-	return result
+// recordPrincipal returns the principal of this client's writes, which is the first name that it was given.
+func (c *Client) recordPrincipal(name string) string {
+	c.principalName.CompareAndSwap(nil, &name)
+	return *c.principalName.Load()
 }
 
 // bindPrincipal asks for the principal's name unless that is known. A proxy may refuse, close or ignore
@@ -127,7 +110,7 @@ func (c *Client) bindPrincipal(ctx context.Context, deadline time.Time) *Error {
 	var isRefused [len(principalQueries)]bool
 	var lastFailure *Error
 	firstIndex := int(c.firstPrincipalQuery.Load())
-	for queryCount := 0; c.principals.needsName(); queryCount++ {
+	for queryCount := 0; c.principalName.Load() == nil; queryCount++ {
 		index := (firstIndex + queryCount) % len(principalQueries)
 		if isRefused[index] {
 			continue
@@ -138,7 +121,7 @@ func (c *Client) bindPrincipal(ctx context.Context, deadline time.Time) *Error {
 		name, failure := decodePrincipalName(result)
 		switch {
 		case failure == nil:
-			c.principals.setName(name)
+			c.recordPrincipal(name)
 			return nil
 		case failure.Code == ErrInvalidRequest:
 			c.firstPrincipalQuery.Store(0)

@@ -198,7 +198,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
 		r := request{target: streamPath, contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
 		r.isDivisible = len(sent) > 1
-		result := s.client.executeTransactions(ctx, r, listRequestIDs(sent))
+		result := s.client.executeTransactions(ctx, r)
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
 			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted && !result.isLinkSufficient)
@@ -277,14 +277,6 @@ func (s *Stream) tagEntries(batch []streamEntry, body []byte) {
 			entry.setClientID(s.identity.addTag(s.client.getLedgerID()))
 		}
 	}
-}
-
-func listRequestIDs(batch []streamEntry) []RequestID {
-	requestIDs := make([]RequestID, len(batch))
-	for index := range batch {
-		requestIDs[index] = batch[index].requestID
-	}
-	return requestIDs
 }
 
 func joinLines(batch []streamEntry) []byte {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 const (
@@ -60,28 +59,16 @@ func (c *Client) Delete(ctx context.Context, key string, conditions ...Condition
 // sendTransaction assigns a request ID if there is none, and waits until the
 // transaction has minStatus, which is StatusPending or StatusCommitted.
 func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus, matching requestMatching) (resultBody, *Error) {
-	givenID, deadline := transaction.RequestID, c.getDeadline(ctx)
-	body, failure := c.sendUnderRequestID(ctx, deadline, transaction, minStatus, matching)
-	if givenID.Number == 0 && failure.isPrincipalMismatch() && failure.Outcome == OutcomeNotSubmitted {
-		// A concurrent write with a higher number has bound this one to the former principal.
-		transaction.RequestID = givenID
-		return c.sendUnderRequestID(ctx, deadline, transaction, minStatus, matching)
-	}
-	return body, failure
-}
-
-func (c *Client) sendUnderRequestID(ctx context.Context, deadline time.Time, transaction *Transaction, minStatus TransactionStatus, matching requestMatching) (resultBody, *Error) {
 	if failure := transaction.validate(); failure != nil {
 		return resultBody{}, failure
 	}
-	r := request{target: "/v1/transactions", contentType: contentTypeJSON, class: classWrite, deadline: deadline, matching: matching}
+	r := request{target: "/v1/transactions", contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx), matching: matching}
 	if transaction.RequestID.Number == 0 {
 		number, err := c.window.acquireNumber(ctx, r.deadline)
 		if err != nil {
 			return resultBody{}, newContextError(err, nil).attributeToWrite(RequestID{}, false)
 		}
 		defer c.window.releaseNumber(number)
-		r.hasNewRequestID = true
 		failure := c.probeCluster(ctx, r.deadline, c.identity.isDated)
 		transaction.RequestID = RequestID{ClientID: c.identity.getClientID(), Number: number}
 		if failure != nil {
@@ -109,7 +96,7 @@ func (c *Client) executeWrite(ctx context.Context, r request, transaction *Trans
 		r.class = classBulk
 	}
 
-	result := c.executeTransactions(ctx, r, []RequestID{transaction.RequestID})
+	result := c.executeTransactions(ctx, r)
 	if result.attemptCount == 1 { // Otherwise an attempt that lost may still read the buffer.
 		bodyBuffers.Put(buffer)
 	}

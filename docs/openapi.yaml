@@ -1188,7 +1188,6 @@ components:
             - `refused` (`condition_failed`, `invalid_request`, `too_large`): final; the request never commits.
             - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `ledger_restored`, `internal`): it may have committed, or may yet.
             - `not_submitted` (every other code): this attempt entered no log, but an earlier attempt may have.
-              Such a code has `unknown` instead after a claim, or if the principal in `Ledger-Principal` may have used the request ID.
         read_at: {$ref: "#/components/schemas/TransactionID"}
 
     Item:

@@ -10,6 +10,5 @@ Case `context_deadline_never_divides_import`. A model noted it as a limit of the
 That covers rows that nothing can refuse. [The other rows, and streams, are still affected](bug-context_deadline_never_divides_conditional_import.md).
 
 **Test.** `client/TestImportUnderADeadlineOmitsExecutedRows`, with the mutation `import-skips-conditional-row`.
-The first version skipped rows that the client had bound to a former principal, which `TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced` showed.
 
 **Cost.** Under a deadline, a new import above 4 KiB takes one more round trip. The lookups for a batch take at most a quarter of the remaining time.

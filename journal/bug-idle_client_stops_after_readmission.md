@@ -1,24 +1,32 @@
-# An idle client stopped after its terminal was readmitted under another name
+# An idle client stops after its terminal is readmitted under another name
 
-Case `idle_client_stops_after_readmission`. Found by a model tester. It was a regression of [the binding of principals](bug-reassigned_certificate_duplicates_write.md) (5521bfd3).
+Case `idle_client_stops_after_readmission`, which is open. Found by a model tester. It is a regression of [the binding of principals](bug-reassigned_certificate_duplicates_write.md) (5521bfd3), whose duplicate write was worse.
 
-**How it showed.** After a readmission or `principal add --pin-cert`, a client or an outbox with no call in progress got `unauthenticated` for its writes until it was recreated. A Go client lost its reads too.
+**How it showed.** After a readmission or `principal add --pin-cert`, a client with no call in progress gets `unauthenticated` for its writes until it is recreated. An open outbox records its next batch under the former principal, and stops with `principal_changed`. The clients of 0.2.0-dev continue.
 
-**Cause.** A client kept its first principal's name in `Ledger-Principal`, even for request IDs that it had never sent.
+**Cause.** A client keeps its first principal's name in `Ledger-Principal`, even for request IDs that it has never sent.
 
-**Fix.** Both clients bind request IDs to a name, instead of the whole client.
+## The attempt that was undone
 
-- A node's refusal names the new principal. The client takes that name once its active writes have ended, and the former name keeps every ID that may have been submitted. A write of which no attempt was submitted is sent again under the new name.
-- An import keeps the name that it started with. Reads send none.
-- An outbox sends the name in its batch record. It replaces a record that it wrote itself if none of the batch's requests was submitted. The log's format is unchanged.
-- Two things would have made an idle client's first write possibly submitted. A refused call now waits for its hedged attempts, and a connection that has been idle for 100 ms is checked for a close by the server before its reuse.
+In cbfda686, both clients kept the former name only for request IDs that may have been submitted, and sent all others under the new one. Three commits then patched it. Model testers found these bugs in it:
 
-Python also reported `not_submitted` while a hedged attempt was still connecting, and could send the write later. Such a call now has the outcome `unknown`, as in Go.
+| Bug | Patch |
+|---|---|
+| [A proxy's retry executed a write twice](bug-proxy_retry_executes_write_as_new_principal.md) | 8968c00f: the node looked the IDs up under the former principal |
+| [An outbox conflicted with its own claim](bug-readmission_reports_uncopied_outbox_as_copied.md) | 8968c00f |
+| [Hash collisions of client IDs refused writes](bug-many_client_ids_stop_writes_after_readmission.md) | e3406d95, [in part](bug-overflow_of_client_ids_stops_writes_after_readmission.md) |
+| [A paused node blocked the first write](bug-paused_node_blocks_write_after_readmission.md) | f67ec5ca |
+| [The lookup disclosed an imported value](bug-principal_mismatch_reveals_imported_value.md) | None |
+| [A retry between revocation and readmission executed a write twice](bug-proxy_retry_during_revocation_unbinds_request_id.md) | None |
+| A paused node committed a delivery after the lookup, so a write executed twice | None |
+| The lookup needed the archive, whose outage stopped an idle outbox | None |
 
-**Test.** `tests/TestConformanceOfATokenThatIsReassignedBetweenWrites` and `TestConformanceOfAHedgedWriteAfterAChangeOfPrincipal` failed for both clients before the fix. The mutations are `outcomes/principal-is-not-bound`, `principal-changes-during-write` and `submitted-batch-changes-principal`.
+The attempt relied on `not_submitted`, which describes one delivery. A proxy can make others, and no answer of a node covers those that are still in flight. A stopped client is the lesser bug, so all four commits were undone, apart from [the queries of the name](bug-closed_principal_query_blocks_writes.md) and these parts:
 
-**Failed attempt.** An earlier design changed the name while writes were active. It needed ranges of numbers and a set of active IDs, and still stopped an outbox.
+- Reads send no name, so they continue.
+- An outbox sends the name in its batch record, so it continues after that batch is abandoned.
+- Python reports `unknown` while a hedged attempt is still connecting.
 
-**Cost.** A client stores the highest request number of [each client ID](bug-many_client_ids_stop_writes_after_readmission.md).
+A refusal of the name now always has the outcome `unknown`. `tests/TestConformanceOfATokenThatIsReassignedBetweenWrites` requires that. An earlier design, which changed the name while writes were active, was never finished.
 
-**Limits.** If an attempt of the first write after the change gets no answer from a node, as on a connection that a NAT has dropped, the client cannot tell whether it preceded the change. That write has the outcome `unknown`, and an outbox stops with `principal_changed`. The same holds if a proxy replaces the body of the 401. Later writes of a client continue.
+**Left to try.** A client could give the new name only to request IDs that it generates after the refusal, under a new client ID, and never send a refused call again. That needs no outcome, but the first write after the change would still fail, and so would the case.

@@ -10,4 +10,4 @@ Case: `principal_query_blocks_relayed_writes`. Found by a model tester. It was a
 
 **Test.** `service/TestRelayingNodeNamesThePrincipalOfAWrite`.
 
-**Cost.** A lagging node can give an outdated name, which the refusal of a later write [corrects](bug-idle_client_stops_after_readmission.md).
+**Cost.** A lagging node can give an outdated name, with which the client's writes are refused until it is recreated.

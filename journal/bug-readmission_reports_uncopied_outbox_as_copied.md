@@ -6,8 +6,8 @@ Case `readmission_reports_uncopied_outbox_as_copied`. Found by a model tester. I
 
 **Cause.** The node claimed the request ID for the former principal, and then refused the write as `not_submitted`. The outbox sent the entry as the new principal, and conflicted with its own claim.
 
-**Fix.** Once a node may have claimed an ID, a failure of that request has the outcome `unknown`. The outbox keeps the batch with the former principal, and stops with `unauthenticated` and then `principal_changed`, as for any batch that was in flight. A stream's lines already counted as submitted.
+**Fix.** The change was [undone](bug-idle_client_stops_after_readmission.md#the-attempt-that-was-undone). The outbox keeps the batch with the former principal, and stops with `unauthenticated` and then `principal_changed`.
 
-**Test.** `internal/server/service/TestFailureAfterAClaimHasAnUnknownOutcome`. The mutation is `outcomes/claimed-request-is-not-submitted`.
+**Test.** The case, and `tests/TestConformanceOfATokenThatIsReassignedBetweenWrites`.
 
-**Cost.** The entry still has to be abandoned after a revocation. Passing a claim on would need the name of its holder, which the request table does not return.
+**Cost.** The entry has to be abandoned after a revocation.

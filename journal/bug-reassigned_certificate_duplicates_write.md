@@ -16,6 +16,6 @@ Asking only `/v1/whoami` would have stopped clients with a token [behind a proxy
 
 Two existing tests changed with the protocol. `TestConformanceOfDiscoveryWithARemovedNode` expects exactly 4 requests instead of 3. The mock of `TestConformanceBehindAProxyThatRoutesOnlyWrites` committed an empty body, and now requires the principal's name with a token.
 
-**Cost.** One read per client, and so per writing command. A change of principal stopped a client until [a later fix](bug-idle_client_stops_after_readmission.md). The fallback counts as a 401 on the node, and on an earlier release it precedes every write for which `/v1/whoami` fails.
+**Cost.** One read per client, and so per writing command. After a change of principal, a program needs a new client. The fallback counts as a 401 on the node, and on an earlier release it precedes every write for which `/v1/whoami` fails.
 
 **Not covered.** [Nodes of earlier releases](bug-earlier_node_repeats_write_of_reassigned_credential.md), a proxy that removes the header, and a client without a credential whose proxy adds one.

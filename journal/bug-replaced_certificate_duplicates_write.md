@@ -12,4 +12,4 @@ Comparing common names in the client was rejected: pinned certificates of two pr
 
 **Test.** `tests/TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced` with a commit, a stream and an import, and the mutation `outcomes/principal-is-not-bound`.
 
-**Cost.** A new request header, and one read per client with a certificate. A change of principal needed a new client until [a later fix](bug-idle_client_stops_after_readmission.md). Nodes of earlier releases ignore the header.
+**Cost.** A new request header, and one read per client with a certificate. A change of principal needs a new client. Nodes of earlier releases ignore the header.

@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,11 +57,8 @@ func TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrUnauthenticated, name)
 
 		_, err = connection.Put(c.ctx, "new", nil)
-		require.NoError(t, err, "new request after %s", name)
-		stream := connection.NewStream(c.ctx, func(client.Result, error) {})
-		require.NoError(t, stream.Send(client.Transaction{Writes: []client.Write{{Key: "new"}}}))
-		require.NoError(t, stream.Close(), "new stream after %s", name)
+		require.ErrorIs(t, err, client.ErrUnauthenticated, "new request after %s", name)
 		_, err = connection.Import(c.ctx, strings.NewReader(formatRows(`{"key":"row/%d","value":""}`)), client.ImportOptions{})
-		require.Equal(t, name == "import", errors.Is(err, client.ErrUnauthenticated), "import after %s has error %v", name, err)
+		require.ErrorIs(t, err, client.ErrUnauthenticated, "import after %s", name)
 	}
 }

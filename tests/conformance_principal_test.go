@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -18,7 +17,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -120,98 +118,41 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 			if name == "outbox" {
 				d.requireFailure(flushCommand, "principal_changed", "")
 			} else {
-				require.Equal(t, map[string]int64{name: 2}, d.runCommand(newCommit(increment))[0].Sums, "sum of a new request")
+				d.requireFailure(newCommit(increment), "unauthenticated", "unknown")
 			}
 		}
 	})
 }
 
+// A proxy can report not_submitted for a write that committed, so even such a request ID must not pass to the new principal.
 func TestConformanceOfATokenThatIsReassignedBetweenWrites(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
-		options, token, changeCount := cluster.GetClientOptions(), strings.Repeat("token", 8), 0
-		addTokenPrincipal(ctx, t, options, "gate-0", token)
-		proxy := newReverseProxy(t, options)
-		var replacesResponse atomic.Bool
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/v1/transactions" && replacesResponse.Swap(false) {
-				proxy.ServeHTTP(httptest.NewRecorder(), request)
-				writer.WriteHeader(http.StatusTeapot)
-			} else {
-				proxy.ServeHTTP(writer, request)
-			}
-		}))
+		options, token := cluster.GetClientOptions(), strings.Repeat("token", 8)
+		addTokenPrincipal(ctx, t, options, "former", token)
+		server := httptest.NewServer(newReverseProxy(t, options))
 		t.Cleanup(server.Close)
-		reassignToken := func() {
-			runCommand(ctx, t, "principal", "revoke", fmt.Sprint("gate-", changeCount), "--credentials", cluster.AdminDirectory)
-			changeCount++
-			addTokenPrincipal(ctx, t, options, fmt.Sprint("gate-", changeCount), token)
-			server.CloseClientConnections()
-			time.Sleep(200 * time.Millisecond) // A client checks only a connection that has been idle for 100 ms.
-		}
 		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, token), Endpoints: []string{server.URL}, AttemptTimeoutSeconds: 3600})
-		increment, update := formatEntry(`{"writes":[{"key":"count","add":1}]}`), conformance.Command{Operation: conformance.Update, Key: "key", Number: 1}
-
-		replacesResponse.Store(true)
-		d.requireFailure(update, "invalid_response", "unknown")
-		for range 2 {
-			reassignToken()
-			d.requireFailure(conformance.Command{Operation: conformance.Resolve}, "unauthenticated", "unknown")
-			d.runCommand(newCommit(increment))
-		}
-		reassignToken()
+		increment := formatEntry(`{"writes":[{"key":"count","add":1}]}`)
 		d.runCommand(newCommit(increment))
-		reassignToken()
-		update.Number = 8
-		d.runCommand(update)
+		d.openOutbox(t.TempDir())
+		d.appendEntries(increment)
+		d.runCommand(flushCommand)
 
-		directory := t.TempDir()
-		d.openOutbox(directory)
-		for _, entryCount := range []int{1, 1, 3} {
-			reassignToken()
-			d.appendEntries(slices.Repeat([]conformance.Entry{increment}, entryCount)...)
-			require.Len(t, d.runCommand(flushCommand), entryCount)
+		runCommand(ctx, t, "principal", "revoke", "former", "--credentials", cluster.AdminDirectory)
+		addTokenPrincipal(ctx, t, options, "current", token)
+		for range 2 {
+			d.requireFailure(newCommit(increment), "unauthenticated", "unknown")
 		}
-		for key, expected := range map[string]string{"count": "8", "key": strings.Repeat("x", 9)} {
-			require.Equal(t, expected, string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: key})[0].Value))
-		}
-		d.stopProcess()
-		d = startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{server.URL}})
-		require.EqualValues(t, 5, d.openOutbox(directory).Sequence, "last sequence of a log with replaced batches")
+		d.appendEntries(increment)
+		d.requireFailure(flushCommand, "unauthenticated", "unknown")
+		d.requireFailure(flushCommand, "principal_changed", "")
+		require.Equal(t, "2", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "count"})[0].Value))
 	})
 }
 
 func writePrincipalMismatch(writer http.ResponseWriter, actualName string) {
 	http.Error(writer, fmt.Sprintf(`{"error":{"code":"unauthenticated","message":"the credential belongs to principal \"%s\""},"outcome":"not_submitted"}`, actualName), http.StatusUnauthorized)
-}
-
-func TestConformanceOfAHedgedWriteAfterAChangeOfPrincipal(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		var refusalCount atomic.Int64
-		hedged := make(chan struct{})
-		handleRequest := func(writer http.ResponseWriter, request *http.Request) {
-			switch readRequestBody(request); {
-			case request.Method == http.MethodGet:
-				fmt.Fprint(writer, `{"name":"former"}`)
-			case request.Header.Get("Ledger-Principal") == "current":
-				fmt.Fprint(writer, mockCommitBody)
-			case refusalCount.Add(1) == 1:
-				select {
-				case <-hedged:
-				case <-ctx.Done():
-				}
-				time.Sleep(100 * time.Millisecond)
-				writePrincipalMismatch(writer, "current")
-			default:
-				if refusalCount.Load() == 2 {
-					close(hedged)
-				}
-				writePrincipalMismatch(writer, "current")
-			}
-		}
-		endpoints := []string{startMockEndpoint(t, handleRequest), startMockEndpoint(t, handleRequest)}
-		startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: endpoints, AttemptTimeoutSeconds: 3600}).putValue("key", nil)
-	})
 }
 
 func TestConformanceOfPrincipalQueriesBehindAProxy(t *testing.T) {
@@ -324,56 +265,5 @@ func TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal(t *testing.
 			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
 			require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
 		}
-	})
-}
-
-func TestPrincipalMismatchSearchesOnlyAFormerHolderOfTheCredential(t *testing.T) {
-	ctx := t.Context()
-	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
-	options, token, otherToken := cluster.GetClientOptions(), strings.Repeat("token", 8), strings.Repeat("other", 8)
-	proxy := newReverseProxy(t, options)
-	// sendWrite returns the body of the response to a write that names the principal "former".
-	sendWrite := func(token, path string, number int) string {
-		body := fmt.Sprintf(`{"client_id":"gate","request_number":%d,"writes":[{"key":"key","value":""}]}`+"\n", number)
-		request := httptest.NewRequestWithContext(ctx, http.MethodPost, path, strings.NewReader(body))
-		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Ledger-Principal": {"former"}, "Content-Type": {"application/json"}}
-		if path == "/v1/kv/key" {
-			request.Method, request.Header["Ledger-Client-Id"], request.Header["Ledger-Request-Number"] = http.MethodPut, []string{"gate"}, []string{fmt.Sprint(number)}
-		}
-		response := httptest.NewRecorder()
-		proxy.ServeHTTP(response, request)
-		return response.Body.String()
-	}
-	addTokenPrincipal(ctx, t, options, "former", token)
-	addTokenPrincipal(ctx, t, options, "other", otherToken)
-	require.Contains(t, sendWrite(token, "/v1/transactions", 1), "committed")
-	runCommand(ctx, t, "principal", "revoke", "former", "--credentials", cluster.AdminDirectory)
-	addTokenPrincipal(ctx, t, options, "current", token)
-	for _, path := range []string{"/v1/transactions", "/v1/transactions/stream", "/v1/kv/key"} {
-		require.Contains(t, sendWrite(token, path, 1), `"outcome":"unknown"`, "executed request at %s", path)
-		require.Contains(t, sendWrite(token, path, 2), `"outcome":"not_submitted"`, "new request at %s", path)
-		require.Contains(t, sendWrite(otherToken, path, 1), `"outcome":"not_submitted"`, "credential of an unrelated principal at %s", path)
-	}
-}
-
-func TestConformanceOfAPausedNodeAfterAChangeOfPrincipal(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		// Like a paused node, it completes no TLS handshake.
-		paused, err := (&net.ListenConfig{}).Listen(ctx, "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer paused.Close()
-		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
-			switch readRequestBody(request); {
-			case request.Method == http.MethodGet:
-				fmt.Fprint(writer, `{"name":"former"}`)
-			case request.Header.Get("Ledger-Principal") == "current":
-				fmt.Fprint(writer, mockCommitBody)
-			default:
-				time.Sleep(500 * time.Millisecond) // The write is hedged meanwhile.
-				writePrincipalMismatch(writer, "current")
-			}
-		})
-		endpoints := []string{endpoint, "https://" + paused.Addr().String()}
-		startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: endpoints, AttemptTimeoutSeconds: 3600}).putValue("key", nil)
 	})
 }

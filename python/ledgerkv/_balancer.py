@@ -18,8 +18,6 @@ MAX_PENALTY_SECONDS = 16.0
 # Every idle connection closes after this time, except the newest to each of RETAINED_ENDPOINT_COUNT endpoints.
 SPARE_IDLE_SECONDS = 0.5
 RETAINED_ENDPOINT_COUNT = 3
-# After this time, a connection is checked before its reuse. A write on a closed one would count as possibly submitted.
-MIN_CHECKED_IDLE_SECONDS = 0.1
 
 _URL_PATTERN = re.compile(r"(https?)://(?:((?:[\w-]{1,63}\.)*[\w-]{1,63}\.?)|\[([0-9a-f:.]+)\])(?::([0-9]{1,5}))?/?", re.ASCII)
 
@@ -128,9 +126,8 @@ class Balancer:
         with self._lock:
             for index in reversed(range(len(self._idle))):
                 if self._idle[index][0] is endpoint:
-                    _, connection, used_time = self._idle.pop(index)
-                    is_closed = time.monotonic() - used_time >= MIN_CHECKED_IDLE_SECONDS and connection.is_closed_by_peer()
-                    if not is_closed and connection.certificate_uris.isdisjoint(endpoint.refused_uris):
+                    connection = self._idle.pop(index)[1]
+                    if connection.certificate_uris.isdisjoint(endpoint.refused_uris):
                         return connection
                     connection.socket.close()
         return None

@@ -12,7 +12,6 @@ from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
 from ._balancer import Endpoint, compute_backoff
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_unsuitable
 from ._hedging import MIN_LINK_LIMIT_BYTES, select_slow_link_hedge_delay
-from ._principal import parse_actual_principal
 from ._transport import Request, Transport
 
 # Reaches a live node while two of five are paused.
@@ -119,22 +118,11 @@ class Call:
         comparison_interval = min(self._transport.attempt_timeout, self._deadline - time.monotonic()) / COMPARISON_INTERVAL_DIVISOR
         comparison_time = time.monotonic() + comparison_interval
         midpoint = (time.monotonic() + self._deadline) / 2
-        mismatch: Attempt | None = None
         while True:
             for attempt in [attempt for attempt in self._in_flight if attempt.wait is None]:
                 self._release_attempt(attempt)
-                if attempt.failure is not None and parse_actual_principal(attempt.failure) is not None:
-                    mismatch = attempt
-                elif attempt.failure is None or attempt.is_final():
+                if attempt.failure is None or attempt.is_final():
                     return attempt
-                if mismatch:
-                    # The request can pass to the new principal if the other attempts are refused too, or are never sent.
-                    for connecting in [other for other in self._in_flight if other.wait and not other.was_sent()]:
-                        self._release_attempt(connecting).cancel_exchange()
-                    if self._may_be_submitted or not self._in_flight:
-                        return mismatch
-                    self._next_attempt_time = math.inf
-                    continue
                 self._has_stream_response |= attempt.has_stream_response
                 self._schedule_retry(attempt.endpoint, attempt.failure)
                 if self._request.has_alternative and attempt.was_sent() and not is_unsuitable(attempt.failure) and self._failure_count >= len(self._transport.balancer.endpoints):

@@ -39,7 +39,7 @@ from ._model import (
 )
 from ._request_ids import RequestIdAllocator
 from ._transport import Request, Transport
-from ._writes import EncodedWrite, commit_request, is_unsubmitted_mismatch, probe_cluster
+from ._writes import EncodedWrite, commit_request, probe_cluster
 
 BULK_KEY_COUNT = 32
 DEFAULT_PAGE_LIMIT = 100
@@ -139,17 +139,6 @@ class Client:
         return self._commit_transaction(transaction, request_id, time.monotonic() + self._timeout)
 
     def _commit_transaction(self, transaction: Transaction, request_id: RequestId | None, deadline: float) -> CommitResult:
-        try:
-            return self._commit_under_request_id(transaction, request_id, deadline)
-        except LedgerError as failure:
-            if not is_unsubmitted_mismatch(failure):
-                raise
-            if request_id is not None:  # An earlier call may have submitted it as the former principal.
-                raise UnknownOutcomeError(failure.code, failure.message, "unknown", request_id, transaction=transaction) from None
-        # A concurrent write with a higher number has bound this one to the former principal.
-        return self._commit_under_request_id(transaction, None, deadline)
-
-    def _commit_under_request_id(self, transaction: Transaction, request_id: RequestId | None, deadline: float) -> CommitResult:
         self._transport.check_usable()
         content = _codec.encode_transaction(transaction)
         assigned_id = self._request_ids.acquire_id(deadline) if request_id is None else _codec.check_request_id(request_id)

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from ._steps import Steps, Wait, wait_for_sockets
+from ._steps import Steps, Wait
 
 MAX_HEAD_BYTES = 16 << 10
 MAX_BODY_BYTES = 256 << 20
@@ -67,10 +67,6 @@ class Connection:
 
     def is_reusable(self) -> bool:
         return self._keeps_alive and self._remaining_bytes == 0 and not self._has_more_chunks and not self._buffer
-
-    def is_closed_by_peer(self) -> bool:
-        """Applies to an idle connection, on which a server sends nothing but its end. It does not block."""
-        return bool(wait_for_sockets([Wait(self.socket, selectors.EVENT_READ)], deadline=0))
 
     def send_request(self, message: bytes) -> Steps[ResponseHead]:
         unsent, self.received_bytes = memoryview(message), 0

@@ -20,9 +20,8 @@ from ._errors import LedgerError, attribute_to_write, is_retryable
 from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
-from ._principal import parse_actual_principal
 from ._request_ids import generate_client_id, get_ledger_tag
-from ._writes import EncodedWrite, WriteScope, commit_in_order, format_principal_header
+from ._writes import EncodedWrite, commit_in_order, format_principal_header
 
 MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
@@ -119,8 +118,6 @@ class Outbox:
         self._principal: str | None = None
         # The last entry when the cluster named the principal.
         self._backlog_sequence = 0
-        # That of the last batch. Another principal can take over a batch of which nothing was submitted, but an earlier opening may have submitted its own.
-        self._scope = WriteScope(submitted_count=1)
         self._last_failure: LedgerError | None = None
 
     def __enter__(self) -> Outbox:
@@ -215,7 +212,7 @@ class Outbox:
             while entries := self._read_pending_entries():
                 results: list[OutboxResult] = []
                 try:
-                    for result in self._send_as_current_principal(entries):
+                    for result in self._send_batch(entries):
                         results.append(result)
                     self._last_failure = None
                 except LedgerError as failure:
@@ -231,15 +228,6 @@ class Outbox:
         handle_result(result)
         with self._log_lock:
             self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
-
-    def _send_as_current_principal(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
-        try:
-            yield from self._send_batch(entries)
-        except LedgerError as failure:
-            if self._scope.submitted_count > 0 or parse_actual_principal(failure) is None:
-                raise
-            self._principal = None
-            yield from self._send_batch(entries)
 
     def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
         if entries[0]["sequence"] == self._log.abandoned_sequence or "transaction" not in entries[0]:
@@ -274,8 +262,7 @@ class Outbox:
             header_lines += "Ledger-Match-Principals: retained\r\n"
         else:
             header_lines += "Ledger-Match-Principals: claimed\r\n"
-        self._scope.header_lines = header_lines
-        outcomes = commit_in_order(self._transport, writes, deadline, self._closed, self._scope)
+        outcomes = commit_in_order(self._transport, writes, deadline, self._closed, header_lines)
         for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
@@ -303,7 +290,7 @@ class Outbox:
             raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
         with self._log_lock:
             batch = self._log.batch
-            if batch is None or entries[0]["sequence"] > batch["last_sequence"] or self._scope.submitted_count == 0 and batch["principal"] != self._principal:
+            if batch is None or entries[0]["sequence"] > batch["last_sequence"]:
                 batch = {
                     "type": "batch",
                     "sequence": entries[0]["sequence"],
@@ -321,7 +308,6 @@ class Outbox:
                         f"as another principal than {self._principal!r} or before a restore of the ledger; {COPIED_ENTRY_REMEDY}",
                     )
                 self._log.append_records([batch], is_durable=True)
-                self._scope = WriteScope()
         # Request IDs are scoped to the principal.
         if (sender := batch.get("principal", "")) != self._principal:
             raise LedgerError(

@@ -17,7 +17,6 @@ from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
 from ._errors import LedgerError, is_retryable
 from ._hedging import HedgePolicy, LatencyClass
 from ._http import Connection, ResponseHead
-from ._principal import PrincipalBindings
 from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
 
 
@@ -65,11 +64,6 @@ def describe_response(endpoint: Endpoint, status: int, body: bytes) -> LedgerErr
         return LedgerError(code, f"{endpoint.url}: HTTP status {status} with body {body[:128]!r}")
 
 
-def is_proxy_unauthorized(failure: LedgerError) -> bool:
-    """Reports whether failure is status 401 without a node's body, which may have named another principal."""
-    return failure.code == "invalid_response" and ": HTTP status 401 with body " in failure.message
-
-
 def decode_stream_failure(body: bytes) -> LedgerError | None:
     """Returns a retryable failure if body, a response with status 200, lets a batch make no progress.
 
@@ -112,7 +106,8 @@ class Transport:
         self.ledger_id = credentials.ledger_id and check_string("ledger_id", credentials.ledger_id)
         self.has_asked_for_ledger_id = False
         self.may_have_credential = bool(credentials.token or "https" in schemes and credentials.tls_context)
-        self.principals = PrincipalBindings()
+        # None until the first write, and then constant.
+        self.principal_name: str | None = None
         # An index of PRINCIPAL_QUERIES. It changes when a query outlasts its call.
         self.first_principal_query = 0
         # Set once every node is known to decode an addition.
@@ -145,6 +140,11 @@ class Transport:
         self.balancer.close_connections()
         if self.discovery:
             self.discovery.wait_for_save()
+
+    def record_principal(self, name: str) -> None:
+        with self._lock:
+            if self.principal_name is None:
+                self.principal_name = name
 
     def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
         head = f"{'GET' if request.body is None else 'POST'} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"

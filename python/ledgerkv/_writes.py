@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import itertools
+import re
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -15,11 +16,12 @@ from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable, is_unsuitable
 from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
-from ._principal import parse_actual_principal
-from ._transport import PRINCIPAL_QUERIES, PROBE_REQUEST, STREAM_PATH, Request, Transport, is_proxy_unauthorized
+from ._transport import PRINCIPAL_QUERIES, PROBE_REQUEST, STREAM_PATH, Request, Transport
 
 # From this size, transfer time dominates latency.
 BULK_BODY_BYTES = 64 << 10
+# Matches a node's answer to a Ledger-Principal header of another principal.
+_ACTUAL_PRINCIPAL_PATTERN = re.compile(r'the credential belongs to principal "([!#-~]*)"')
 
 
 class EncodedWrite:
@@ -36,27 +38,24 @@ def _create_request(target: str, body: bytes, content_type: str, header_lines: s
     return Request(target, LatencyClass.WRITE if len(body) < BULK_BODY_BYTES else LatencyClass.BULK, body, content_type, is_write=True, header_lines=header_lines)
 
 
-@dataclasses.dataclass
-class WriteScope:
-    """The state of the requests that send one group of writes."""
-
-    header_lines: str = ""
-    submitted_count: int = 0
-    """The calls that may have submitted a write."""
+def _parse_actual_principal(failure: LedgerError) -> str | None:
+    """Returns the credential's principal if failure refuses a Ledger-Principal header."""
+    match = _ACTUAL_PRINCIPAL_PATTERN.search(failure.message) if failure.code == "unauthenticated" else None
+    return match[1] if match else None
 
 
 def format_principal_header(transport: Transport, name: str) -> str:
     return f"Ledger-Principal: {name}\r\n" if name and transport.may_have_credential else ""
 
 
-def _execute_write(transport: Transport, call: Call, scope: WriteScope, deadline: float, canceled: threading.Event | None) -> Attempt:
+def _execute_write(transport: Transport, call: Call, deadline: float, canceled: threading.Event | None) -> Attempt:
     """Fixes the ledger before the first attempt, since a request ID executes once in each ledger."""
     probe_cluster(transport, deadline, canceled)
-    scope.submitted_count += 1
     try:
         return call.execute_request()
     except LedgerError as failure:
-        scope.submitted_count -= failure.outcome == "not_submitted"
+        if _parse_actual_principal(failure) is not None:
+            failure.outcome = "unknown"  # An earlier call or a proxy may have delivered the request before the change.
         raise
 
 
@@ -68,16 +67,16 @@ def _bind_principal(transport: Transport, deadline: float) -> None:
     refused_indexes: set[int] = set()
     first_index, last_failure = transport.first_principal_query, None
     for query_count in itertools.count():
-        if transport.principals.is_known:
+        if transport.principal_name is not None:
             return
         if (index := (first_index + query_count) % len(PRINCIPAL_QUERIES)) in refused_indexes:
             continue
         call = Call(transport, dataclasses.replace(PRINCIPAL_QUERIES[index], has_alternative=not refused_indexes), deadline)
         try:
-            transport.principals.set_name(decode_json(call.execute_request().body, lambda body: str(body["name"])))
+            transport.record_principal(decode_json(call.execute_request().body, lambda body: str(body["name"])))
         except LedgerError as failure:
-            if (name := parse_actual_principal(failure)) is not None:
-                transport.principals.set_name(name)
+            if (name := _parse_actual_principal(failure)) is not None:
+                transport.record_principal(name)
             elif failure.code == "invalid_request":  # That node ignores the header. The next write asks again.
                 transport.first_principal_query = 0
                 return
@@ -111,51 +110,28 @@ def _select_ordered_prefix(transport: Transport, writes: Sequence[EncodedWrite])
     return writes[: next((index + 1 for index, write in enumerate(writes) if write.has_addition and not transport.supports_additions), None)]
 
 
-def _send_request(transport: Transport, write: EncodedWrite, scope: WriteScope, deadline: float, canceled: threading.Event | None = None) -> CommitResult | LedgerError:
-    call = Call(transport, _create_request("/v1/transactions", write.body, "application/json", scope.header_lines), deadline, canceled)
+def _send_request(transport: Transport, write: EncodedWrite, header_lines: str, deadline: float, canceled: threading.Event | None = None) -> CommitResult | LedgerError:
+    call = Call(transport, _create_request("/v1/transactions", write.body, "application/json", header_lines), deadline, canceled)
     try:
-        return write.decode_result(_execute_write(transport, call, scope, deadline, canceled).body)
+        return write.decode_result(_execute_write(transport, call, deadline, canceled).body)
     except LedgerError as failure:
         return failure
-
-
-def _send_as_bound_principal(transport: Transport, write: EncodedWrite, deadline: float) -> CommitResult | LedgerError:
-    try:
-        _bind_principal(transport, deadline)
-        name = transport.principals.begin_write(write.request_id, deadline)
-    except LedgerError as failure:
-        failure.outcome = "not_submitted"
-        return failure
-    scope = WriteScope(format_principal_header(transport, name))
-    try:
-        if isinstance(result := _send_request(transport, write, scope, deadline), LedgerError):
-            if (actual_name := parse_actual_principal(result)) is not None:
-                transport.principals.set_name(actual_name)
-            elif is_proxy_unauthorized(result):
-                transport.principals.is_known = False
-        return result
-    finally:
-        transport.principals.end_write(write.request_id, scope.submitted_count > 0)
-
-
-def is_unsubmitted_mismatch(failure: LedgerError) -> bool:
-    """Reports whether no attempt of a call was submitted, because the credential belongs to another principal."""
-    return failure.outcome == "not_submitted" and parse_actual_principal(failure) is not None
 
 
 def commit_request(transport: Transport, write: EncodedWrite, deadline: float) -> CommitResult | LedgerError:
     """Names the principal, because a request ID executes once for each, and an admin can assign any credential to another."""
-    if not transport.may_have_credential:
-        return _send_request(transport, write, WriteScope(), deadline)
-    result = _send_as_bound_principal(transport, write, deadline)
-    if isinstance(result, LedgerError) and is_unsubmitted_mismatch(result):
-        return _send_as_bound_principal(transport, write, deadline)
-    return result
+    if transport.may_have_credential:
+        try:
+            _bind_principal(transport, deadline)
+        except LedgerError as failure:
+            failure.outcome = "not_submitted"
+            return failure
+    return _send_request(transport, write, format_principal_header(transport, transport.principal_name or ""), deadline)
 
 
-def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, scope: WriteScope) -> Iterator[CommitResult | LedgerError]:
+def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     """Yields a result for each of writes, or raises LedgerError. The caller stops at the first result that is not final."""
-    for write, result in zip(writes, _stream_writes(transport, writes, deadline, canceled, scope)):
+    for write, result in zip(writes, _stream_writes(transport, writes, deadline, canceled, header_lines)):
         if write.has_addition and (isinstance(result, CommitResult) or result.outcome == "refused" and result.code not in ("invalid_request", "too_large")):
             transport.supports_additions = True  # The leader has evaluated it.
         yield result
@@ -167,7 +143,7 @@ def _record_call_failure(transport: Transport, size_bytes: int, failure: LedgerE
         transport.hedging.link.record_timeout()
 
 
-def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, scope: WriteScope) -> Iterator[CommitResult | LedgerError]:
+def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     """Each result, and the first division of a batch, renews the time until deadline."""
     max_line_count, retry_count, timeout = len(writes), 0, deadline - time.monotonic()
     has_renewed_deadline = False
@@ -175,17 +151,17 @@ def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadlin
         fitting_count = sum(size_bytes <= transport.hedging.link.size_bytes for size_bytes in itertools.accumulate(len(write.body) + 1 for write in writes))
         sent = _select_ordered_prefix(transport, writes[: min(max_line_count, max(fitting_count, 1))])
         if len(sent) == 1:
-            result = _send_request(transport, sent[0], scope, deadline, canceled)
+            result = _send_request(transport, sent[0], header_lines, deadline, canceled)
             if isinstance(result, LedgerError):
                 _record_call_failure(transport, len(sent[0].body), result)
             yield result
             writes, deadline, has_renewed_deadline = writes[1:], time.monotonic() + timeout, False
             continue
         body = b"".join(write.body + b"\n" for write in sent)
-        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", scope.header_lines), is_divisible=True)
+        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", header_lines), is_divisible=True)
         call = Call(transport, request, deadline, canceled)
         try:
-            winner = _execute_write(transport, call, scope, deadline, canceled)
+            winner = _execute_write(transport, call, deadline, canceled)
         except LedgerError as failure:
             if not call.is_link_sufficient:
                 _record_call_failure(transport, len(body), failure)

@@ -92,7 +92,7 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	e.RawStr("}")
 	if hasOutcome {
 		e.RawStr(`,"outcome":`)
-		e.Str(string(failure.GetOutcome()))
+		e.Str(string(failure.Code.Outcome))
 	}
 	if failure.ReadAt != nil {
 		e.writeReadAt(*failure.ReadAt)

@@ -34,8 +34,6 @@ type Call struct {
 	hasAuthorizedKeys bool
 	// expectedPrincipal, unless empty, is the only name as which the call may execute.
 	expectedPrincipal string
-	// mayHoldClaim is set once a claim of the call may have been granted.
-	mayHoldClaim bool
 
 	keys     [1][]byte
 	requests [1]transaction.Request
@@ -61,7 +59,7 @@ func (c *Call) Finish() {
 	c.resetContext(context.Background(), time.Time{})
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
-	c.Matching, c.expectedPrincipal, c.mayHoldClaim = RequestMatching{}, "", false
+	c.Matching, c.expectedPrincipal = RequestMatching{}, ""
 	c.keys[0] = nil
 	c.SetTask(nil)
 }

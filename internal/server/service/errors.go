@@ -64,23 +64,6 @@ type Error struct {
 	WriteIndex *uint32
 	// ReadAt is set if a read found no key.
 	ReadAt *ledger.TransactionID
-	// hasUnknownOutcome overrides the outcome of Code.
-	hasUnknownOutcome bool
-}
-
-// GetOutcome returns the outcome of the write that failed with e.
-func (e *Error) GetOutcome() Outcome {
-	if e.hasUnknownOutcome {
-		return outcomeUnknown
-	}
-	return e.Code.Outcome
-}
-
-// withUnknownOutcome returns a copy, because e may be shared.
-func (e *Error) withUnknownOutcome() *Error {
-	failure := *e
-	failure.hasUnknownOutcome = true
-	return &failure
 }
 
 // NewError formats a message. Client text must use %.40q, which bounds its

@@ -40,7 +40,6 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 	for index := range requests {
 		if codes[index] = claimGranted; hasOutboxID(&requests[index]) {
 			codes[index], results = results[0].Code, results[1:]
-			call.mayHoldClaim = call.mayHoldClaim || codes[index] == claimGranted || codes[index] == transaction.Timeout || codes[index] == transaction.QuorumLost
 		}
 	}
 	return codes

@@ -8,18 +8,6 @@ import (
 // SubmitTransaction returns a result that is Committed or, if waitAccepted, Accepted.
 // If the principal changes before the request is ordered, it checks the new version.
 func (s *Service) SubmitTransaction(call *Call, request transaction.Request, waitAccepted bool) (transaction.Result, *Error) {
-	result, failure := s.executeTransaction(call, request, waitAccepted)
-	if failure == nil || request.Number == 0 {
-		return result, failure
-	}
-	// After not_submitted, an outbox may send the request as another principal, which would conflict with the claim.
-	if call.mayHoldClaim && failure.GetOutcome() == outcomeNotSubmitted && failure.Code != CodeRequestConflict {
-		return result, failure.withUnknownOutcome()
-	}
-	return result, s.CheckEarlierDeliveries(call, failure, func() ([]transaction.Request, bool) { return []transaction.Request{request}, true })
-}
-
-func (s *Service) executeTransaction(call *Call, request transaction.Request, waitAccepted bool) (transaction.Result, *Error) {
 	if failure := ValidateTransaction(&request); failure != nil {
 		return transaction.Result{}, failure
 	}

@@ -52,19 +52,9 @@ func init() {
 	register("entry-of-restricted-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an entry of a restricted principal",
 		"internal/server/service/principal_search.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
-		"client/principal_binding.go", "return binding.name", "break")
-	register("principal-changes-during-write", "./client", "TestPrincipalChangesAfterTheActiveWrites", "timeout",
-		"client/principal_binding.go", " && p.activeCount == 0", "")
-	register("submitted-batch-changes-principal", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "outbox",
-		"client/outbox_send.go", "o.isBatchUnsent = o.isBatchUnsent && decidedCount == 0 && GetOutcome(err) == OutcomeNotSubmitted", "")
+		"client/request_scope.go", "r.principalName = *name", "")
 	register("repeated-delivery-is-not-submitted", "./tests", "TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal", "Not equal",
-		"internal/server/service/earlier_delivery.go", "findRecordedState(states) >= 0", "len(states) < 0")
-	register("mismatch-discloses-request-ids", "./tests", "TestPrincipalMismatchSearchesOnlyAFormerHolderOfTheCredential", "unrelated principal",
-		"internal/server/service/earlier_delivery.go", "else if !wasHolder {", "else if !wasHolder && false {")
-	register("claimed-request-is-not-submitted", "./internal/server/service", "TestFailureAfterAClaimHasAnUnknownOutcome", "ClaimsIDs=true",
-		"internal/server/service/writes.go", "if call.mayHoldClaim &&", "if false &&")
-	register("overflowing-client-id-is-not-bound", "./client", "TestFormerPrincipalKeepsExactlyItsRequestIDs", "submitted request",
-		"client/principal_binding.go", "return id.Number <= b.overflowNumbers[hashClientID(id.ClientID)]", "return false")
+		"client/request_scope.go", "result.maybeSubmitted = true", "")
 	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
 		"client/request_scope.go", "!c.options.hasCredential()", "!c.options.reloadsCertificate()")
 	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",
