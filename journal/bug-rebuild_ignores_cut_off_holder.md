@@ -13,3 +13,13 @@ A member is lost after 30 s in which a majority of the voters answered each prob
 
 **Cost and limits.** Beside a connected member that does not answer, a rebuilt node or a replacement reads the whole archive. If that is damaged or has an accepted loss, it waits until the member answers or stops.
 A member that is stopped, or cut off from all others, for 30 s still counts as lost. So does one whose only connections are to members of an earlier release, which report none.
+
+A replaced node that restarts repeatedly is neither lost nor, for long, an assumed holder, so it delays its replacement. A model tester measured this with an intact archive, and saw no loss:
+
+| The replaced node | Duration of the replacement | Build 2b46e64a, before the fix |
+|---|---|---|
+| Is cut off from its replacement, and does not restart | About 40 s | |
+| Is cut off from its replacement, and runs for 1.5 s of each 11.5 s | About 40 s, 85 s, and over 120 s (abandoned) | About 30 s |
+| Gets `EIO` from its WAL, and restarts after 1 or 2 s | 32, 32, 43 and 53 s; once 2 s, when it ran for longer | 26 s |
+
+Stop such a node, so that it counts as lost after 30 s.

@@ -36,6 +36,8 @@ type CopyCheck struct {
 	FirstAvailableVersion ledger.Version
 	// AcceptedLossVersion ends the versions that no member of an earlier release is assumed to have.
 	AcceptedLossVersion ledger.Version
+	// OwnDetached lists the detached versions of a caller that lacks old chunks, and so is not among Members.
+	OwnDetached []chunkstore.VersionRange
 	// VerifyArchive reads and authenticates the archived chunks of versions. It is nil without an archive.
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
@@ -191,9 +193,9 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 		}
 	}
 	if leaving == nil {
-		return nil
+		return c.checkDetachedChunks(ctx, staying, c.listPeerDetachedVersions(staying, last))
 	}
-	return c.checkDetachedChunks(ctx, staying, leaving)
+	return c.checkDetachedChunks(ctx, staying, leaving.Detached)
 }
 
 // isLeavingRunning distinguishes a silent leaving member that may have every chunk from a lost disk.
@@ -224,9 +226,45 @@ func (c *CopyCheck) CheckArchivedCopies(ctx context.Context, last ledger.Version
 	return nil
 }
 
-// checkDetachedChunks applies the rule to the detached chunks of leaving.
-func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCopies, leaving *memberCopies) error {
-	for _, versions := range leaving.Detached {
+// CheckPeerDetachedChunks applies the rule to the detached chunks of Members through version last, which the caller cannot copy.
+func (c *CopyCheck) CheckPeerDetachedChunks(ctx context.Context, last ledger.Version) error {
+	members := c.surveyMembers(ctx, c.Members, last)
+	if hasAwaitedMember(members) {
+		return fmt.Errorf("%w: a member did not list its detached chunks", ErrTooFewCopies)
+	}
+	return c.checkDetachedChunks(ctx, members, c.listPeerDetachedVersions(members, last))
+}
+
+// listPeerDetachedVersions returns each version through last that is detached on one of members, once.
+// It omits OwnDetached, and an accepted loss, whose files stay detached permanently.
+func (c *CopyCheck) listPeerDetachedVersions(members []*memberCopies, last ledger.Version) (detached []chunkstore.VersionRange) {
+	first := max(c.FirstAvailableVersion, c.AcceptedLossVersion+1)
+	for _, member := range members {
+		for _, held := range member.Detached {
+			held = chunkstore.VersionRange{First: max(held.First, first), Last: min(held.Last, last)}
+			detached = append(detached, subtractVersionRanges(held, slices.Concat(c.OwnDetached, detached))...)
+		}
+	}
+	return detached
+}
+
+// subtractVersionRanges returns the nonempty parts of versions that are in none of excluded.
+func subtractVersionRanges(versions chunkstore.VersionRange, excluded []chunkstore.VersionRange) []chunkstore.VersionRange {
+	if versions.First > versions.Last {
+		return nil
+	}
+	for index, other := range excluded {
+		if other.First <= versions.Last && versions.First <= other.Last {
+			before := subtractVersionRanges(chunkstore.VersionRange{First: versions.First, Last: other.First - 1}, excluded[index+1:])
+			return append(before, subtractVersionRanges(chunkstore.VersionRange{First: other.Last + 1, Last: versions.Last}, excluded[index+1:])...)
+		}
+	}
+	return []chunkstore.VersionRange{versions}
+}
+
+// checkDetachedChunks applies the rule to detached, which some member has in ledger.detached.
+func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCopies, detached []chunkstore.VersionRange) error {
+	for _, versions := range detached {
 		for _, member := range staying {
 			member.Verified = nil
 			c.verifyMember(ctx, member, versions)
@@ -234,7 +272,7 @@ func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCo
 		holder := &memberCopies{Holding: chunkstore.Holding{Verified: []chunkstore.VersionRange{versions}}}
 		for _, short := range c.listShortfalls(staying, holder, versions) {
 			if err := c.findOtherCopies(ctx, staying, short); err != nil {
-				return fmt.Errorf("%w; the node has them in ledger.detached", err)
+				return fmt.Errorf("%w; a member has them in ledger.detached", err)
 			}
 		}
 	}
@@ -253,7 +291,7 @@ func (c *CopyCheck) CheckReplacedMember(ctx context.Context, last ledger.Version
 		removal.IsLeavingConnected = true
 		return removal.CheckVersions(ctx, last)
 	}
-	return c.checkDetachedChunks(ctx, members[:len(c.Members)], leaving)
+	return c.checkDetachedChunks(ctx, members[:len(c.Members)], leaving.Detached)
 }
 
 func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {

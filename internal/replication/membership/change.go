@@ -198,6 +198,15 @@ func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []
 	return nil
 }
 
+// ListReplacedIDs returns each member that PlanRemainingStep removes once member id has the old chunks:
+// the one that id replaces, the one that this replaces, and so on.
+func ListReplacedIDs(current *ledger.Membership, id ledger.NodeID) (replacedIDs []ledger.NodeID) {
+	for node, _ := current.GetNode(id); node.ReplacedID != 0 && !slices.Contains(replacedIDs, node.ReplacedID); node, _ = current.GetNode(node.ReplacedID) {
+		replacedIDs = append(replacedIDs, node.ReplacedID)
+	}
+	return replacedIDs
+}
+
 func copyMembership(current *ledger.Membership) *ledger.Membership {
 	return &ledger.Membership{PreviousVersion: current.Version, HighestID: current.HighestID, Nodes: slices.Clone(current.Nodes)}
 }

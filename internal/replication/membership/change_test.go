@@ -72,3 +72,13 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeRefusal(f *testing.F) {
 	codectest.FuzzDecoder(f, Refusal{CorrelationID: 1 << 63, Term: 3, Reason: "reason"}, func(refusal Refusal) []byte { return refusal.Encode()[1:] }, DecodeRefusal)
 }
+
+func TestReplacedIDsIncludeThoseOfAnUnfinishedReplacement(t *testing.T) {
+	current := &ledger.Membership{}
+	for index, replacedID := range []ledger.NodeID{0, 0, 0, 3, 4} {
+		current.Nodes = append(current.Nodes, ledger.Node{Member: ledger.Member{ID: ledger.NodeID(index + 1)}, ReplacedID: replacedID})
+	}
+	require.Empty(t, ListReplacedIDs(current, 3))
+	require.Equal(t, []ledger.NodeID{3}, ListReplacedIDs(current, 4))
+	require.Equal(t, []ledger.NodeID{4, 3}, ListReplacedIDs(current, 5), "a node is removed without a check")
+}

@@ -67,6 +67,9 @@ func (m *maintainer) newPeerCopyCheck() *catchup.CopyCheck {
 	}
 	check := m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)))
 	check.Silences = &m.current.peerSilences
+	// After an error, OwnDetached is empty, which only makes the check stricter.
+	own, _ := m.current.replica.GetChunks().VerifyHolding(chunkstore.VersionRange{}, false, nil)
+	check.OwnDetached = own.Detached
 	return check
 }
 
@@ -170,8 +173,8 @@ func (m *maintainer) copyDeferredChunk(ctx context.Context, peers []catchup.Peer
 	return gapErr
 }
 
-// waitForDetachedCopies delays the end of a replacement's copy, which lets the leader remove the replaced node.
-// It reports whether that node's detached chunks have other copies, and otherwise returns after a delay.
+// waitForDetachedCopies delays the end of the copy, which makes the node ready and lets the leader remove the replaced nodes.
+// It reports whether the peers' detached chunks have other copies, and otherwise returns after a delay.
 func (m *maintainer) waitForDetachedCopies(ctx context.Context) bool {
 	members := m.current.getStatus().Membership
 	var own ledger.Node
@@ -182,15 +185,22 @@ func (m *maintainer) waitForDetachedCopies(ctx context.Context) bool {
 		timing.SleepContext(ctx, pollInterval)
 		return false
 	}
-	if own.ReplacedID == 0 {
-		return true
+	chunks, replacedIDs := m.current.replica.GetChunks(), membership.ListReplacedIDs(members, own.ID)
+	voterIDs := slices.DeleteFunc(slices.Clone(members.GetVoterIDs()), func(id ledger.NodeID) bool { return slices.Contains(replacedIDs, id) })
+	for _, replacedID := range replacedIDs {
+		check := m.newCopyCheck(m.current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
+		check.Leaving, check.Silences = m.getHolder(m.current, replacedID), &m.current.peerSilences
+		if err := check.CheckReplacedMember(ctx, chunks.GetLastSealedVersion()); err != nil {
+			if ctx.Err() == nil {
+				m.logger.Warn("the replaced node must stay", "replaced_id", replacedID, "reason", err)
+				timing.SleepContext(ctx, maxRepairDelay)
+			}
+			return false
+		}
 	}
-	voterIDs := slices.DeleteFunc(slices.Clone(members.GetVoterIDs()), func(id ledger.NodeID) bool { return id == own.ReplacedID })
-	check := m.newCopyCheck(m.current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
-	check.Leaving, check.Silences = m.getHolder(m.current, own.ReplacedID), &m.current.peerSilences
-	err := check.CheckReplacedMember(ctx, m.current.replica.GetChunks().GetLastSealedVersion())
+	err := m.newPeerCopyCheck().CheckPeerDetachedChunks(ctx, chunks.GetLastDeferredVersion())
 	if err != nil && ctx.Err() == nil {
-		m.logger.Warn("the replaced node must stay", "replaced_id", own.ReplacedID, "reason", err)
+		m.logger.Warn("the copy of old chunks must wait for other copies of a peer's detached chunks", "reason", err)
 		timing.SleepContext(ctx, maxRepairDelay)
 	}
 	return err == nil

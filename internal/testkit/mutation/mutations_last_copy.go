@@ -26,6 +26,10 @@ func init() {
 		replaceText("replication/catchup/copy_check.go", "!silences.IsLost(peerID, now)", "silence < membership.SilentMemberTimeout"))
 	register("lose-a-member-without-a-majority", "./internal/server/node", "TestProbeFindsAnyPathToAMember/minority", "reachability of node 3",
 		replaceText("server/node/peer_connection.go", "answerCount < cluster.GetMajority(voterCount)", "answerCount < 0"))
+	register("ignore-a-detached-chunk-of-a-peer", catchup, "TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks", "versions read from the archive",
+		replaceText("replication/catchup/copy_check.go", "c.listPeerDetachedVersions(staying, last)", "nil"))
+	register("check-only-the-last-replaced-node", "./internal/replication/membership", "TestReplacedIDsIncludeThoseOfAnUnfinishedReplacement", "removed without a check",
+		replaceText("replication/membership/change.go", "!slices.Contains(replacedIDs, node.ReplacedID)", "len(replacedIDs) == 0"))
 	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
 		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
 	register("prune-by-losing-a-marker", catchup, "TestLossOfTheIncompleteMarkerPrunesNothing", "count as pruned",

@@ -1,0 +1,47 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// Both members have pruned six chunks, and keep the first four of them detached.
+func TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks(t *testing.T) {
+	f := newCopyFixture(t)
+	for _, node := range f.nodes[:2] {
+		require.NoError(t, node.chunks.Prune(f.sealed[6].FirstVersion, f.sealed[:4]...))
+	}
+	getVersions := func(firstIndex, lastIndex int) []chunkstore.VersionRange {
+		return []chunkstore.VersionRange{{First: f.sealed[firstIndex].FirstVersion, Last: f.sealed[lastIndex].LastVersion}}
+	}
+	for name, test := range map[string]struct {
+		acceptedLoss          ledger.Version
+		ownDetached, expected []chunkstore.VersionRange
+	}{
+		"wiped":                {expected: getVersions(0, 3)},
+		"partly accepted loss": {acceptedLoss: f.sealed[1].LastVersion, expected: getVersions(2, 3)},
+		"accepted loss":        {acceptedLoss: f.sealed[3].LastVersion},
+		"some own files":       {ownDetached: getVersions(1, 2), expected: append(getVersions(0, 0), getVersions(3, 3)...)},
+		"all own files":        {ownDetached: getVersions(0, 4)},
+	} {
+		check := CopyCheck{Members: f.holders[:2], RequiredCount: 2, FirstAvailableVersion: 1, AcceptedLossVersion: test.acceptedLoss, OwnDetached: test.ownDetached}
+		for _, runCheck := range []func(context.Context, ledger.Version) error{check.CheckVersions, check.CheckPeerDetachedChunks} {
+			var verified []chunkstore.VersionRange
+			var archiveErr error
+			check.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
+				verified = append(verified, versions)
+				return archiveErr
+			}
+			require.NoError(t, runCheck(t.Context(), f.sealed[5].LastVersion), name)
+			require.Equal(t, test.expected, verified, "%s: versions read from the archive", name)
+			archiveErr = ledger.ErrCorrupt
+			require.Equal(t, test.expected != nil, errors.Is(runCheck(t.Context(), f.sealed[5].LastVersion), ErrTooFewCopies), name)
+		}
+	}
+}
