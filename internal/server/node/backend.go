@@ -148,9 +148,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
 		}
 		status.Detail = cmp.Or(status.Detail, current.describeStall())
-		if status.ClockOffset > maxClockOffset && isOffsetExplainedByDelay(status, n.transport.GetAcknowledgementDelays()) {
-			status.ClockOffset = 0
-		}
+		status.ClockOffset = getReportedClockOffset(status, n.transport.GetAcknowledgementDelays)
 		return status
 	}
 	var status replica.Status

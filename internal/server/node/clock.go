@@ -18,6 +18,14 @@ import (
 // deploy/alerts.yml repeats maxClockOffset.
 const maxClockOffset = 2 * time.Second
 
+// getReportedClockOffset omits an offset that would raise a false alarm. A delay only increases the offset, so it explains no negative one.
+func getReportedClockOffset(status replica.Status, getDelays func() map[ledger.NodeID]time.Duration) time.Duration {
+	if status.ClockOffset > maxClockOffset && isOffsetExplainedByDelay(status, getDelays()) {
+		return 0
+	}
+	return status.ClockOffset
+}
+
 // isOffsetExplainedByDelay reports whether delayed readings can cause status.ClockOffset. A reading travels one way, so it is
 // at most one round trip old. A follower has the readings of its leader; for any other node the shortest of delays counts.
 func isOffsetExplainedByDelay(status replica.Status, delays map[ledger.NodeID]time.Duration) bool {

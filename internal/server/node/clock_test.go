@@ -18,6 +18,15 @@ func TestClockAlarms(t *testing.T) {
 	require.Contains(t, alarms[1], "1h0m0s ahead")
 }
 
+func TestNegativeClockOffsetIsNeverOmitted(t *testing.T) {
+	getDelays := func() map[ledger.NodeID]time.Duration { return map[ledger.NodeID]time.Duration{1: 6 * time.Second} }
+	for offset, expected := range map[time.Duration]time.Duration{
+		-time.Hour: -time.Hour, -3 * time.Second: -3 * time.Second, time.Second: time.Second, 3 * time.Second: 0, time.Hour: time.Hour,
+	} {
+		require.Equal(t, expected, getReportedClockOffset(replica.Status{ClockOffset: offset}, getDelays), "the reported offset for offset=%v", offset)
+	}
+}
+
 func TestOnlyAMeasuredDelayExplainsAClockOffset(t *testing.T) {
 	for _, test := range []struct {
 		leaderID ledger.NodeID
