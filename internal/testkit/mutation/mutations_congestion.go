@@ -8,7 +8,7 @@ func init() {
 		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/testkit/simulation", test: test, expectedFailure: "the queue from"}
 	}
 	registerMutations(
-		newMutation("congestion/forwarder-keeps-sending", "TestForwardedRequestsDoNotAccumulateOnCongestedLinks",
+		newSimulationMutation("congestion/forwarder-keeps-sending", "TestForwarderHoldsRequestsWhileItsStreamIsCongested", "the number of request messages",
 			replaceText("replication/replica/forwarding.go", "r.forwarder.GetHeldCount() > 0 &&", "false &&")),
 		newMutation("congestion/relay-keeps-sending", "TestForwardedRequestsDoNotAccumulateOnCongestedLinks",
 			replaceText("replication/replica/routing.go", "r.options.IsCongested(relay.DestinationID)", "false")),
@@ -16,7 +16,7 @@ func init() {
 			replaceText("replication/replica/sequencing.go", " && !r.checkMajorityCongestion()", "")),
 		newMutation("congestion/former-leader-keeps-queue", "TestFormerLeaderDoesNotForwardBehindItsOldEntries",
 			replaceText("replication/replica/forwarding.go", "r.options.ResetDataStream(member.ID)", "")),
-		newSimulationMutation("congestion/hold-hides-saturation", "TestHeldProposalsDoNotHideSaturatedLinks", "the leader's ID",
+		newSimulationMutation("congestion/hold-hides-saturation", "TestReplaceableLeaderKeepsProposingOnCongestedStreams", "the leader holds the proposal",
 			replaceText("replication/replica/sequencing.go", " || r.detector.NeedsProposals()", "")),
 		newSimulationMutation("congestion/query-waits-behind-requests", "TestBusyLinkDoesNotCountAsLostMajority", "the number of refusals",
 			replaceText("replication/detector/route.go", "d.sendMessage(d.leaderID, cluster.ControlStream,", "d.sendMessage(d.leaderID, cluster.DataStream,")),

@@ -13,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 func TestOnlyALeaderWithSaturatedLinksIsReplaced(t *testing.T) {
@@ -220,4 +221,45 @@ func TestBusyLinkDoesNotCountAsLostMajority(t *testing.T) {
 	c.DropMessages(From(entryNode))
 	c.RunFor(250 * time.Millisecond)
 	require.Equal(t, refusalCount+1, c.Coverage[refusalEvent], "a cut during the transmission must cause a refusal")
+}
+
+// The cluster has no relay, and its leader cannot be replaced, so only the forwarder can limit the queue.
+func TestForwarderHoldsRequestsWhileItsStreamIsCongested(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	leader, entryNode := c.Nodes[0], c.Nodes[1]
+	c.Nodes[2].KillProcess()
+	c.RunFor(2 * time.Second)
+	c.LimitLinkRate(100_000, entryNode)
+	entryNode.SubmitRequests(NewRequest("terminal-1", 1, Put("document", strings.Repeat("v", 200_000))))
+	c.RunUntil("the stream is congested", func() bool { return entryNode.process.isCongested(leader.ID) })
+
+	requests := c.WatchMessages(From(entryNode), OfKind(cluster.RequestsMessage))
+	submission := entryNode.SubmitRequests(NewRequest("terminal-2", 1, Put("key", "value")))
+	c.RunFor(500 * time.Millisecond)
+	require.True(t, entryNode.process.isCongested(leader.ID), "the congestion lasts")
+	require.Zero(t, len(requests.Matched), "the number of request messages on the congested stream")
+	require.Equal(t, transaction.Committed, submission.WaitForResult().Code, "the result of the held write")
+	c.CheckInvariants()
+}
+
+func TestReplaceableLeaderKeepsProposingOnCongestedStreams(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
+	c.RunFor(time.Second)
+	leader := c.Nodes[0]
+	c.LimitLinkRate(100_000, leader)
+	areStreamsCongested := func() bool {
+		return leader.process.isCongested(c.Nodes[1].ID) && leader.process.isCongested(c.Nodes[2].ID)
+	}
+	leader.SubmitRequests(NewRequest("terminal-1", 1, Put("document", strings.Repeat("v", 200_000))))
+	c.RunUntil("both streams are congested", areStreamsCongested)
+
+	appends := c.WatchMessages(From(leader), WithEntries())
+	submission := leader.SubmitRequests(NewRequest("terminal-2", 1, Put("key", "value")))
+	c.RunFor(500 * time.Millisecond)
+	require.True(t, areStreamsCongested(), "the congestion lasts")
+	require.True(t, appends.HasMatched(), "the leader holds the proposal")
+	require.Equal(t, transaction.Committed, submission.WaitForResult().Code, "the result of the write")
+	c.CheckInvariants()
 }
