@@ -71,7 +71,8 @@ type Principal struct {
 	// TransactionID is the last change.
 	TransactionID TransactionID `json:"transaction_id,omitzero"`
 	// Certificates holds newly pinned certificates in DER. PutPrincipal needs them from the
-	// admin of a prefix, who may pin only self-signed ones. They are not stored.
+	// admin of a prefix, who may pin only self-signed ones. Without them, a lagging node still
+	// accepts a certificate by its common name. They are not stored.
 	Certificates [][]byte `json:"certificates,omitempty"`
 }
 

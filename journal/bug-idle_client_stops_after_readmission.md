@@ -18,7 +18,7 @@ In cbfda686, both clients kept the former name only for request IDs that may hav
 | [A paused node blocked the first write](bug-paused_node_blocks_write_after_readmission.md) | f67ec5ca |
 | [The lookup disclosed an imported value](bug-principal_mismatch_reveals_imported_value.md) | None |
 | [A retry between revocation and readmission executed a write twice](bug-proxy_retry_during_revocation_unbinds_request_id.md) | None |
-| A paused node committed a delivery after the lookup, so a write executed twice | None |
+| [A paused node committed a delivery after the lookup](bug-paused_node_repeats_write_of_pinned_proxy.md) | None |
 | The lookup needed the archive, whose outage stopped an idle outbox | None |
 
 The attempt relied on `not_submitted`, which describes one delivery. A proxy can make others, and no answer of a node covers those that are still in flight. A stopped client is the lesser bug, so all four commits were undone, apart from [the queries of the name](bug-closed_principal_query_blocks_writes.md) and these parts:

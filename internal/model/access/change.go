@@ -81,6 +81,13 @@ func PlanFirstRecord(firstAdmin *Principal) transaction.Request {
 	return request
 }
 
+// PlanRewrite returns the transaction that supersedes principal with an equal record, unless it has changed.
+func PlanRewrite(principal *Principal) transaction.Request {
+	request := newRecordRequest(&principal.Record)
+	request.Conditions = []transaction.Condition{newUnchangedCondition(transaction.Item{Key: request.Writes[0].Key, ID: principal.ID})}
+	return request
+}
+
 func newRecordRequest(record *Record) transaction.Request {
 	return transaction.Request{Writes: []transaction.Write{
 		{Key: transaction.GetPrincipalKey(record.Name), Value: record.Encode()},

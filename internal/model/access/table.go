@@ -114,11 +114,16 @@ func (t *Table) GetKeyCount() int {
 	return len(t.byName) + 1
 }
 
-// FindPrincipal returns the holder of credential, or nil.
-func (t *Table) FindPrincipal(credential Credential) *Principal {
+// FindPrincipal returns the holder of the first of credentials that has one, or nil.
+func (t *Table) FindPrincipal(credentials ...Credential) *Principal {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.byCredential[credential]
+	for _, credential := range credentials {
+		if principal := t.byCredential[credential]; principal != nil {
+			return principal
+		}
+	}
+	return nil
 }
 
 // GetPrincipal returns the principal with name, revoked or not, or nil.

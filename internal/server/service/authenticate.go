@@ -30,12 +30,7 @@ func (s *Service) findPrincipal(call *Call) *access.Principal {
 	if s.getLocalPrincipals != nil && call.operation.Scope == ScopeLocal {
 		table = s.getLocalPrincipals()
 	}
-	for _, credential := range call.Credentials {
-		if principal := table.FindPrincipal(credential); principal != nil {
-			return principal
-		}
-	}
-	return nil
+	return table.FindPrincipal(call.Credentials[:]...)
 }
 
 // authenticateRequest sets call.principal. A known credential costs one table lookup.

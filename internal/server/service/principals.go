@@ -22,7 +22,7 @@ type VersionedPrincipal struct {
 // PrincipalChange is the body of a request that creates or replaces a principal.
 type PrincipalChange struct {
 	VersionedPrincipal
-	// Certificates holds pinned certificates in DER, for checkPins. They are not stored.
+	// Certificates holds pinned certificates in DER, for checkPins and supersedeCommonNameHolders. They are not stored.
 	Certificates [][]byte `json:"certificates"`
 }
 
@@ -142,7 +142,11 @@ func (s *Service) PutPrincipal(call *Call, name string, body *PrincipalChange) (
 	if err != nil {
 		return ledger.TransactionID{}, NewError(CodeInvalidRequest, "body: %v", err)
 	}
-	return s.changePrincipal(call, body)
+	id, failure := s.changePrincipal(call, body)
+	if failure == nil {
+		failure = s.supersedeCommonNameHolders(call, body, id)
+	}
+	return id, failure
 }
 
 // RevokePrincipal returns the ID of the revocation.

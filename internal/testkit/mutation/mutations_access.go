@@ -19,6 +19,8 @@ func init() {
 			replaceText("replication/sequencer/principal.go", "batch != nil && !batch.committed", "false")),
 		newMutation("revocation/read-not-rechecked", "server/httpapi", "TestChangeDuringARequestIsChecked", "Not equal",
 			replaceText("server/service/authorize.go", "call.principal == nil || !call.principal.IsSuperseded()", "true")),
+		mutation{name: "principal/pin-leaves-common-name-holder", packagePath: "./tests", test: "TestPinSupersedesTheHolderOfTheCommonName", expectedFailure: "version of the holder",
+			edits: []overlay.Replacement{replaceText("server/service/pins.go", "holder == nil || holder.Name == pinnedName", "holder == nil || true")}},
 		newMutation("principal/expected-name-not-rechecked", "server/service", "TestWriteExecutesOnlyAsTheRequiredPrincipal", "Not equal",
 			replaceText("server/service/authenticate.go", "return call.checkExpectedPrincipal()", "return nil")),
 		newMutation("peer/sender-not-bound-to-certificate", "network/transport", "TestPeerPortAcceptsOnlyTheNamedMember", "other ",
