@@ -11,7 +11,8 @@ The leader proposed up to 32 MiB regardless of its links. Nothing in a stream's 
 and a relay drops requests. A leader proposes nothing while a majority needs a congested stream. Requests thus wait where a timeout removes them.
 
 **Tests.** The case recovered after 2 s, and not within 25 s before the fix. `TestForwardedRequestsDoNotAccumulateOnCongestedLinks`,
-`TestProposalsDoNotAccumulateOnCongestedLinks`, and the mutations `congestion/`.
+`TestProposalsDoNotAccumulateOnCongestedLinks`, `TestForwarderHoldsRequestsWhileItsStreamIsCongested`, and the mutations `congestion/`.
+Without the forwarder's part, the first test failed with 15 of 20 seeds and the last with all 20. In the other five runs the requests went through the relay, which limits its own queue.
 
 **Failed attempts.** With the forwarder's part alone, writes on shared links of 400 kB/s still failed 40 s after an overload of 50 s. With the leader's part they succeeded within 10 s.
 A first simulator test, with one burst, passed without the fix.

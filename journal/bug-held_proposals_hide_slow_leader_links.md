@@ -9,6 +9,7 @@
 **Fix.** A leader holds proposals only if the monitor would not replace it (`Detector.NeedsProposals`): its last slow commit had another explanation than links below 64 KiB/s,
 the followers are no healthy majority, or an election has already been tried. The monitor also no longer counts a drained queue in the backlog of its next sample.
 
-**Tests.** The case, which now has another leader after 7 s, `TestHeldProposalsDoNotHideSaturatedLinks`, and the mutation `congestion/hold-hides-saturation`.
+**Tests.** The case, which now has another leader after 7 s, `TestHeldProposalsDoNotHideSaturatedLinks`, and `TestReplaceableLeaderKeepsProposingOnCongestedStreams` with the mutation `congestion/hold-hides-saturation`.
+Without `NeedsProposals`, the case failed in 2 of 3 runs, the first test with 2 of 20 seeds, and the second with all 20.
 
 **Cost.** On an overloaded link above 64 KiB/s, the first hold of a leadership starts only after one commit of 1 s or more, so that queue is longer.

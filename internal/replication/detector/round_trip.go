@@ -13,6 +13,8 @@ const (
 	pingInterval = time.Second
 	// A Ping counts as lost after pingTimeout.
 	pingTimeout = 5 * time.Second
+	// The estimate is ignored from maxSampleAge after the last Pong, because a leader of an earlier release never corrects it.
+	maxSampleAge = 2 * pingTimeout
 )
 
 // roundTripMeter measures the round trip to the leader on the control stream, with one Ping at a time.
@@ -23,6 +25,7 @@ type roundTripMeter struct {
 	// pendingPeerID is the recipient of the unanswered Ping, or 0.
 	pendingPeerID ledger.NodeID
 	sentAt        time.Time
+	sampledAt     time.Time
 }
 
 // sendDuePing runs on a follower that has received a message from its leader.
@@ -50,6 +53,7 @@ func (d *Detector) handlePong(peerID ledger.NodeID, sequenceNumber uint64) {
 	}
 	sample := min(d.round.now.Sub(meter.sentAt), pingTimeout)
 	meter.estimate, meter.lastSample, meter.pendingPeerID = min(sample, meter.lastSample), sample, 0
+	meter.sampledAt = d.round.now
 	// A second sample confirms or refutes a large increase at once.
 	if sample > meter.estimate+maxOverdueDelay {
 		d.sendPing(peerID)
@@ -58,7 +62,7 @@ func (d *Detector) handlePong(peerID ledger.NodeID, sequenceNumber uint64) {
 
 // getAnswerLatency returns the time that an answer of the leader, or on the leader of a majority, is expected to take.
 func (d *Detector) getAnswerLatency() time.Duration {
-	if d.isLeading() {
+	if d.isLeading() || d.round.now.Sub(d.roundTrip.sampledAt) >= maxSampleAge {
 		return d.commitLatency
 	}
 	return max(d.commitLatency, d.roundTrip.estimate)
