@@ -6,7 +6,7 @@ Case: `abandoned_scans_evict_running_scans`. Found by a model tester, as a regre
 
 **Cause.** An abandoned scan is unfinished. Two running scans of one principal therefore outranked every abandoned one, however long that had been idle.
 
-**Fix.** A principal's count matters only above a quarter of the sessions. Below that, the session that would expire first is evicted, as before eviction by principal.
+**Fix.** A principal's count matters only above a quarter of the sessions. Below that, the [longest idle session](bug-scan_with_snapshot_is_evicted_first.md) is evicted.
 
 **Test.** `history/TestAbandonedScansAreEvictedBeforeRunningScans`, with the mutation `admission/abandoned-scan-evicts-running-scan`.
 

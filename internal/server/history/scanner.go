@@ -224,7 +224,7 @@ func (s *Scanner) endSnapshotSessionLocked(key sessionKey, current *session) {
 }
 
 // evictSessionLocked ends an unused session, if there is one. It prefers a finished scan, and then one of the principal with
-// the most unfinished scans, if those exceed a quarter of the sessions. Among the equally preferred, it selects the session that would expire first.
+// the most unfinished scans, if those exceed a quarter of the sessions. Among the equally preferred, it selects the longest idle session.
 func (s *Scanner) evictSessionLocked() bool {
 	unfinishedCounts := map[string]int{}
 	for _, current := range s.sessions {
@@ -245,7 +245,7 @@ func (s *Scanner) evictSessionLocked() bool {
 	var firstKey sessionKey
 	for key, candidate := range s.sessions {
 		if candidate.userCount == 0 && (first == nil ||
-			cmp.Or(getPriority(first)-getPriority(candidate), s.getExpiryLocked(candidate).Compare(s.getExpiryLocked(first))) < 0) {
+			cmp.Or(getPriority(first)-getPriority(candidate), candidate.usedAt.Compare(first.usedAt)) < 0) {
 			first, firstKey = candidate, key
 		}
 	}

@@ -307,6 +307,20 @@ func TestAbandonedScansAreEvictedBeforeRunningScans(t *testing.T) {
 	})
 }
 
+func TestLongestIdleScanIsEvictedWhileSnapshotsAreScarce(t *testing.T) {
+	scanner := newModelReplica().newScanner(t, DefaultScanLimits)
+	runningKey, now := sessionKey{prefix: "running"}, time.Now()
+	scanner.sessions[runningKey] = &session{usedAt: now, snapshot: emptySnapshot{}, index: undoIndex{budget: &scanner.budget}}
+	scanner.sessions[sessionKey{prefix: "idle"}] = &session{usedAt: now.Add(-time.Second), index: undoIndex{budget: &scanner.budget}}
+	scanner.snapshotCount, scanner.lacksSnapshot = 1, true
+	require.True(t, scanner.evictSessionLocked())
+	require.Contains(t, scanner.sessions, runningKey, "running scan")
+}
+
+type emptySnapshot struct{ State }
+
+func (emptySnapshot) Close() {}
+
 func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
 	r := newModelReplica()
 	r.commitKeys("key-%d", 10, []byte("old"))

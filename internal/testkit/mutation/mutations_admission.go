@@ -39,6 +39,8 @@ func init() {
 		"server/history/scanner.go", "return len(s.sessions) + 1", "return 0")
 	register("abandoned-scan-evicts-running-scan", "server/history", "TestAbandonedScansAreEvictedBeforeRunningScans", "running scan",
 		"server/history/scanner.go", "count > len(s.sessions)/4", "count > 0")
+	register("scan-with-snapshot-is-evicted-first", "server/history", "TestLongestIdleScanIsEvictedWhileSnapshotsAreScarce", "running scan",
+		"server/history/scanner.go", "candidate.usedAt.Compare(first.usedAt)", "s.getExpiryLocked(candidate).Compare(s.getExpiryLocked(first))")
 	register("pages-take-every-scan-session", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
 		"server/admission/limits.go", "scanCount / 2", "scanCount")
 	register("revocation-conflicts-with-every-change", "model/access", "TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin", "conditions for manager",
