@@ -1,6 +1,6 @@
 # An import's session token could precede a skipped row
 
-A lead of a model tester, from reading. It has no case, since only a mock has shown the race.
+Case: `request_lookup_follows_read_at`. A model tester found it by reading, and another one showed the race on three real nodes.
 
 **How it showed.** `/v1/whoami` reported `request_executed` with a `read_at` before that request. The import skips such a row and takes `read_at` as its session token, so a session read could miss the row.
 
@@ -8,6 +8,6 @@ A lead of a model tester, from reading. It has no case, since only a mock has sh
 
 **Fix.** After a lookup that finds the request, the node reads its store's position again.
 
-**Test.** `httpapi/TestReadAtIncludesTheFoundRequest`.
+**Tests.** The case, and `httpapi/TestReadAtIncludesTheFoundRequest`.
 
 **Cost and limits.** One local read for each such lookup. A relaying node's answer has no `read_at`, and so advances no token.
