@@ -11,5 +11,5 @@ At most 16 proofs of 1 MiB are read at a time, and one is decoded. The receiver 
 
 **Tests.** The case, and `transport/TestMemberProofIsAcceptedWithinItsLimitsOrLogged`. Mutations: `trust/proof-has-the-handshake-limit` and `trust/proof-count-is-unlimited`.
 
-**Cost and limits.** The holder of a node's certificate from a CA in `ca.crt` can occupy those buffers, and so delay a member's proof.
+**Cost and limits.** The holder of a node's certificate from a CA in `ca.crt` can occupy [one of those buffers](bug-stalled_proofs_exclude_members.md).
 A chain of about 190 such replacements exceeds 1 MiB. The node then needs a member's `members.json`.

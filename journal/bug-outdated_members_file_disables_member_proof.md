@@ -8,6 +8,6 @@ Case: `outdated_members_file_disables_member_proof`. A model tester found it.
 
 **Fix.** Such a node accepts a chain that contains its own membership, with the same version, members and keys. Only that membership's voters can sign the certificate, or the next handover.
 
-**Tests.** The case, which CI runs, and `node/TestMemberProofBindsTheVoterAndTheCertificate`. Mutation: `trust/proof-omits-the-known-membership`.
+**Tests.** The case, which CI runs, and `node/TestMemberProofBindsTheVoterAndTheCertificate`. Mutations: `trust/proof-omits-the-known-membership` and `trust/proof-may-be-a-later-fork`.
 
 **Cost.** At cluster version 1, every node now accepts a certificate from any CA in `ca.crt` that one of its known voters has signed with its `signing.key`.

@@ -55,6 +55,12 @@ func (t *Transport) acceptMemberProof(request *http.Request, senderID ledger.Nod
 	if err := t.options.Identity.CheckNodeName(certificate, senderID); err != nil {
 		return err
 	}
+	// The holder of one key gets one of the maxConcurrentProofs slots. It could vary the encoding of its certificate's signature.
+	senderKey := string(certificate.RawSubjectPublicKeyInfo)
+	if _, isReading := t.proofSenderKeys.LoadOrStore(senderKey, nil); isReading {
+		return fmt.Errorf("node %d is already reading a proof from that certificate's key", t.options.NodeID)
+	}
+	defer t.proofSenderKeys.Delete(senderKey)
 	defer t.proofCount.Add(-1)
 	if t.proofCount.Add(1) > maxConcurrentProofs {
 		return fmt.Errorf("node %d is already reading %d proofs", t.options.NodeID, maxConcurrentProofs)

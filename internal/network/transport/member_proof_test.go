@@ -2,14 +2,21 @@ package transport
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -96,4 +103,40 @@ func TestMemberProofIsAcceptedWithinItsLimitsOrLogged(t *testing.T) {
 			waitUntil(t, "proofCount is restored", func() bool { return receiver.proofCount.Load() == test.otherProofCount })
 		})
 	}
+}
+
+func TestStalledProofsOfOneKeyOccupyOneSlot(t *testing.T) {
+	first, second := newAuthority(t), newAuthority(t)
+	receiver := startNode(t, Options{
+		NodeID: 1, LedgerID: testLedgerID, MinVersion: &memoryMinVersion{}, Listener: listenOnLoopback(t),
+		Identity: newIdentity(t, first, testLedgerID, 1, second), Prover: mockProver(1),
+	})
+	createCertificate := func() *x509.Certificate {
+		certificate, err := x509.ParseCertificate(newIdentity(t, second, testLedgerID, 4, first).GetCertificateDER())
+		require.NoError(t, err)
+		return certificate
+	}
+	acceptProof := func(certificate *x509.Certificate, body io.Reader) error {
+		ctx := context.WithValue(t.Context(), acceptedConnectionKey{}, &pki.LimitedConnection{})
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, memberProofPath, body)
+		request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}
+		return receiver.acceptMemberProof(request, 4)
+	}
+	acceptValidProof := func(certificate *x509.Certificate) error {
+		proof, _ := mockProver(4).CreateProof(certificate.Raw)
+		return acceptProof(certificate, bytes.NewReader(proof))
+	}
+	stalledCertificate, stalledResult := createCertificate(), make(chan error, 1)
+	reader, writer := io.Pipe()
+	t.Cleanup(func() { _ = writer.Close() })
+	go func() { stalledResult <- acceptProof(stalledCertificate, reader) }()
+	waitUntil(t, "the stalled proof has a slot", func() bool { return receiver.proofCount.Load() == 1 })
+
+	for range 2 {
+		require.ErrorContains(t, acceptValidProof(stalledCertificate), "already reading a proof")
+	}
+	require.NoError(t, acceptValidProof(createCertificate()), "another key with the same node ID")
+	require.NoError(t, writer.Close())
+	require.ErrorContains(t, <-stalledResult, "invalid proof")
+	require.NoError(t, acceptValidProof(stalledCertificate), "the key's slot is free again")
 }

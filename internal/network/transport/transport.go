@@ -113,6 +113,8 @@ type Transport struct {
 	unknownPeerLog rate.Sometimes
 	// provenCertificates maps a ledger.NodeID to the certificate of its last valid proof, as a string.
 	provenCertificates sync.Map
+	// proofSenderKeys is the set of the TLS public keys, as strings, that have a proof in progress.
+	proofSenderKeys sync.Map
 	// proofCount is the number of proofs in progress.
 	proofCount atomic.Int32
 	// proofMutex serializes verification, since a decoded proof can be many times larger than its encoding.
