@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
@@ -39,10 +40,10 @@ func (n *Node) canRebuildLocally() bool {
 	return n.repairs.needsRebuild() && n.prefersLocalRebuild()
 }
 
-// canRepairChecksumMismatchLocally reports whether the only known damage is a failed checksum, and a local rebuild is due.
-func (s *repairState) canRepairChecksumMismatchLocally() bool {
+// canRepairRejectedBlockLocally reports whether the only known damage is a rejected block, and a local rebuild is due.
+func (s *repairState) canRepairRejectedBlockLocally() bool {
 	damage := s.storeDamage.Load()
-	return damage != nil && store.IsChecksumMismatch(*damage) && s.isLocalRebuildDue()
+	return damage != nil && engine.IsRejectedBlock(*damage) && s.isLocalRebuildDue()
 }
 
 // hasOnlyPeersBehindLog reports whether a peer answers, and the stores of all that do precede this node's WAL.
@@ -51,11 +52,14 @@ func (m *maintainer) hasOnlyPeersBehindLog(ctx context.Context) bool {
 	return m.hasUndamagedPeer(ctx) && !catchup.HasSource(ctx, m.listPeers(0), m.config.NodeID, m.current.replica.GetLogStartIndex())
 }
 
-// canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening, or a failed checksum
-// that the replica has met again or for which requestRebuild has closed it. A lagging peer may then never become a source.
-// Any other damage may be a wrong state, which the deltas share.
+// canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening, or a rejected block.
+// A lagging peer may then never become a source. Any other damage may be a wrong state, which the deltas share.
 func (s *supervisor) canFallBackToLocalRebuild(cause error) bool {
-	if (errors.Is(cause, errRebuildDue) || store.IsChecksumMismatch(cause.Error())) && s.repairs.canRepairChecksumMismatchLocally() {
+	_, isTableError := errors.AsType[*engine.TableError](cause)
+	isSameKind := errors.Is(cause, errRebuildDue) || engine.IsRejectedBlock(cause.Error()) || isTableError && !s.hasOpenedReplica.Load()
+	// An open table that is rewritten as a whole also has rejected blocks, but a delta that links to it passes its verification.
+	// Only the next opening, which compares each table with the manifest, tells that from damage.
+	if isSameKind && s.wasDamagedAtOpen && s.repairs.canRepairRejectedBlockLocally() {
 		return true
 	}
 	damage := s.repairs.storeDamage.Load()

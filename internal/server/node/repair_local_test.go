@@ -82,9 +82,28 @@ func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
 		}
 		s.recordStoreDamage(checksumMismatch)
 		s.hasOpenedReplica.Store(true)
+		s.wasDamagedAtOpen = true
 		for _, cause := range []error{errRebuildDue, checksumMismatch, fmt.Errorf("read another table: %w", checksumMismatch)} {
 			require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(cause), "the local rebuild after earlier_damage=%v and cause=%v", earlierDamage, cause)
 		}
 		require.False(t, s.canFallBackToLocalRebuild(fmt.Errorf("%w: rows are out of order", store.ErrDamaged)), "the local rebuild after another kind of damage")
 	}
+}
+
+func TestLocalRebuildAfterARejectedBlockNeedsAnotherOpening(t *testing.T) {
+	alteredBlock := fmt.Errorf("%w: offset 0: block contradicts the table's hash tree", store.ErrDamaged)
+	s := newUnstartedSupervisor(t.TempDir())
+	s.hasOpenedReplica.Store(true)
+	s.recordStoreDamage(alteredBlock)
+	require.False(t, s.canFallBackToLocalRebuild(alteredBlock), "the local rebuild before an opening has compared the tables with the manifest")
+
+	s.wasDamagedAtOpen = true
+	require.True(t, s.canFallBackToLocalRebuild(alteredBlock))
+	require.True(t, s.canFallBackToLocalRebuild(errRebuildDue))
+	otherTableError := &engine.TableError{Path: "000001.sst", Err: fmt.Errorf("%w: bad magic number", store.ErrDamaged)}
+	require.False(t, s.canFallBackToLocalRebuild(otherTableError))
+
+	s.hasOpenedReplica.Store(false)
+	require.True(t, s.canFallBackToLocalRebuild(otherTableError))
+	require.False(t, s.canFallBackToLocalRebuild(fmt.Errorf("%w: a table in store is not the file that the manifest lists under its name", store.ErrDamaged)))
 }

@@ -234,7 +234,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 		}
 		status := m.current.getStatus()
 		hasSource := m.canRebuildLocally() || catchup.HasSource(ctx, m.listPeers(status.LeaderID), m.config.NodeID, m.current.replica.GetStore().GetDurableIndex()) ||
-			m.repairs.canRepairChecksumMismatchLocally() && m.hasOnlyPeersBehindLog(ctx)
+			m.repairs.canRepairRejectedBlockLocally() && m.hasOnlyPeersBehindLog(ctx)
 		if !hasSource {
 			continue
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"sync/atomic"
 	"syscall"
 
@@ -35,6 +36,17 @@ func (e *TableError) Error() string {
 // Unwrap returns the cause.
 func (e *TableError) Unwrap() error {
 	return e.Err
+}
+
+// rejectedBlockPattern matches the end of the error of each check that precedes every use of a block:
+// the checksum of either table format, the tag, the hash tree and the length of the read.
+var rejectedBlockPattern = regexp.MustCompile(`(` + BlockChecksumMismatchText + `|block \d+/\d+: \w+ checksum mismatch \w+ != \w+|` +
+	errMisplacedBlock.Error() + `|` + errAlteredBlock.Error() + `|read table .*: ` + ErrDamaged.Error() + `: EOF)$`)
+
+// IsRejectedBlock reports whether message is that of a read that rejected a block, which so supplied no row.
+// It takes a text because damage markers store one.
+func IsRejectedBlock(message string) bool {
+	return rejectedBlockPattern.MatchString(message)
 }
 
 // firstError retains the first error that it is given.

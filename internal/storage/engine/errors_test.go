@@ -45,3 +45,41 @@ func TestUnorderedInputOfACompactionIsDamage(t *testing.T) {
 	require.ErrorIs(t, e.GetDamage(), ErrDamaged, "%v", err)
 	require.ErrorIs(t, e.GetDamage(), errRowOrder)
 }
+
+// Damage that keeps a table from opening needs no classification, since the table then supplies no row at all.
+func TestEachDamagedByteOfAnOpenTableIsARejectedBlock(t *testing.T) {
+	fs := vfs.NewMem()
+	sstableWriter, err := CreateSSTable(fs, "/sstable")
+	require.NoError(t, err)
+	for index := range 100 {
+		require.NoError(t, sstableWriter.AddRow([]byte(formatKey(index)), []byte("value")))
+	}
+	require.NoError(t, sstableWriter.Close())
+	writeUniformTable(t, fs, "/paged", 1)
+	for _, path := range []string{"/sstable", "/paged"} {
+		opened := &table{}
+		require.NoError(t, opened.openFile(fs, path))
+		content := make([]byte, opened.fileBytes)
+		require.NoError(t, opened.ReadAt(t.Context(), content, 0))
+		// All data blocks have the same checks, so only the end of the last one is included.
+		for offset := max(opened.tailOffset-64, 0); offset < opened.fileBytes; offset++ {
+			for _, mask := range []byte{0x01, 0xff} {
+				overwriteFile(t, fs, path, []byte{content[offset] ^ mask}, offset)
+				damaged := &table{}
+				if damaged.openFile(fs, path) != nil {
+					continue
+				}
+				for _, err := range []error{damaged.describeError(damaged.reader.verifyBlocks()), damaged.loadTail()} {
+					require.True(t, err == nil || IsRejectedBlock(err.Error()), "path=%s offset=%d: %v", path, offset, err)
+				}
+				require.NoError(t, damaged.Close())
+			}
+			overwriteFile(t, fs, path, content[offset:offset+1], offset)
+		}
+		opened.fileBytes++ // The file is now shorter than it was at the opening.
+		err := opened.loadTail()
+		require.True(t, IsRejectedBlock(err.Error()), "path=%s: %v", path, err)
+		require.False(t, IsRejectedBlock(err.Error()+"; the state was already suspect"))
+		require.NoError(t, opened.Close())
+	}
+}

@@ -67,10 +67,15 @@ func (r *sstableReader) findFilter(tail fileRegion) (bloomFilter, error) {
 		return nil, nil
 	}
 	stored := tail.getSlice(location{int64(handle.Offset), int64(handle.Length + block.TrailerLen)})
+	if len(stored) >= block.TrailerLen {
+		if err := block.ValidateChecksum(r.BlockReader().ChecksumType(), stored, handle); err != nil {
+			return nil, err
+		}
+	}
 	if len(stored) < block.TrailerLen || stored[handle.Length] != byte(block.NoCompressionIndicator) {
 		return nil, errors.New("the filter is compressed or outside the table's tail")
 	}
-	return stored[:handle.Length], block.ValidateChecksum(r.BlockReader().ChecksumType(), stored, handle)
+	return stored[:handle.Length], nil
 }
 
 func (r *sstableReader) readLastKey() (key []byte, err error) {

@@ -10,7 +10,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -53,11 +52,6 @@ func (e *DigestMismatchError) Unwrap() error { return ErrDamaged }
 // IsDigestMismatch reports whether message is that of a DigestMismatchError.
 func IsDigestMismatch(message string) bool {
 	return strings.Contains(message, digestMismatchText)
-}
-
-// IsChecksumMismatch reports whether message is that of a table block that failed its checksum, and so supplied no row.
-func IsChecksumMismatch(message string) bool {
-	return strings.HasSuffix(message, engine.BlockChecksumMismatchText)
 }
 
 // CutDigestMismatch takes the results of a pass, for a caller that compares the statement with the voters'.
