@@ -12,4 +12,4 @@ The build before the fix of [`repeated_log_requests_stall_log_copy`](bug-repeate
 **Tests.** `TestLogCopyResumesAfterEachReconnection` did not complete its copy before the fix. The mutation is `elections/copy-ignores-a-reconnection`. In the case, a write now committed after 28 s.
 
 **Cost.** After a reconnection, the next part is requested in every round until it arrives, like the first one: the source sent 21 MB in the case.
-A request that is dropped without a reconnection, as by a source that briefly knows a leader, still lengthens the next wait. A part of 1 MiB must fit between two cuts.
+A request that is dropped without a reconnection, as by a source that briefly knows a leader, still lengthens the next wait. A part of 1 MiB, or [a larger entry](bug-flapping_link_never_carries_large_entry.md), must fit between two cuts.

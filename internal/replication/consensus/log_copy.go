@@ -43,6 +43,15 @@ type logCopyProgress struct {
 	waitingSince time.Time
 	// retryAt is the earliest time of the next request to all voters.
 	retryAt time.Time
+	// furthestRequest outlives a retry, since the commit index does not follow a copy of uncommitted entries.
+	furthestRequest sentLogRequest
+}
+
+// sentLogRequest is a request that a retry repeats. It expires because peerID's log may no longer continue this one after afterIndex.
+type sentLogRequest struct {
+	peerID     ledger.NodeID
+	afterIndex cluster.LogIndex
+	expiresAt  time.Time
 }
 
 // LogRequest asks a node without a leader, whose log reaches MinEnd, for the entries after AfterIndex.
@@ -139,14 +148,23 @@ func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, reques
 }
 
 // startLogCopy asks all voters for the entries after the commit index, unless parts still arrive.
+// The recipient of the furthest request gets that one again instead.
 func (r *Rejoiner) startLogCopy() {
 	now := r.node.now
 	if now.Before(r.logCopy.retryAt) {
 		return
 	}
-	r.logCopy = logCopyProgress{sourceID: r.logCopy.sourceID, waitingSince: cmp.Or(r.logCopy.waitingSince, now)}
+	furthest := r.logCopy.furthestRequest
+	if !now.Before(furthest.expiresAt) {
+		furthest = sentLogRequest{}
+	}
+	r.logCopy = logCopyProgress{sourceID: r.logCopy.sourceID, waitingSince: cmp.Or(r.logCopy.waitingSince, now), furthestRequest: furthest}
 	for _, voterID := range r.getKnownVoterIDs() {
-		r.requestLogEntries(voterID, 0)
+		if voterID == furthest.peerID {
+			r.requestLogEntries(voterID, furthest.afterIndex)
+		} else {
+			r.requestLogEntries(voterID, 0)
+		}
 	}
 }
 
@@ -159,6 +177,9 @@ func (r *Rejoiner) continueLogCopy(peerID ledger.NodeID, partEndIndex cluster.Lo
 	if partEndIndex > progress.copiedIndex {
 		progress.copiedIndex = partEndIndex
 		r.requestLogEntries(peerID, partEndIndex)
+		if partEndIndex > progress.furthestRequest.afterIndex {
+			progress.furthestRequest = sentLogRequest{peerID, partEndIndex, now.Add(maxLogPartTimeout)}
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/wal"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestCopyStoresTheCommitIndexAndTermOfItsSource(t *testing.T) {
@@ -41,6 +42,38 @@ func TestCopyStoresTheCommitIndexAndTermOfItsSource(t *testing.T) {
 			require.Equal(t, sourceTerm, receiver.node.state.Term, "the term after a restart")
 		})
 	}
+}
+
+func TestRetryRepeatsTheFurthestRequestUntilItExpires(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.commitEntry(1, 2, 3)
+	node := c.members[3].node
+	retryCopy := func() map[ledger.NodeID]cluster.LogIndex {
+		c.messages = nil
+		node.rejoiner.resumeLogCopy(node.rejoiner.logCopy.sourceID)
+		node.rejoiner.startLogCopy()
+		afterIndexes := map[ledger.NodeID]cluster.LogIndex{}
+		for _, message := range c.messages {
+			request, err := DecodeLogRequest(message.payload[1:])
+			require.NoError(t, err)
+			afterIndexes[message.recipientID] = request.AfterIndex
+		}
+		return afterIndexes
+	}
+	commitIndex := node.state.CommitIndex
+	expected := map[ledger.NodeID]cluster.LogIndex{1: commitIndex, 2: commitIndex + 5}
+	node.rejoiner.continueLogCopy(2, commitIndex+5)
+	require.Equal(t, expected, retryCopy(), "the requests after a reconnection")
+
+	node.now = node.now.Add(maxLogPartTimeout / 2)
+	node.rejoiner.continueLogCopy(1, commitIndex+1)
+	node.rejoiner.continueLogCopy(2, commitIndex+5)
+	require.Equal(t, expected, retryCopy(), "the requests after duplicate parts")
+
+	node.now = node.now.Add(maxLogPartTimeout / 2)
+	expected[2] = commitIndex
+	require.Equal(t, expected, retryCopy(), "the requests after maxLogPartTimeout without progress")
 }
 
 // fetchLogEntries returns the answer to request of source, or of a Responder on a copy of its disk.

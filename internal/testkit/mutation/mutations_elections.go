@@ -59,6 +59,8 @@ func init() {
 			replaceText("replication/consensus/log_copy.go", "2*partInterval", "0*partInterval")),
 		newSimulationMutation("elections/copy-ignores-a-reconnection", "TestLogCopyResumesAfterEachReconnection", "the copy is incomplete",
 			replaceText("replication/consensus/log_copy.go", "if peerID == r.logCopy.sourceID {", "if false {")),
+		newElectionUnitMutation("elections/furthest-request-never-expires", "./internal/replication/consensus", "TestRetryRepeatsTheFurthestRequestUntilItExpires", "without progress",
+			replaceText("replication/consensus/log_copy.go", "if !now.Before(furthest.expiresAt) {", "if false {")),
 		newSimulationMutation("elections/copy-keeps-the-term", "TestCopyThatReplacesEntriesEndsTheTerm", "the term after the copy",
 			replaceText("replication/consensus/log_copy.go", "term++", "")),
 		newSimulationMutation("elections/copy-omits-the-commit-index", "TestNodeAppliesTheMembershipChangesOfACopiedLog", "campaigns with outdated voters",
