@@ -12,4 +12,5 @@ Case: `unreadable_summarized_segment_stops_writes`. A model tester found it. No 
 **Tests.** The case, `wal/TestUnreadableSummarizedSegmentIsDropped` and `wal/TestReadErrorKeepsASegmentThatTheStoreLacks`.
 Mutations: `elections/unreadable-segment-is-reused` and `elections/read-error-drops-entries-that-the-store-lacks`.
 
-**Cost.** After a single transient read error, the lagging peer may have to copy the store instead of the log. The file is not kept in `wal.damaged/`.
+**Cost.** The lagging peer copies the store instead of the log. The file is not kept in `wal.damaged/`.
+This fix dropped the segment at the first failed read, which caused [another bug](bug-transient_wal_read_error_beside_damaged_delta_stops_writes.md).

@@ -38,7 +38,7 @@ type Options struct {
 	Signer *ledger.Signer
 	// Store also names the file system, the data directory and the genesis record.
 	Store store.Options
-	// WAL is completed with the file system, the directory, the Timer and IsDurableInStore.
+	// WAL is completed with the file system, the directory, the Timer and the callbacks.
 	WAL               wal.Options
 	WALRetentionBytes int64
 	// BatchInterval and BulkBudget are those of sequencer.Options.
@@ -89,6 +89,8 @@ type Options struct {
 type Replica struct {
 	// isStoreUntrusted is set by DistrustStore.
 	isStoreUntrusted atomic.Bool
+	// isVerificationCanceled is set by Stop, and ends verifyStoreFiles.
+	isVerificationCanceled atomic.Bool
 
 	options Options
 	nodeID  ledger.NodeID
@@ -248,6 +250,7 @@ func (r *Replica) DescribeRejoin() cluster.RejoinNode {
 // Stop answers every held request. Submit and Read then refuse at once, and no
 // other event may run.
 func (r *Replica) Stop() {
+	r.isVerificationCanceled.Store(true)
 	r.stopped = true
 	r.forwarder.AbandonAll()
 	r.reads.failAll(errStopped)

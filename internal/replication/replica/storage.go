@@ -70,7 +70,8 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 // openFiles opens the ledger, the store and the WAL concurrently, and returns the first error in that order.
 func (r *Replica) openFiles() (recovery wal.Recovery, err error) {
 	fs, directory := r.options.Store.FS, r.options.Store.DataDirectory
-	r.options.WAL.IsDurableInStore = r.isDurableInStore
+	r.options.WAL.IsDurableInStore, r.options.WAL.VerifyStore = r.isDurableInStore, r.verifyStoreFiles
+	r.options.WAL.OnUnreadable = func(err error) { r.options.Logger.Error("a log segment is unreadable", "error", err) }
 	var errs [3]error
 	var durations [len(errs)]time.Duration
 	_ = r.options.Store.RunTasks(len(errs), func(index int) (err error) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -58,6 +59,20 @@ func (r *Replica) ScrubLog(throttle pacing.Throttle) error {
 // isDurableInStore implements wal.Options.IsDurableInStore. A peer cannot copy a damaged store, so it needs the WAL.
 func (r *Replica) isDurableInStore(index cluster.LogIndex) bool {
 	return !r.isStoreUntrusted.Load() && r.store.GetDamage() == nil && index <= r.store.GetDurableIndex()
+}
+
+// verifyStoreFiles implements wal.Options.VerifyStore. It is not rate-limited, since writes may be waiting for the lagging peer.
+func (r *Replica) verifyStoreFiles() error {
+	err := r.store.VerifySnapshotFiles(func(int) error {
+		if r.isVerificationCanceled.Load() {
+			return context.Canceled
+		}
+		return nil
+	})
+	if err != nil {
+		r.options.Logger.Error("keeping an unreadable log segment, since the verification of the store failed", "error", err)
+	}
+	return err
 }
 
 // shrinkLogIfIdle drops the WAL once the store and every member hold all of it.

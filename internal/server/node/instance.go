@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -75,6 +76,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 	return replica.Options{
 		Signer:            n.config.Signer,
 		Store:             storeOptions,
+		WAL:               wal.Options{UnreadableTimeout: unreadableTimeout},
 		WALRetentionBytes: n.config.WALRetentionBytes,
 		BatchInterval:     n.options.BatchInterval,
 		BulkBudget:        n.admission.GetBudgets().BulkWrites,

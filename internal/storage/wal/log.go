@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,6 +67,12 @@ type Options struct {
 	// IsDurableInStore reports whether an undamaged store durably holds the entries through index. Only then
 	// is an unreadable segment dropped, since a read error may be transient. If it is nil, none is dropped.
 	IsDurableInStore func(index cluster.LogIndex) bool
+	// UnreadableTimeout is how long a segment must stay unreadable before it is dropped.
+	UnreadableTimeout time.Duration
+	// OnUnreadable, unless nil, receives the read error that starts UnreadableTimeout.
+	OnUnreadable func(error)
+	// VerifyStore, unless nil, reads the files that a peer would copy instead of an unreadable segment. An error keeps the segment.
+	VerifyStore func() error
 	// IsReadOnly makes Open change no file, and every write fail.
 	IsReadOnly bool
 	// Timer may be nil.

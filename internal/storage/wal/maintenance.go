@@ -61,11 +61,18 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 	for _, segment := range dropped {
 		// The kernel would keep the pages of a spare in preference to the store's, since they are written repeatedly.
 		host.EvictPages(segment.file.Fd(), 0, 0)
+	}
+	// While the previous manifest may be the durable one, Open needs the summaries to skip a damaged segment.
+	// A summary that outlives its segment matches no later salt, and Open removes it.
+	if err := l.commitManifest(spares, obsolete); err != nil {
+		return err
+	}
+	for _, segment := range dropped {
 		if segment.isSummarized {
 			l.removeSummary(segment.number)
 		}
 	}
-	return l.commitManifest(spares, obsolete)
+	return nil
 }
 
 // evictOldSegments keeps the segments that only a lagging follower needs from displacing the store in the page cache.

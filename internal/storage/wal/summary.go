@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/base/iofault"
@@ -26,6 +27,8 @@ const (
 	// minSummaryRecordBytes is five one-byte integers.
 	minSummaryRecordBytes = 5
 )
+
+const unreadablePollInterval = 250 * time.Millisecond
 
 type segmentSummary struct {
 	salt, nextSalt              uint64
@@ -131,8 +134,11 @@ func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex)
 		return false, nil
 	}
 	if !errors.Is(damage, ErrCorrupt) {
-		if iofault.Classify(damage) != iofault.Unreadable || l.options.IsDurableInStore == nil || !l.options.IsDurableInStore(lastIndex) {
-			return false, nil
+		if !l.canDropUnreadableSegment(damage, lastIndex) {
+			// A concurrent call may have dropped the segment.
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			return !slices.Contains(l.segments, damage.segment), nil
 		}
 		l.mutex.Lock()
 		damage.segment.isUnreadable = true
@@ -142,6 +148,30 @@ func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex)
 		l.options.OnDroppedDamage(damage)
 	}
 	return true, l.Trim(lastIndex, lastIndex, 0)
+}
+
+// canDropUnreadableSegment blocks for up to UnreadableTimeout and a call of VerifyStore. A read error may be transient,
+// and the store may have damage that no read has found, in which case the segment is a lagging peer's only source.
+func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.LogIndex) bool {
+	if iofault.Classify(damage) != iofault.Unreadable || l.options.IsDurableInStore == nil || !l.options.IsDurableInStore(lastIndex) {
+		return false
+	}
+	if l.options.OnUnreadable != nil {
+		l.options.OnUnreadable(damage)
+	}
+	isUnreadable := func() bool {
+		err := l.verifySegment(damage.segment)
+		return err != nil && !errors.Is(err, ErrCorrupt) && iofault.Classify(err) == iofault.Unreadable
+	}
+	for deadline := time.Now().Add(l.options.UnreadableTimeout); time.Now().Before(deadline); time.Sleep(unreadablePollInterval) {
+		if !isUnreadable() {
+			return false
+		}
+	}
+	if l.options.VerifyStore != nil && l.options.VerifyStore() != nil {
+		return false
+	}
+	return isUnreadable() && l.options.IsDurableInStore(lastIndex)
 }
 
 // getSummarizedEnd returns the last index of a summarized segment, or the start of the log if the segment was dropped since.

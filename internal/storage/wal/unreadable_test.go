@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -72,5 +73,80 @@ func TestReadErrorKeepsASegmentThatTheStoreLacks(t *testing.T) {
 			require.NoError(t, recovery.Damage)
 			require.Equal(t, intact.entries, actual.entries)
 		})
+	}
+}
+
+// openLogWithFaults is openLogWithUnreadableSegment with a durable store, and with reads that fail while isFailing reports true.
+func openLogWithFaults(t *testing.T, fs vfs.FS, isFailing func() bool, timeout time.Duration, verifyStore func() error) *Log {
+	options := newTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && fs.PathBase(operation.Path) == formatSegmentName(2) && isFailing() {
+			return &os.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	})))
+	options.IsDurableInStore = func(cluster.LogIndex) bool { return true }
+	options.UnreadableTimeout, options.VerifyStore = timeout, verifyStore
+	log, recovery := openLog(t, options)
+	require.NoError(t, recovery.Damage)
+	return log
+}
+
+func TestTransientReadErrorKeepsTheSegment(t *testing.T) {
+	for name, readSegments := range summarizedSegmentReaders {
+		t.Run(name, func(t *testing.T) {
+			fs, intact := newRetainedLog(t)
+			readCount := 0
+			log := openLogWithFaults(t, fs, func() bool { readCount++; return readCount <= 3 }, time.Hour, nil)
+			require.ErrorIs(t, readSegments(log), syscall.EIO, "the segment is dropped")
+			require.NoError(t, log.Close())
+			actual, _ := recoverContents(t, fs)
+			require.Equal(t, intact.entries, actual.entries)
+		})
+	}
+}
+
+func TestUnreadableSegmentIsKeptIfTheStoreFailsVerification(t *testing.T) {
+	for name, readSegments := range summarizedSegmentReaders {
+		t.Run(name, func(t *testing.T) {
+			fs, intact := newRetainedLog(t)
+			log := openLogWithFaults(t, fs, func() bool { return true }, 0, func() error { return errors.New("invalid checksum") })
+			require.ErrorIs(t, readSegments(log), syscall.EIO, "the segment is dropped")
+			require.NoError(t, log.Close())
+			actual, _ := recoverContents(t, fs)
+			require.Equal(t, intact.entries, actual.entries)
+		})
+	}
+}
+
+// Every operation fails from the one at failureIndex on, as after a kill. Open must never read the dropped segment.
+func TestInterruptedDropKeepsTheLog(t *testing.T) {
+	for failureIndex, isInterrupted := 0, true; isInterrupted; failureIndex++ {
+		fs, intact := newRetainedLog(t)
+		isDropping, operationCount := false, 0
+		options := newTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if isDropping {
+				if operationCount++; operationCount > failureIndex {
+					return syscall.ENOSPC
+				}
+			}
+			return nil
+		})))
+		options.MaxSegmentBytes = options.MinSegmentBytes
+		log, _ := openLog(t, options)
+		log.segments[1].isUnreadable, isDropping = true, true
+		_ = log.Trim(5, 5, 0)
+		isInterrupted, isDropping = operationCount > failureIndex, false
+		_ = log.Close()
+
+		log = openLogWithFaults(t, fs, func() bool { return true }, 0, nil)
+		for _, number := range []uint64{1, 2} {
+			_, err := fs.Stat(log.getSummaryPath(number))
+			require.Equal(t, log.index.start.Index < 5, err == nil, "existence of summary %d at failureIndex=%d", number, failureIndex)
+		}
+		require.NoError(t, log.Close())
+		actual, recovery := recoverContents(t, fs)
+		require.NoError(t, recovery.Damage)
+		require.GreaterOrEqual(t, len(actual.entries), len(intact.entries)-4)
+		require.Equal(t, intact.entries[len(intact.entries)-len(actual.entries):], actual.entries)
 	}
 }
