@@ -14,3 +14,4 @@ Smaller jumps do not wait, because the end of a link delay causes them too, and 
 **Test.** `ledgerclock/TestConsecutiveClockErrorsAreNoMajority`, with the mutation `clock/matching-jump-unconfirmed`.
 
 **Cost.** When a majority of the clocks really jumps ahead, or the leader's machine resumes from suspension, writes wait for 300 ms or three heartbeats, whichever is longer.
+After a one-hour jump of all clocks of an idle cluster, a model tester measured 1.8 s for the first write, against 0.36 s with 2b46e64a (one run for each configuration).

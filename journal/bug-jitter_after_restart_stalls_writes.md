@@ -8,6 +8,7 @@ Case: `tests/cases/01-store/jitter_after_restart_stalls_writes.py`. A model test
 
 **Fix.** The wait guards against a wrong reading that is older than another clock's error. Readings that keep arriving after the estimate first appeared are not that old, whatever their jitter.
 So 300 ms of such readings also end the wait. Only a rise of the estimate by over 250 ms restarts it, and bounded jitter permits only a few of those.
+This fix caused [another bug](bug-pause_during_first_wait_backdates_records.md), whose fix also restarts the wait after a lasting fall.
 
 **Rejected.** Omitting unconfirmed peers does not help if [the majority needs one](bug-jitter_beside_silent_voter_stalls_writes.md). A larger threshold for continuity only moves the stall to larger jitter.
 

@@ -192,7 +192,9 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 	isUnmatched := (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority
 	// Even a current reading may be from a clock that was corrected just before another became wrong.
 	isJump := hasAgreedTime && lead > maxUnconfirmedLead
-	if (isUnmatched || isJump) && !c.confirmEstimate(median, membership, isJump) {
+	// Readings that waited for the end of one pause match each other, and no agreed time exposes them.
+	isEarlyFirstTime := !hasAgreedTime && c.wallTime.Subtract(median) > Tolerance
+	if (isUnmatched || isJump || isEarlyFirstTime) && !c.confirmEstimate(median, membership, isJump) {
 		return 0, false
 	}
 	if possibleMedian, _ := c.estimateMedian(possibleTimes, majority); possibleMedian.Subtract(median) > Tolerance {
@@ -210,17 +212,25 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 
 // confirmEstimate reports whether no voter's current reading can have waited since before estimate arose. Either its readings are continuous,
 // or they have been observed for settlingTime since then. Jitter does not extend the latter wait; only a rise of estimate restarts it.
+// That wait does not confirm a lower estimate, which may come from a reading that waited. One replaces pendingEstimate after a further settlingTime.
 // With needsNewReadings, continuity does not suffice.
 func (c *Clock) confirmEstimate(estimate ledger.Timestamp, membership *ledger.Membership, needsNewReadings bool) bool {
-	if c.pendingEstimate.receivedAt.IsZero() || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance {
+	checkCurrentVoters := func(predicate func(*peerClock) bool) bool {
+		return !slices.ContainsFunc(membership.Nodes, func(member ledger.Node) bool {
+			peer := c.peers[member.ID]
+			return !member.IsLearner && peer != nil && peer.isCurrent(c.now) && !predicate(peer)
+		})
+	}
+	hasFallen := c.pendingEstimate.extrapolateTo(c.now).Subtract(estimate) > Tolerance
+	isExpired := hasFallen && checkCurrentVoters(func(peer *peerClock) bool { return peer.observedTime >= peer.estimateConfirmedAt+settlingTime })
+	if c.pendingEstimate.receivedAt.IsZero() || isExpired || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance {
 		c.pendingEstimate = reading{estimate, c.now}
 		for _, peer := range c.peers {
 			peer.estimateConfirmedAt = peer.observedTime + settlingTime
 		}
 	}
-	return !slices.ContainsFunc(membership.Nodes, func(member ledger.Node) bool {
-		peer := c.peers[member.ID]
-		return !member.IsLearner && peer != nil && peer.isCurrent(c.now) && (!peer.isConfirmed() || needsNewReadings && peer.observedTime < peer.estimateConfirmedAt)
+	return checkCurrentVoters(func(peer *peerClock) bool {
+		return peer.isConfirmed(hasFallen) && (!needsNewReadings || peer.observedTime >= peer.estimateConfirmedAt)
 	})
 }
 

@@ -363,3 +363,55 @@ func TestConsecutiveClockErrorsAreNoMajority(t *testing.T) {
 	leader.runHeartbeats(settlingTime, time.Hour)
 	leader.requireDeviation(t, time.Hour)
 }
+
+func TestUnmatchedReadingsThatWaitedDoNotMoveTheTimeAhead(t *testing.T) {
+	leader := &testLeader{Clock: New(1)}
+	leader.runHeartbeats(time.Second, 0)
+	leader.requireDeviation(t, 0)
+	leader.runHeartbeats(time.Second, time.Minute)
+	leader.requireDeviation(t, 0)
+	// During a pause, the peer's clock is corrected, and then the local one gets an offset below maxUnconfirmedLead.
+	leader.offset = 3 * time.Second
+	leader.advanceTime(10 * time.Second)
+	leader.addPeerReading(time.Minute - 10*time.Second)
+	deviation, isKnown := leader.getDeviation()
+	require.False(t, isKnown && deviation != 0, "wrong time: deviation=%s", deviation)
+}
+
+func TestPauseDuringTheFirstWaitDoesNotBackdateTheTime(t *testing.T) {
+	const pause = 3 * time.Second
+	for offset, linkDelay := range map[time.Duration]time.Duration{time.Hour: 50 * time.Millisecond, 0: 300 * time.Millisecond} {
+		for waitTime := heartbeatInterval; waitTime <= settlingTime; waitTime += heartbeatInterval {
+			leader := &testLeader{Clock: New(1), offset: offset}
+			for range waitTime / heartbeatInterval {
+				leader.runHeartbeats(heartbeatInterval, -linkDelay)
+				_, isKnown := leader.getDeviation()
+				require.False(t, isKnown)
+			}
+			leader.advanceTime(pause)
+			leader.addPeerReading(-linkDelay - pause)
+			_, isKnown := leader.getDeviation()
+			require.False(t, isKnown, "backdated: offset=%s wait_time=%s", offset, waitTime)
+			leader.runHeartbeats(settlingTime, -linkDelay)
+			leader.requireDeviation(t, -linkDelay)
+		}
+	}
+}
+
+func TestLastingFallOfTheEstimateIsConfirmedDespiteJitter(t *testing.T) {
+	const linkDelay, burstInterval = 300 * time.Millisecond, 800 * time.Millisecond
+	leader := &testLeader{Clock: New(1), offset: time.Hour}
+	// The peer's clock is corrected after its first reading.
+	leader.runHeartbeats(heartbeatInterval, time.Minute)
+	deviation, isKnown := leader.getDeviation()
+	for burstIndex := 0; !isKnown; burstIndex++ {
+		require.Less(t, burstIndex, int(3*settlingTime/maxReadingGap), "the time stays unknown")
+		leader.advanceTime(burstInterval)
+		leader.addPeerReading(-linkDelay - burstInterval)
+		_, isKnown = leader.getDeviation()
+		require.False(t, isKnown, "backdated: burst_index=%d", burstIndex)
+		leader.addPeerReading(-linkDelay)
+		deviation, isKnown = leader.getDeviation()
+	}
+	require.Equal(t, -linkDelay, deviation)
+}

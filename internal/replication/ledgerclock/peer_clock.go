@@ -59,8 +59,11 @@ func (p *peerClock) getHighestTime(now time.Time) ledger.Timestamp {
 }
 
 // isConfirmed reports whether the readings have been continuous for settlingTime, or observed for that long since
-// the Clock's pendingEstimate was set. One that waited is a discontinuity.
-func (p *peerClock) isConfirmed() bool {
+// the Clock's pendingEstimate was set. One that waited is a discontinuity. With needsContinuity, only the former counts.
+func (p *peerClock) isConfirmed(needsContinuity bool) bool {
+	if needsContinuity && p.observedTime < p.confirmedAt {
+		return false
+	}
 	return p.observedTime >= max(p.settledAt, min(p.confirmedAt, p.estimateConfirmedAt))
 }
 

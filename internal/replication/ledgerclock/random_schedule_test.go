@@ -25,6 +25,8 @@ const (
 // scheduleFaults selects the faults in addition to clocks that are ahead, crashes and elections.
 type scheduleFaults struct {
 	hasSlowClocks, hasRestarts, hasPauses, hasLinkDelays bool
+	// pausesFirstWait pauses a leader, at most once in its term, while it waits for its first time.
+	pausesFirstWait bool
 	// checksLag is unset where the readings cannot determine the time: see the package's invariant.
 	checksLag bool
 }
@@ -51,7 +53,7 @@ type schedule struct {
 	random                     *rand.Rand
 	nodes                      []*scheduledNode
 	leader                     *scheduledNode
-	term                       int
+	term, pausedTerm           int
 	elapsed, heartbeatInterval time.Duration
 	recordTime                 ledger.Timestamp
 }
@@ -211,6 +213,9 @@ func runSchedule(seed uint64, faults scheduleFaults) (err error) {
 					s.sendMessage(node, follower, leaderTime)
 				}
 			}
+			if s.pausesFirstWait && node.agreed.receivedAt.IsZero() && s.pausedTerm != s.term && s.random.IntN(6) == 0 {
+				s.pausedTerm, node.pausedUntil = s.term, s.elapsed+time.Duration(1+s.random.IntN(100))*scheduleStep
+			}
 		}
 	}
 	if err == nil && leaderTime.Subtract(s.getTrueTime()) != -scheduleStep {
@@ -224,6 +229,7 @@ func TestRandomSchedulesKeepTheTimeRight(t *testing.T) {
 		"all faults":          {hasSlowClocks: true, hasRestarts: true, hasPauses: true, hasLinkDelays: true},
 		"restarts":            {hasRestarts: true, checksLag: true},
 		"restarts and pauses": {hasRestarts: true, hasPauses: true},
+		"pauses in the wait":  {hasRestarts: true, pausesFirstWait: true, checksLag: true},
 		"pauses":              {hasPauses: true, checksLag: true},
 		"slow clocks":         {hasSlowClocks: true, checksLag: true},
 	} {
