@@ -35,6 +35,37 @@ func (s *Store) ListDetachedChunks() ([]ledger.ChunkName, error) {
 	return append(sealed, unsealed...), err
 }
 
+type detachedFileKey struct {
+	name  ledger.ChunkName
+	stamp fileStamp
+}
+
+// findDetachedLastVersion returns the last version of a file of ListDetachedChunks, and at least name.FirstVersion.
+// An unsealed file ends at the record before the first invalid or unreadable one. It is replayed once while it is unchanged.
+func (s *Store) findDetachedLastVersion(name ledger.ChunkName) ledger.Version {
+	if name.IsSealed() {
+		return name.LastVersion
+	}
+	key := detachedFileKey{name, s.readPathStamp(s.GetDetachedPath(name))}
+	if last, isCached := s.detachedLastVersions.Load(key); isCached {
+		return last.(ledger.Version)
+	}
+	last := name.FirstVersion
+	file, err := s.OpenDetachedChunk(name)
+	if err != nil {
+		return last
+	}
+	defer closeReadOnly(file)
+	builder, _, err := s.replayStream(name, file)
+	if builder != nil {
+		last = max(last, builder.GetLastID().Version)
+	}
+	if ignoreInvalid(err) == nil {
+		s.detachedLastVersions.Store(key, last)
+	}
+	return last
+}
+
 // OpenDetachedChunk opens a file of ListDetachedChunks. The caller closes it.
 func (s *Store) OpenDetachedChunk(name ledger.ChunkName) (vfs.File, error) {
 	return s.fs.Open(s.GetDetachedPath(name))

@@ -37,7 +37,7 @@ type Holding struct {
 	ChunkEndVersion ledger.Version `json:"chunk_end_version,omitempty"`
 	// MissingStartVersion starts the last run of missing files that was examined, or is 0.
 	MissingStartVersion ledger.Version `json:"missing_start_version,omitempty"`
-	// Detached lists the versions of the detached chunks, which no peer can copy. An unsealed one is listed by its first version.
+	// Detached lists the versions of the detached chunks, which no peer can copy. An unsealed one ends at its last valid record.
 	Detached []VersionRange `json:"detached,omitempty"`
 }
 
@@ -47,7 +47,11 @@ type fileStamp struct {
 }
 
 func (s *Store) readFileStamp(name ledger.ChunkName) fileStamp {
-	info, err := s.fs.Stat(s.getChunkPath(name))
+	return s.readPathStamp(s.getChunkPath(name))
+}
+
+func (s *Store) readPathStamp(path string) fileStamp {
+	info, err := s.fs.Stat(path)
 	if err != nil {
 		return fileStamp{}
 	}
@@ -74,7 +78,7 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 		return Holding{}, err
 	}
 	for _, name := range detached {
-		holding.Detached = AppendVersionRange(holding.Detached, VersionRange{First: name.FirstVersion, Last: max(name.FirstVersion, name.LastVersion)})
+		holding.Detached = AppendVersionRange(holding.Detached, VersionRange{First: name.FirstVersion, Last: s.findDetachedLastVersion(name)})
 	}
 	next := max(versions.First, holding.FirstVersion)
 	for chunkCount := 0; next <= min(versions.Last, holding.LastVersion); chunkCount++ {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -195,4 +196,50 @@ func (f unsyncedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 
 func (unsyncedFile) SyncData() error {
 	return nil
+}
+
+func TestPrunedRootsAreRemovedOnlyFromANewLedger(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	reference := f.openStore(t, f.copyFiles(t))
+	pruned, err := reference.ReadChunkHeader(f.sealed[3].FirstVersion)
+	require.NoError(t, err)
+	start, err := reference.ReadChunkHeader(f.sealed[12].FirstVersion)
+	require.NoError(t, err)
+	for _, isArchived := range []bool{false, true} {
+		fs := vfs.NewMem()
+		store := f.openStore(t, fs)
+		require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, 150)), store.Sync(), store.Prune(pruned.GetFirstVersion())))
+		require.NoError(t, errors.Join(store.DeferChunksBefore(&start, isArchived), store.Close()))
+		require.True(t, store.hasPrunedRoot(pruned.Tree.GetRootHash()), "the deferral removes the pruned roots")
+
+		for _, suffix := range []string{"", ledger.PrunedMarkerSuffix, ledger.IncompleteMarkerSuffix} {
+			require.NoError(t, fs.RemoveAll(testDirectory+suffix))
+		}
+		require.False(t, f.openStore(t, fs).hasPrunedRoot(pruned.Tree.GetRootHash()), "a new ledger keeps the pruned roots")
+	}
+}
+
+func TestDetachedOpenChunkIsListedThroughItsLastRecord(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	start, err := f.openStore(t, f.copyFiles(t)).ReadChunkHeader(f.sealed[12].FirstVersion)
+	require.NoError(t, err)
+	first, last := f.sealed[3].FirstVersion, f.sealed[3].LastVersion-1
+	require.Less(t, first+1, last)
+	store := f.openStore(t, vfs.NewMem())
+	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, int(last))), store.Sync(), store.Prune(first), store.DeferChunksBefore(&start, true)))
+	requireLastVersion := func(expected ledger.Version) {
+		for range 2 { // The second call uses the cached result.
+			holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+			require.NoError(t, err)
+			require.Equal(t, []VersionRange{{First: first, Last: expected}}, holding.Detached, "versions of the detached open chunk")
+		}
+	}
+	requireLastVersion(last)
+
+	name := ledger.ChunkName{FirstVersion: first}
+	content := readFiles(t, store.fs, testDirectory+detachedSuffix)[name.String()]
+	require.NoError(t, durable.ReplaceFile(store.fs, store.GetDetachedPath(name), content[:len(content)-1]))
+	requireLastVersion(last - 1)
+	require.NoError(t, durable.ReplaceFile(store.fs, store.GetDetachedPath(name), content[:3]))
+	requireLastVersion(first)
 }

@@ -54,13 +54,14 @@ func (s *Store) recoverLedger() error {
 	if err := s.checkOwnership(sealed, unsealed); err != nil {
 		return err
 	}
-	if len(sealed)+len(unsealed) == 0 {
-		// A new ledger may receive another history. The file is optional, so its damage must not prevent a start.
-		_ = s.fs.Remove(s.directory + prunedRootsSuffix)
-	}
 	s.setStart(s.genesis.GetFirstChunkHeader())
 	if err := s.recoverStart(slices.Concat(sealed[:min(len(sealed), 1)], unsealed)); err != nil {
 		return err
+	}
+	if len(sealed)+len(unsealed) == 0 && s.GetFirstLocalVersion() == s.genesis.GetFirstAvailableVersion() {
+		// A new ledger may receive another history; one with a later start continues its own.
+		// The file is optional, so its damage must not prevent a start.
+		_ = s.fs.Remove(s.directory + prunedRootsSuffix)
 	}
 	if sealed, err = s.detachChunks(sealed); err != nil {
 		return err

@@ -54,6 +54,8 @@ type Store struct {
 	isIncomplete atomic.Bool
 	// verifiedStamps holds the fileStamp that each local sealed chunk had when this Store last authenticated it.
 	verifiedStamps sync.Map
+	// detachedLastVersions caches the ledger.Version of findDetachedLastVersion by detachedFileKey.
+	detachedLastVersions sync.Map
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// needsSync is read by the loop, which must not wait for the write that holds mutex.

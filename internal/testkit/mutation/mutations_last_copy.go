@@ -76,6 +76,10 @@ func init() {
 		replaceText("storage/archive/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
 	register("no-attested-tree", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "an intact chunk is unreadable",
 		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size, mergeSize); found", "s.findAttestedTree(size, mergeSize); found && false"))
+	register("deferral-removes-the-pruned-roots", "./internal/storage/chunkstore", "TestPrunedRootsAreRemovedOnlyFromANewLedger", "the deferral removes",
+		replaceText("storage/chunkstore/recovery.go", " && s.GetFirstLocalVersion() == s.genesis.GetFirstAvailableVersion()", ""))
+	register("list-a-detached-open-chunk-by-its-name", "./internal/storage/chunkstore", "TestDetachedOpenChunkIsListedThroughItsLastRecord", "versions of the detached open chunk",
+		replaceText("storage/chunkstore/holding.go", "s.findDetachedLastVersion(name)", "max(name.FirstVersion, name.LastVersion)"))
 	ignorePrunedRoots := replaceText("storage/chunkstore/pruned_roots.go", "bytes.Contains(roots, root[:])", "bytes.Contains(roots, nil)")
 	register("trust-an-unknown-root", archive, "TestAttestationsOfAnotherHistoryBeforeALostChunkAuthenticateNothing", "another history is returned", ignorePrunedRoots)
 	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",
