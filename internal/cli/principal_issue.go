@@ -146,6 +146,20 @@ func checkNewestCredential(command *cobra.Command, flags *clientFlags, connectio
 		describeCredential(principal.Credentials[newestIndex])))
 }
 
+// checkOwnCertificatePin returns an error if the only admin pins the certificate with which the command authenticates
+// to a principal that is no admin of the cluster. A pin takes precedence over the admin's common name.
+func checkOwnCertificatePin(command *cobra.Command, flags *clientFlags, connection *client.Client, principal client.Principal, credential client.Credential) error {
+	principal.Credentials = []client.Credential{credential}
+	if credential.CertificateSHA256 == "" || isClusterAdmin(principal) || findOwnCredential(flags.loadedOptions, principal.Credentials) < 0 {
+		return nil
+	}
+	own, err := connection.GetOwnPrincipal(command.Context())
+	if err != nil {
+		return err
+	}
+	return checkRemainingAdmin(command, connection, own, fmt.Sprintf("pin another certificate than its own to %q, or run this command with another credential", principal.Name))
+}
+
 // createCredential returns the credential to register, and its secrets if it is new.
 func (f *issueFlags) createCredential(command *cobra.Command, principal *client.Principal, dropsCurrent bool) (credential client.Credential, secrets provision.Credentials, err error) {
 	switch changed := command.Flags().Changed; {
@@ -209,6 +223,9 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 			return err
 		}
 	}
+	if err := checkOwnCertificatePin(command, flags, connection, principal, credential); err != nil {
+		return err
+	}
 	if f.outputDirectory != "" {
 		if err := f.writeDirectory(flags, secrets); errors.Is(err, os.ErrExist) {
 			return fmt.Errorf("--output-dir: %w; name a new directory, so that no credential is overwritten", err)
@@ -224,7 +241,8 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 	} else if dropsCurrent && !dropsLater {
 		principal.Credentials = nil
 	}
-	principal.Credentials = append(principal.Credentials, credential)
+	// A repeated command finds credential in the record, and must not store it twice.
+	principal.Credentials = append(slices.DeleteFunc(principal.Credentials, func(current client.Credential) bool { return current == credential }), credential)
 	id, err := connection.PutPrincipal(command.Context(), principal)
 	// A proxy that repeats a committed rotation gets 401, so no answer proves that the old credential is still valid.
 	if mayBeValid := mayHaveCommitted(err) || dropsCurrent && !dropsLater; !mayBeValid {
@@ -234,9 +252,12 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 		return err
 	}
 	f.printCredential(printer, principal.Name, id, secrets.Token)
-	if err != nil && dropsLater {
+	switch {
+	case err != nil && dropsLater:
 		return fmt.Errorf(`%w; the earlier credentials are still valid, and the new token may be too: repeat this command`, err)
-	} else if err != nil {
+	case err != nil && f.pinnedPath != "" && mayHaveCommitted(err):
+		return fmt.Errorf("%w; the certificate may be pinned, but until --pin-cert succeeds a node may still accept it by its common name: repeat this command", err)
+	case err != nil:
 		return fmt.Errorf(`%w; the new credential may be valid, which "principal whoami" with it shows`, err)
 	}
 	if err := errors.Join(printer.Flush(), syncOutput(command.OutOrStdout())); err != nil && secrets.Token != "" {

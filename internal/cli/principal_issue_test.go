@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
 )
 
@@ -224,5 +225,62 @@ func TestAdminKeepsAccessUnlessAnotherAdminHasAToken(t *testing.T) {
 			require.Equal(t, isRefused, status != exitSuccess, "%s: %s", arguments, stderr)
 			require.Equal(t, isRefused, strings.Contains(stderr, "is the only admin"), "%s: %s", arguments, stderr)
 		}
+	}
+}
+
+func TestOnlyAdminCannotPinItsCertificateToANonAdmin(t *testing.T) {
+	pair, err := pki.CreateSelfSignedClientCertificate("operator", time.Hour)
+	require.NoError(t, err)
+	otherPair, err := pki.CreateSelfSignedClientCertificate("operator", time.Hour)
+	require.NoError(t, err)
+	directory := filepath.Join(t.TempDir(), "operator")
+	require.NoError(t, provision.WriteCredentials(directory, provision.Credentials{KeyPair: pair}))
+	ownPath, otherPath := writePEMFile(t, string(pair.Certificate)), writePEMFile(t, string(otherPair.Certificate))
+	grants := []client.Grant{{Rights: []client.Right{client.RightAdmin}}}
+	admin := client.Principal{Name: "admin", Grants: grants, Credentials: []client.Credential{{CommonName: "operator"}}}
+	spare := client.Principal{Name: "spare", Grants: grants, Credentials: []client.Credential{{TokenSHA256: "spare"}}}
+	for arguments, endsAccess := range map[string]bool{
+		"add viewer --grant read --pin-cert " + ownPath:        true,
+		"add viewer --grant admin:gate/ --pin-cert " + ownPath: true,
+		"rotate viewer --pin-cert " + ownPath:                  true,
+		"rotate viewer --keep-current --pin-cert " + ownPath:   true,
+		"add second --grant admin --pin-cert " + ownPath:       false,
+		"rotate admin --keep-current --pin-cert " + ownPath:    false,
+		"add viewer --grant read --pin-cert " + otherPath:      false,
+	} {
+		for _, admins := range [][]client.Principal{{admin}, {admin, spare}} {
+			isRefused := endsAccess && len(admins) == 1
+			useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
+				if request.Method != http.MethodGet {
+					assert.False(t, isRefused, "the certificate was pinned by %s", arguments)
+					return http.StatusOK, mockCommitted
+				}
+				var response any = admin
+				switch request.URL.Path {
+				case "/v1/principals":
+					response = map[string]any{"items": admins}
+				case "/v1/principals/viewer":
+					response = client.Principal{Name: "viewer", Credentials: []client.Credential{{CommonName: "viewer"}}}
+				}
+				encoded, err := json.Marshal(response)
+				assert.NoError(t, err)
+				return http.StatusOK, string(encoded)
+			})
+			status, stderr := runForDiagnostics(append(strings.Fields("principal "+arguments), "--credentials", directory)...)
+			require.Equal(t, isRefused, status != exitSuccess, "%s: %s", arguments, stderr)
+			require.Equal(t, isRefused, strings.Contains(stderr, "is the only admin"), "%s: %s", arguments, stderr)
+		}
+	}
+}
+
+func TestInterruptedPinCanBeRepeated(t *testing.T) {
+	pair, err := pki.CreateSelfSignedClientCertificate("gates", time.Hour)
+	require.NoError(t, err)
+	_, listCredentials := useMockPrincipal(t, http.StatusGatewayTimeout, `{"error":{"code":"timeout","message":"no result"},"outcome":"unknown"}`)
+	for range 2 {
+		status, stderr := runForDiagnostics("principal", "rotate", "admin", "--keep-current", "--pin-cert", writePEMFile(t, string(pair.Certificate)), "--timeout", "2s")
+		require.NotEqual(t, exitSuccess, status)
+		require.Contains(t, stderr, "repeat this command")
+		require.Len(t, listCredentials(), 2)
 	}
 }

@@ -23,6 +23,8 @@ func init() {
 			replaceText("cli/principal_issue.go", "== newestIndex", "<= newestIndex")),
 		newMutation("trust/common-name-counts-as-remaining-admin", "./internal/cli", "TestAdminKeepsAccessUnlessAnotherAdminHasAToken", "the admin was changed",
 			replaceText("cli/principal_issue.go", `credential.TokenSHA256 != ""`, "true")),
+		newMutation("trust/only-admin-pins-own-certificate", "./internal/cli", "TestOnlyAdminCannotPinItsCertificateToANonAdmin", "the certificate was pinned",
+			replaceText("cli/principal_issue.go", "principal.Credentials) < 0", "principal.Credentials) <= 0")),
 		newMutation("trust/changes-ignore-grants-of-caller", "./internal/server/httpapi", "TestPrincipalListHasTheChangesAfterAVersion", "changed principals",
 			replaceText("server/service/principals.go", "max(principal.ID.Version, call.principal.ID.Version)", "principal.ID.Version")),
 		newMutation("trust/pins-expired-certificate", "./internal/cli", "TestRotationRefusesAnUnusableCertificate", "the credentials changed",
