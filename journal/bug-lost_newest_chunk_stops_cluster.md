@@ -5,7 +5,7 @@ Case: `lost_newest_chunk_stops_cluster`. The README listed it as a limit, and a 
 **Causes.** There are two.
 
 1. `chunkstore.Open` quarantines an open chunk that follows a gap, because a power loss can drop a pending chunk that only a replay refills. The ledger then ends before the store, and each node waits for a peer.
-2. A replica opens only after it has computed the roots at its store's flush point and last checkpoint. Either can lie in the lost chunk.
+2. A replica opens only after it has computed the roots at its store's flush point, and serves only after those at the checkpoints that it replays. Either can lie in the lost chunk.
    So an earlier chunk can have the same effect. A model tester saw an unready cluster in one of four runs with the eighth newest.
 
 **Attempt.** On stopped nodes, the open chunk was moved back and an empty file took the lost one's name, which is what a fix of the first cause would achieve.

@@ -117,7 +117,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 	if err := r.applyMembershipRecords(entry, result); err != nil {
 		return err
 	}
-	if err := r.verifyCheckpoint(result.position.CheckpointNote); err != nil {
+	if err := r.verifyCheckpoint(result.position.CheckpointNote, false); err != nil {
 		return err
 	}
 	r.applier.recentFrames.addBatch(recentBatch{firstVersion: batch.FirstVersion, frames: batch.Frames, sizeBytes: len(payload)})
@@ -127,8 +127,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 	return err
 }
 
-// verifyCheckpoint compares the ledger with the newest checkpoint record, once.
-func (r *Replica) verifyCheckpoint(note []byte) error {
+// verifyCheckpoint compares the ledger with the newest checkpoint record, once. isFlushed means that note belongs to a
+// flush point whose root matches the ledger. It was compared before that flush, so a damaged sealed chunk is no error.
+func (r *Replica) verifyCheckpoint(note []byte, isFlushed bool) error {
 	if bytes.Equal(note, r.applier.checkpointNote) {
 		return nil
 	}
@@ -136,7 +137,9 @@ func (r *Replica) verifyCheckpoint(note []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: checkpoint record after version %d: %w", ErrDiverged, r.applier.checkpoint.Version, err)
 	}
-	if err := r.checkRoot(checkpoint, r.applier.checkpoint.Version); err != nil {
+	if err := r.checkRoot(checkpoint, r.applier.checkpoint.Version); isFlushed && isSealedChunkDamage(err) {
+		r.options.Logger.Warn("opening with a damaged chunk, which the root at the flush point covers", "error", err)
+	} else if err != nil {
 		return err
 	}
 	r.applier.checkpoint, r.applier.checkpointNote = checkpoint, note

@@ -46,7 +46,8 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 		// A catch-up skipped archived chunks and was interrupted. Applying entries must not need the archive.
 		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index + 1}
 	}
-	if version, root, found := r.store.GetDurableRoot(); found {
+	version, root, hasDurableRoot := r.store.GetDurableRoot()
+	if hasDurableRoot {
 		if err := r.checkRoot(ledger.Checkpoint{Version: version, Root: root}, 0); err != nil {
 			return recovery, err
 		}
@@ -58,7 +59,7 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 		// Signing the handover must not need a peer or the archive.
 		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index + 1}
 	}
-	if err := r.verifyCheckpoint(r.applied.CheckpointNote); err != nil {
+	if err := r.verifyCheckpoint(r.applied.CheckpointNote, hasDurableRoot); err != nil {
 		return recovery, err
 	}
 	r.chunks.ConfirmThrough(r.applied.LastID)
@@ -134,6 +135,16 @@ func (r *Replica) checkRoot(expected ledger.Checkpoint, agreedVersion ledger.Ver
 			ErrDiverged, agreedVersion+1, expected.Version, root, expected.Root)
 	}
 	return nil
+}
+
+// isSealedChunkDamage reports damage that the node can repair while the replica serves.
+func isSealedChunkDamage(err error) bool {
+	damage, isDamaged := errors.AsType[*chunkstore.DamageError](err)
+	if !isDamaged {
+		return false
+	}
+	name, _ := ledger.ParseChunkName(damage.FileName)
+	return name.IsSealed()
 }
 
 // Close releases the files. The loop and the stages must have stopped. cause is

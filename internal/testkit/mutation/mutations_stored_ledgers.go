@@ -60,6 +60,12 @@ func init() {
 		catchupPackage, "TestRepairInstallsOnlyAuthenticatedChunksFromTheArchive", "another history is installed")
 	register("repair-source-unreadable-inode", "storage/chunkstore/repair.go", "err != nil && !errors.Is(err, fs.ErrNotExist)", "err != nil && false",
 		catchupPackage, "TestRepairFromTheArchiveWaitsForAnUnreadableInode", "would close the replica")
+	register("flushed-checkpoint-needs-its-chunk", "replication/replica/storage.go", "CheckpointNote, hasDurableRoot)", "CheckpointNote, false)",
+		"./internal/replication/replica", "TestReplicaOpensWithADamagedChunkAtItsFlushedCheckpoint", "prevents the start")
+	register("flushed-checkpoint-rule-for-new-ones", "replication/replica/apply.go", "isFlushed && isSealedChunkDamage(err)", "isSealedChunkDamage(err)",
+		"./internal/replication/replica", "TestReplicaOpensWithADamagedChunkAtItsFlushedCheckpoint", "without a comparison")
+	register("flushed-checkpoint-is-not-compared", "replication/replica/apply.go", "isFlushed && isSealedChunkDamage(err)", "isFlushed",
+		"./internal/replication/replica", "TestReplicaComparesItsFlushedCheckpointWithAnIntactChunk", "a wrong checkpoint root")
 	register("repair-source-refuses-pruned-chunk", "replication/catchup/source.go", "first < s.chunks.GetFirstLocalVersion()", "false",
 		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "a peer serves a pruned chunk")
 	register("repair-source-order-ignored", "replication/catchup/chunk_sources.go", "holding.FirstVersion > first", "false",
