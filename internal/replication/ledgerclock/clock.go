@@ -192,8 +192,8 @@ func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timesta
 	isUnmatched := (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority
 	// Even a current reading may be from a clock that was corrected just before another became wrong.
 	isJump := hasAgreedTime && lead > maxUnconfirmedLead
-	// Readings that waited for the end of one pause match each other, and no agreed time exposes them.
-	isEarlyFirstTime := !hasAgreedTime && c.wallTime.Subtract(median) > Tolerance
+	// Readings that waited for the end of one pause match each other, and no agreed time exposes them. They can be early although ahead of a slow local clock.
+	isEarlyFirstTime := !hasAgreedTime && c.wallTime.Subtract(median).Abs() > Tolerance
 	if (isUnmatched || isJump || isEarlyFirstTime) && !c.confirmEstimate(median, membership, isJump) {
 		return 0, false
 	}

@@ -415,3 +415,43 @@ func TestLastingFallOfTheEstimateIsConfirmedDespiteJitter(t *testing.T) {
 	}
 	require.Equal(t, -linkDelay, deviation)
 }
+
+func TestPauseOfALeaderWhoseClockIsBehindDoesNotBackdateTheTime(t *testing.T) {
+	const pause = 3 * time.Second
+	clock, membership := New(1), newMembership(3)
+	runRound := func(elapsed, delay time.Duration, peerIDs ...ledger.NodeID) (_ time.Duration, isKnown bool) {
+		now := startTime.Add(elapsed)
+		clock.SetLocalTime(now, ledger.NewTimestamp(now.Add(-time.Hour)))
+		for _, peerID := range peerIDs {
+			clock.AddReading(peerID, ledger.NewTimestamp(now.Add(-delay)))
+		}
+		actual, isKnown := clock.GetMajorityTime(membership)
+		return actual.Subtract(ledger.NewTimestamp(now)), isKnown
+	}
+	// Only the vote has arrived before the pause.
+	_, isKnown := runRound(0, 0, 2)
+	require.False(t, isKnown)
+	deviation, isKnown := runRound(pause, pause, 2, 3)
+	require.False(t, isKnown, "backdated: deviation=%s", deviation)
+	for elapsed := pause; elapsed <= pause+settlingTime; elapsed += heartbeatInterval {
+		deviation, isKnown = runRound(elapsed, 0, 2, 3)
+	}
+	require.True(t, isKnown)
+	require.Zero(t, deviation)
+}
+
+func TestLateLoopReachesAFirstTime(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, 0, time.Hour} {
+		for _, roundInterval := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+			clock, membership := New(1), newMembership(3)
+			for roundIndex, isKnown := 0, false; !isKnown; roundIndex++ {
+				require.LessOrEqual(t, roundIndex, int(settlingTime/maxReadingGap), "the time stays unknown: offset=%s round_interval=%s", offset, roundInterval)
+				now := startTime.Add(time.Duration(roundIndex) * roundInterval)
+				clock.SetLocalTime(now, ledger.NewTimestamp(now.Add(offset)))
+				clock.AddReading(2, ledger.NewTimestamp(now.Add(-roundInterval)))
+				clock.AddReading(3, ledger.NewTimestamp(now.Add(-roundInterval)))
+				_, isKnown = clock.GetMajorityTime(membership)
+			}
+		}
+	}
+}

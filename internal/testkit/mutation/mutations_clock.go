@@ -32,6 +32,8 @@ func init() {
 		newClockMutation("unconfirmed-reading-leads", "TestUnmatchedReadingsThatWaitedDoNotMoveTheTimeAhead", "wrong time",
 			"countMatchingTimes(times, median) < majority", "countMatchingTimes(times, median) < 0"),
 		newClockMutation("small-lead-unconfirmed", "TestUnmatchedReadingsThatWaitedDoNotMoveTheTimeAhead", "wrong time", "(!hasAgreedTime || lead > Tolerance)", "!hasAgreedTime"),
+		newClockMutation("first-time-of-slow-leader-unconfirmed", "TestPauseOfALeaderWhoseClockIsBehindDoesNotBackdateTheTime", "backdated",
+			"c.wallTime.Subtract(median).Abs() > Tolerance", "c.wallTime.Subtract(median) > Tolerance"),
 		newScheduleMutation("matching-early-first-time-unconfirmed",
 			replaceText("replication/ledgerclock/clock.go", "isEarlyFirstTime := !hasAgreedTime", "isEarlyFirstTime := false")),
 		newScheduleMutation("delayed-heartbeat-lowers-time",
