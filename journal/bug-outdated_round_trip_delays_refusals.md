@@ -7,4 +7,5 @@
 - **Rejected:** a reset at each change of leader. A distant follower would refuse requests after every election.
 - **Tests:** the case of this name, and `TestRoundTripEstimateExpiresWithoutPongs` with the mutation `detector/round-trip-never-expires`.
 - **Cost:** a distant follower without a sample in the last 10 s may refuse requests until it has one: after a long cut or pause, after its own leadership, under an earlier release's leader, or with a round trip above 5 s.
+  [A later fix](bug-expired_round_trip_refuses_writes_after_pause.md) removed that cost within one term.
 - **What remains:** an outdated estimate can still delay a refusal that starts within those 10 s.

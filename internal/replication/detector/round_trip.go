@@ -13,7 +13,7 @@ const (
 	pingInterval = time.Second
 	// A Ping counts as lost after pingTimeout.
 	pingTimeout = 5 * time.Second
-	// The estimate is ignored from maxSampleAge after the last Pong, because a leader of an earlier release never corrects it.
+	// The estimate is ignored from maxSampleAge after the last Pong if the leader or the term has changed since, because a leader of an earlier release never corrects it.
 	maxSampleAge = 2 * pingTimeout
 )
 
@@ -26,6 +26,9 @@ type roundTripMeter struct {
 	pendingPeerID ledger.NodeID
 	sentAt        time.Time
 	sampledAt     time.Time
+	// sampledPeerID sent the last Pong, which arrived in sampledTerm.
+	sampledPeerID ledger.NodeID
+	sampledTerm   ledger.Term
 }
 
 // sendDuePing runs on a follower that has received a message from its leader.
@@ -53,7 +56,7 @@ func (d *Detector) handlePong(peerID ledger.NodeID, sequenceNumber uint64) {
 	}
 	sample := min(d.round.now.Sub(meter.sentAt), pingTimeout)
 	meter.estimate, meter.lastSample, meter.pendingPeerID = min(sample, meter.lastSample), sample, 0
-	meter.sampledAt = d.round.now
+	meter.sampledAt, meter.sampledPeerID, meter.sampledTerm = d.round.now, peerID, d.term
 	// A second sample confirms or refutes a large increase at once.
 	if sample > meter.estimate+maxOverdueDelay {
 		d.sendPing(peerID)
@@ -62,7 +65,8 @@ func (d *Detector) handlePong(peerID ledger.NodeID, sequenceNumber uint64) {
 
 // getAnswerLatency returns the time that an answer of the leader, or on the leader of a majority, is expected to take.
 func (d *Detector) getAnswerLatency() time.Duration {
-	if d.isLeading() || d.round.now.Sub(d.roundTrip.sampledAt) >= maxSampleAge {
+	isSameLeader := d.roundTrip.sampledPeerID == d.leaderID && d.roundTrip.sampledTerm == d.term
+	if d.isLeading() || !isSameLeader && d.round.now.Sub(d.roundTrip.sampledAt) >= maxSampleAge {
 		return d.commitLatency
 	}
 	return max(d.commitLatency, d.roundTrip.estimate)

@@ -36,3 +36,19 @@ func TestRoundTripEstimateExpiresWithoutPongs(t *testing.T) {
 	measureRoundTrip(3)
 	require.Equal(t, roundTrip, d.getAnswerLatency(), "the estimate after a new sample")
 }
+
+func TestRoundTripEstimateOutlastsAPauseInTheSameTerm(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	d := newThreeNodeDetector(3)
+	for range 2 {
+		d.RecordMessage(3, d.term, Report{})
+		d.StartRound(d.round.now.Add(roundTrip), 0)
+		d.HandleMessage(3, Message{Type: Pong, Term: ledger.Term(d.roundTrip.sequenceNumber)})
+	}
+	d.StartRound(d.round.now.Add(2*maxSampleAge), 0)
+	require.Equal(t, roundTrip, d.getAnswerLatency(), "the estimate after a pause")
+
+	// The leader may have restarted with an earlier release.
+	d.SetLeader(d.term+1, 3)
+	require.Zero(t, d.getAnswerLatency(), "the estimate of an earlier term")
+}

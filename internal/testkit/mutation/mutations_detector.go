@@ -48,7 +48,7 @@ func init() {
 		newSimulationMutation("detector/one-stall-raises-round-trip", "TestOneLatePongDoesNotDelayRefusals", "holds the request",
 			replaceText("replication/detector/round_trip.go", "min(sample, meter.lastSample)", "sample")),
 		newElectionUnitMutation("detector/round-trip-never-expires", "./internal/replication/detector", "TestRoundTripEstimateExpiresWithoutPongs", "the outdated estimate",
-			replaceText("replication/detector/round_trip.go", " || d.round.now.Sub(d.roundTrip.sampledAt) >= maxSampleAge", "")),
+			replaceText("replication/detector/round_trip.go", "d.round.now.Sub(d.roundTrip.sampledAt) >= maxSampleAge", "false")),
 		newSimulationMutation("detector/confirmed-reads-show-no-majority", "TestNodeWhoseReadsAreConfirmedRefusesNoRequest", "the result of the write",
 			replaceText(route, " && r.majorityTimeout.checkExpiry(d.round)", "")),
 		newSimulationMutation("detector/slow-disk-keeps-leading", faults+"leader_slow_disk", elections,
