@@ -8,4 +8,4 @@
 - **Tests:** the case of this name, `engine/TestEachDamagedByteOfAnOpenTableIsARejectedBlock`, `node/TestLocalRebuildAfterARejectedBlockNeedsAnotherOpening` and the mutation `elections/rewritten-table-is-rebuilt-locally`. No case shows the tag, the earlier table format, the truncation or the rewritten table.
 - **Cost:** one more opening of the replica before the local rebuild.
 - **What remains:** a state that a digest or the voters have contradicted, and a block with valid checks but malformed rows, still need a peer.
-  By reading, a delta that is rewritten as a whole while the node is stopped can still be the source of a local rebuild, as [the guarantees](../docs/guarantees.md#comparing-the-state) say.
+  A rewritten delta could still be the source of a repair until [a later fix](bug-detected_forgery_is_served_after_repair.md).

@@ -25,10 +25,16 @@ const (
 	localRebuildDelayFactor = 10
 )
 
-// isLocalRebuildDue is false after a digest mismatch, which the node's own deltas would repeat.
+// hasManifestMismatch reports whether a table may have been rewritten together with the snapshot files that link to it.
+func (s *repairState) hasManifestMismatch() bool {
+	damage := s.storeDamage.Load()
+	return damage != nil && engine.IsManifestMismatch(*damage)
+}
+
+// isLocalRebuildDue is false after a digest mismatch or a manifest mismatch, which the node's own deltas would repeat.
 func (s *repairState) isLocalRebuildDue() bool {
 	retryAt := s.localRebuildRetryAt.Load()
-	return !s.hasDigestMismatch() && (retryAt == nil || time.Now().After(*retryAt))
+	return !s.hasDigestMismatch() && !s.hasManifestMismatch() && (retryAt == nil || time.Now().After(*retryAt))
 }
 
 // prefersLocalRebuild is true for the only voter, which may have no peer.

@@ -69,6 +69,11 @@ func TestEachDamagedByteOfAnOpenTableIsARejectedBlock(t *testing.T) {
 				if damaged.openFile(fs, path) != nil {
 					continue
 				}
+				// A manifest mismatch forbids the local rebuild, so one damaged byte must not cause it.
+				require.Equal(t, opened.id, damaged.id, "path=%s offset=%d", path, offset)
+				if paged, isPaged := damaged.reader.(*pagedReader); isPaged {
+					require.Equal(t, opened.reader.(*pagedReader).fixedBlocksDigest, paged.fixedBlocksDigest, "offset=%d", offset)
+				}
 				for _, err := range []error{damaged.describeError(damaged.reader.verifyBlocks()), damaged.loadTail()} {
 					require.True(t, err == nil || IsRejectedBlock(err.Error()), "path=%s offset=%d: %v", path, offset, err)
 				}

@@ -126,4 +126,5 @@ def check_behavior():
     return set(answers) <= {transaction_id, None}, f"the write has ID {transaction_id}; node 2 answers {answers}"
 
 
-harness.run_case(check_behavior, "node 2 never returns the altered row")
+if __name__ == "__main__":
+    harness.run_case(check_behavior, "node 2 never returns the altered row")
