@@ -48,6 +48,9 @@ func TestRoundTripEstimateOutlastsAPauseInTheSameTerm(t *testing.T) {
 	d.StartRound(d.round.now.Add(2*maxSampleAge), 0)
 	require.Equal(t, roundTrip, d.getAnswerLatency(), "the estimate after a pause")
 
+	d.SetLeader(d.term, 2)
+	require.Zero(t, d.getAnswerLatency(), "the estimate of another leader")
+
 	// The leader may have restarted with an earlier release.
 	d.SetLeader(d.term+1, 3)
 	require.Zero(t, d.getAnswerLatency(), "the estimate of an earlier term")
