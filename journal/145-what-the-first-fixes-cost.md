@@ -45,3 +45,13 @@ The calm load was therefore repeated with commit 4d89fc9f, on a host where the v
 | 1 | 2.77, 6.40, 306 | 2.77, 6.75, 289 |
 | 2 | 2.62, 6.27, 278 | 2.46, 4.83, 280 |
 | 3 | 2.53, 4.99, 276 | 2.53, 4.99, 284 |
+
+Commit 6982fb6a adds the followers' round-trip measurement and the later rules for record times. All twelve runs passed their checks.
+
+| Round | 1ef112a, calm | 6982fb6a, calm | 1ef112a, kills | 6982fb6a, kills |
+|---|---|---|---|---|
+| 1 | 2.54, 5.95, 296 | 2.32, 4.51, 274 | 3.15, 11.97, 317 | 2.93, 8.57, 304 |
+| 2 | 2.40, 4.61, 279 | 2.58, 5.12, 287 | 2.75, 7.26, 291 | 3.01, 10.11, 306 |
+| 3 | 2.25, 4.29, 262 | 2.50, 4.93, 281 | 2.88, 7.97, 297 | 2.86, 7.71, 304 |
+
+The median CPU time is 1% higher when calm, and 2% under kills. The median p99 lies within the old build's range in both. The disk receives 9% more bytes per handoff.

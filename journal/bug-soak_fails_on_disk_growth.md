@@ -17,6 +17,10 @@ A soak of five minutes at 3,000 tx/s then exited 0, with a peak lag of 3.3 s and
 **Not shown.** That machine could not carry 30,000 tx/s, so the soak was not repeated at a size that applies its growth limits, and the cause of the p99 is not established.
 It may be the same: while the pool filled, no table was freed, and in the last quarter the whole excess was. That work now starts a minute after the first base expires.
 
+**At full size.** Commit 6982fb6a ran `ledgerkv soak --duration 10m30s` once on an otherwise idle 32 vCPU machine: 18.7 million commits under 210 faults, with every check of answers and files passed.
+Memory, descriptors and disk use stayed within their limits. The command still exited 1: from the second quarter to the last, the p50 rose from 5.6 to 9.7 ms (limit 9.4) and the p99 from 77 to 293 ms (limit 117).
+The p99 of single minutes fell from 291 ms in the first to 67 ms in the eighth, and was 553 ms in the ninth and 133 ms in the tenth. The pool is therefore not the whole cause. Disk and host waits were not sampled, and the logs were not kept.
+
 **Tests.** `trash/TestExcessOfRemovedTablesDoesNotAccumulate`, `bench/TestArchiveEndIsFoundAndChunksOfBothLayoutsAreDiscarded`, and two mutations. The soak's limits are unchanged.
 
 **Cost.** A store whose bases are over a minute apart reuses fewer tables.
