@@ -56,3 +56,13 @@ A model tester read the 264 removed lines of 59 existing test files, but not the
 | `TestFirstTermExceedsEveryTermDespiteTheClock` | The margin of 2^20 terms had become 1,000 | It requires the whole margin again for a clock that is behind. A clock that is ahead of the terms is itself the bound |
 | `TestOnePrincipalCannotKeepOthersFromConnectingOrWaiting` | It no longer requires that a further connection is refused | That refusal was [the bug](bug-status_connections_exclude_principals.md). `TestUnauthenticatedConnectionsTakeOnlyTheirShareFromPrincipals` checks both outcomes at the limit |
 | `TestBackupModel` | It waits for the end of one archive alarm | The exemption stays. It covers one alarm that docs/archive.md describes, which must end |
+
+## A reading of the last changes
+
+A model developer who wrote none of these changes read them. None needed an edit.
+
+- **d4fb1145** makes both of its tests stricter. **e000ce6a** only adds tests. **230f37ab** adds rows and a test, and narrows the exemption described below.
+- **8b23995a** passes a clock in `consensus/cluster_test.go`. It is nil unless a test sets it, and `NewNode` then creates one as before, so the existing tests are as strict.
+- **From b0317196 to 90217f96**, no line of `openapi_test.go` or `round_trip_test.go` was removed or changed. The former gained a call with two assertions, and the latter is new.
+- **`TestReorderedTableIsRefusedOrComplete`** is weaker than at 2b46e64a, with a reason. It accepts one error, for a table of one row with a cell `key`.
+  That file has the form of `Sorted by,Container / Container,2026`, which `TestSecondPossibleHeaderIsRefusedWithBothLines` requires to be refused. The seeds and the check for lost keys are unchanged.

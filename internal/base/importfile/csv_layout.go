@@ -48,6 +48,11 @@ func findLayout(sample []byte, options Options) (csvLayout, error) {
 				if len(matches) > 1 && options.Columns == nil {
 					layout.separator = cmp.Or(findTableSeparator(text, options), layout.separator)
 				}
+				if layout.separator == ',' && declaredSeparator != ',' {
+					if err := checkDecimalCommas(text, layout.skippedLines+1, options); err != nil {
+						return layout, err
+					}
+				}
 				return layout, checkTitles(sample[:layout.skippedBytes], splitFirstRecord(text, layout.separator), layout.separator, options)
 			}
 		}

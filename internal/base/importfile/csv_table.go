@@ -22,10 +22,12 @@ type csvTable struct {
 	// headerLine is 0 if the header is Options.Columns.
 	headerLine       int
 	headerCandidates headerCandidates
+	renamedHeader    renamedHeaderDetector
 }
 
 func newCSVTable(line int, header []string, options Options) (*csvTable, error) {
 	table := &csvTable{columns: trimColumns(header), headerLine: line, headerCandidates: headerCandidates{columns: make([]candidateColumn, len(header))}}
+	table.renamedHeader.numericCounts = make([]int, len(header))
 	names := map[string]bool{}
 	for _, column := range header {
 		name := trimCell(column)
@@ -74,12 +76,19 @@ func hasAllNames(cells, names []string) bool {
 func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
 	hasValueColumn := t.options.RowAsJSON || slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, t.options.ValueColumn) })
 	t.headerCandidates.addRow(line, cells[t.key], cells, func(cell string) bool { return hasValueColumn && isNamed(cell, t.options.getKeyColumn()) })
+	if !t.options.RowAsJSON {
+		t.renamedHeader.addRow(line, cells, t.columns, t.key)
+	}
 }
 
 func (t *csvTable) takeLastRow() (Row, error) {
 	if line := t.headerCandidates.findAmbiguousLine(); line != 0 {
 		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so either could be the header; "+
 			"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
+	}
+	if line := t.renamedHeader.findAmbiguousLine(t.columns, t.key); line != 0 {
+		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so this could be a second header; "+
+			"if it is, import each table from its own file, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
 	}
 	return Row{}, nil
 }

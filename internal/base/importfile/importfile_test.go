@@ -388,3 +388,60 @@ func FuzzReadRows(f *testing.F) {
 		}
 	})
 }
+
+func TestTableWithOnlyDecimalCommasIsNotSplitAtThem(t *testing.T) {
+	rowAsJSON, columns := Options{KeyColumn: "container", RowAsJSON: true}, Options{Columns: []string{"key", "value"}}
+	for _, test := range []struct {
+		text            string
+		options         Options
+		expectedMessage string
+	}{
+		{"Container,Hamburg\ncontainer;weight, t\nA;1,5\nB;2,5\n", rowAsJSON, "line 2: both this line"},
+		{"sep=;\nContainer,Hamburg\n\nweight, t;container\n1.200,5;A\n;\n-2,5 t;B\n", rowAsJSON, "line 4: both this line"},
+		{"Container,Hamburg\rweight, t\tcontainer\r1,5\tA\r", rowAsJSON, "line 2: both this line"},
+		{"a;x;1,5\nb;y;2,5\n", columns, `line 1: the separator ';' gives 3 cells`},
+		{"\n" + strings.Repeat("a;1,5;x\r\n", sampleBytes/8), columns, `line 2: the separator ';' gives 3 cells`},
+	} {
+		_, _, err := formatRows(strings.NewReader(test.text), test.options)
+		require.ErrorContains(t, err, test.expectedMessage, "%.80q", test.text)
+		_, _, err = formatRows(strings.NewReader("sep=,\n"+strings.NewReplacer("sep=;\n", "", "\n;\n", "\n").Replace(test.text)), test.options)
+		require.NoError(t, err, "%.80q", test.text)
+	}
+	for text, options := range map[string]Options{
+		"1,5;6;7\n2,8;9;10\n":                         columns,
+		"a;x;1,ship\nb;y;2,yard\n":                    columns,
+		"a;x;1,5\nb,6\n":                              columns,
+		"a|x|1,5\nb|y|2,5\n":                          columns,
+		"\"a;x;1\",5\n":                               columns,
+		"Container,Size\n1,20;container\n2,40;reefer": rowAsJSON,
+		"Container,Tags\nA,dry;container\nB,wet;box":  rowAsJSON,
+		"Container,Tags\nA,dry;container\n":           rowAsJSON,
+		"key,value\nkey;1,5\nother;2,5\n":             {},
+	} {
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.NoError(t, err, text)
+	}
+}
+
+func TestSecondHeaderWithRenamedValueColumnIsRefused(t *testing.T) {
+	options := Options{KeyColumn: "name", ValueColumn: "status"}
+	for _, text := range []string{
+		"name,status\nA,1\nname,state\nB,2\n",
+		"name,status\nMSKU1,full\nName,State\nTGHU2,empty\nname,condition\nTGHU3,empty\n",
+		"name,status,owner\nA,full,x\nname,state,owner\nB,empty,y\n",
+	} {
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.ErrorContains(t, err, "line 3: both this line and line 1", text)
+	}
+	for text, options := range map[string]Options{
+		"name,status\nid,int64\nname,string\nage,int32\n": options,
+		"name,status\nid,1\nname,2\nage,3\n":              options,
+		"name,status\nid,1\nname,\nage,3\n":               options,
+		"name,status\nid,1\nname,x\n":                     options,
+		"key,value\nport,80\nkey,secret\nttl,30\n":        {ValueColumn: "value"},
+	} {
+		rows, _, err := formatRows(strings.NewReader(text), options)
+		require.NoError(t, err, text)
+		require.Len(t, rows, strings.Count(text, "\n")-1)
+	}
+}

@@ -97,6 +97,10 @@ func init() {
 		"internal/base/importfile/csv_header_candidates.go", "len(h.digitKeys) > maxTitleCount", "len(h.digitKeys) > 0")
 	register("title-selects-the-separator", "./internal/base/importfile", "TestTitleOfOneCellDoesNotSelectTheSeparator", "An error is expected",
 		"internal/base/importfile/csv_layout.go", "len(matches) > 1 && options.Columns == nil", "false")
+	register("decimal-comma-is-the-separator", "./internal/base/importfile", "TestTableWithOnlyDecimalCommasIsNotSplitAtThem", "An error is expected",
+		"internal/base/importfile/csv_layout.go", "layout.separator == ',' && declaredSeparator != ','", "false")
+	register("renamed-header-is-a-row", "./internal/base/importfile", "TestSecondHeaderWithRenamedValueColumnIsRefused", "An error is expected",
+		"internal/base/importfile/csv_table.go", "t.renamedHeader.addRow(line, cells, t.columns, t.key)", "")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
 	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",

@@ -9,10 +9,10 @@ from harness import require_setup, run_case, start_cluster
 ROW_FLAGS = ("--key-column", "container", "--row-as-json")
 # Each entry has the flags, the ambiguous file, the control's file, and the expected keys.
 LAYOUTS = (
-    (ROW_FLAGS, "Container,Hamburg\ncontainer;weight, t\nA;1,5\nB;2,5\n", "container;weight, t\nA;1,5\nB;2,5\n", ["A", "B"]),
+    (ROW_FLAGS, "Container,Hamburg\ncontainer;name, first name\nA;Doe, Jo\n", "container;name, first name\nA;Doe, Jo\n", ["A"]),
     (ROW_FLAGS, "Rows,Container\ncontainer,2026\nAlpha,1200\nBeta,1300\n", "container,2026\nAlpha,1200\nBeta,1300\n", ["Alpha", "Beta"]),
-    (("--columns", "key,value"), "a;x;1,5\nb;y;2,5\n", "a,x\nb,y\n", ["a", "b"]),
-    (("--key-column", "container", "--value-column", "status"), "container,status\nA,1\ncontainer,state\nB,2\n", "container,status\nA,1\nB,2\n", ["A", "B"]),
+    (("--columns", "key,value"), "a;x;Doe, Jo\nb;y;Roe, Al\n", "a,x\nb,y\n", ["a", "b"]),
+    (("--key-column", "container", "--value-column", "status"), "container,status\nA,full\ncontainer,state\nB,empty\n", "container,status\nA,full\nB,empty\n", ["A", "B"]),
 )
 
 

@@ -1,0 +1,29 @@
+"""Input: two concatenated CSV files, of which the second has another name for the value column.
+Expected: each import fails without a write, or stores exactly the intended keys.
+Actual: the import exits with status 0, and stores the key "container".
+CASE_CONTROL=1 imports the same keys without the ambiguity."""
+import os
+
+from harness import require_setup, run_case, start_cluster
+
+# Each entry has the flags, the ambiguous file, the control's file, and the expected keys.
+LAYOUTS = (
+    (("--key-column", "container", "--value-column", "status"), "container,status\nA,1\ncontainer,state\nB,2\n", "container,status\nA,1\nB,2\n", ["A", "B"]),
+)
+
+
+def check_imports():
+    is_control, failures = bool(os.environ.get("CASE_CONTROL")), []
+    cluster = start_cluster(1)
+    for index, (flags, content, control_content, expected_keys) in enumerate(LAYOUTS):
+        prefix = f"layout{index}/"
+        result = cluster.run_client("import", "-", "--key-prefix", prefix, *flags, input_text=control_content if is_control else content, check=is_control)
+        status, page = cluster.send_request(1, "GET", f"/v1/kv?prefix={prefix}")
+        require_setup(status == 200, "a scan with status 200", page)
+        stored_keys = [item["key"].removeprefix(prefix) for item in page["items"]]
+        if stored_keys != (expected_keys if result.returncode == 0 else []):
+            failures.append(f"file {index + 1}: exit status {result.returncode}, stored keys {stored_keys}")
+    return not failures, "; ".join(failures) or "no wrong key"
+
+
+run_case(check_imports, "each import fails without a write, or stores exactly the intended keys")
