@@ -1,4 +1,4 @@
-# Swapped tables stop writes while a voter is down (open)
+# Swapped tables stopped writes while a voter was down
 
 Case: `swapped_tables_with_voter_down_stop_writes`. Found by a model tester, as a regression of [the refusal to reuse files after a detected forgery](bug-detected_forgery_is_served_after_repair.md).
 
@@ -7,4 +7,9 @@ The status shows a copy without progress, and does not name the missing voter. A
 
 **Cause.** After a mismatch with the `MANIFEST`, a catch-up rejects every file that a missing voter could still contradict. The node cannot tell an exchange from a forgery.
 
-**Why it is open.** The earlier bug returned a forged value, so its fix stays. Inverted bits, truncated files and missing files are still repaired. A table that matches another entry of the `MANIFEST` could count as ordinary damage; that has not been tried.
+**Fix.** After a mismatch, the engine hashes the tables again with two of them exchanged, for each pair whose key ranges fit. A match with the hash in the `MANIFEST` proves that no table was rewritten,
+so the node repairs the store like any other that does not open. A forgery beside a swap matches for no pair, and stays a mismatch.
+
+**Tests.** The case, and `engine/TestSwappedTablesAreAManifestMismatchOnlyBesideAForgery`. Mutations: `local-fault/swap-hides-forged-table` and `local-fault/swap-counts-as-forgery`.
+
+**Cost.** An opening that finds a mismatch also reads the first and last key of each table, and computes at most 4,096 more hashes. [Any other replacement of a table](bug-replaced_table_with_voter_down_stops_writes.md) still counts as a forgery.

@@ -52,7 +52,7 @@ func IsRejectedBlock(message string) bool {
 
 const manifestMismatchText = "is not the file that the manifest lists under its name"
 
-// IsManifestMismatch reports whether message is that of tables that all open, but differ from the manifest's hash of them.
+// IsManifestMismatch reports whether message is that of tables that all open, but differ from the manifest's hash of them by more than one swap.
 // A table may then have been rewritten with valid checksums, which also alters each delta or base that links to it.
 func IsManifestMismatch(message string) bool {
 	return strings.Contains(message, manifestMismatchText)

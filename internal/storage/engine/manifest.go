@@ -34,9 +34,15 @@ func writeManifest(fs vfs.FS, directory string, stored layout, lastNumber uint64
 
 // hashTables binds each table's number to its ID, size, footer and hash tree. The tables must be open. The result is even and positive.
 func (l *layout) hashTables() int64 {
-	content := l.encodeTableIDs()
-	for _, listed := range l.listTables() {
-		if paged, isPaged := listed.reader.(*pagedReader); isPaged {
+	tables := l.listTables()
+	return hashTableFiles(tables, tables)
+}
+
+// hashTableFiles is hashTables with the file of files[index] under the number of tables[index].
+func hashTableFiles(tables, files []*table) int64 {
+	content := encodeTableIDs(tables, files)
+	for index, listed := range tables {
+		if paged, isPaged := files[index].reader.(*pagedReader); isPaged {
 			content = append(codec.AppendUvarint(content, listed.number), paged.fixedBlocksDigest[:]...)
 		}
 	}
@@ -46,16 +52,17 @@ func (l *layout) hashTables() int64 {
 
 // matchesTablesHash accepts a manifest without a hash, and an odd hash, which covers only IDs and sizes.
 func (l *layout) matchesTablesHash() bool {
+	tables := l.listTables()
 	if l.tablesHash%2 == 1 {
-		return l.tablesHash == int64(xxhash.Sum64(l.encodeTableIDs())>>1|1)
+		return l.tablesHash == int64(xxhash.Sum64(encodeTableIDs(tables, tables))>>1|1)
 	}
-	return l.tablesHash == 0 || l.tablesHash == l.hashTables()
+	return l.tablesHash == 0 || l.tablesHash == hashTableFiles(tables, tables)
 }
 
-func (l *layout) encodeTableIDs() []byte {
+func encodeTableIDs(tables, files []*table) []byte {
 	var content []byte
-	for _, listed := range l.listTables() {
-		content = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(content, listed.number), listed.id), listed.fileBytes)
+	for index, listed := range tables {
+		content = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(content, listed.number), files[index].id), files[index].fileBytes)
 	}
 	return content
 }

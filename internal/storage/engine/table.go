@@ -171,7 +171,7 @@ func (e *Engine) openTables(listed layout) (err error) {
 		}
 	}
 	if err = cmp.Or(workers.Wait(), err); err == nil && !listed.matchesTablesHash() {
-		err = fmt.Errorf("%w: a table in %s %s", ErrDamaged, e.directory, manifestMismatchText)
+		err = e.describeHashMismatch(listed)
 	}
 	if err != nil {
 		for _, opened := range closed {
