@@ -1,4 +1,4 @@
-# An intermittently unreadable WAL segment stops writes (open)
+# An intermittently unreadable WAL segment stopped writes
 
 Case: `intermittently_unreadable_segment_stops_writes`. Found by a model tester.
 
@@ -6,5 +6,13 @@ Case: `intermittently_unreadable_segment_stops_writes`. Found by a model tester.
 
 **Cause.** One successful read cancels the drop of the segment, and `ReadBacklog` then returns the first error, which closes the replica. A reopening needs a whole series of successful reads.
 
-**Why it is open.** The first fix of [an unreadable segment](bug-unreadable_summarized_segment_stops_writes.md) passed this case, but [deleted intact data](bug-transient_wal_read_error_beside_damaged_delta_stops_writes.md) after one transient error.
-Its correction stays, since the build before both fails this case too. `ReadBacklog` could read again after a successful poll, and count the failures over 4 s. That has not been tried.
+**Fix.** Each poll of the segment already read and verified all of it. `ReadBacklog` now takes the entries from the bytes of the first poll that succeeds, and the scrub continues after such a poll.
+The conditions for a drop are unchanged, so an intermittent error deletes nothing.
+
+**Failed attempt.** The first fix of [an unreadable segment](bug-unreadable_summarized_segment_stops_writes.md) passed this case, but [deleted intact data](bug-transient_wal_read_error_beside_damaged_delta_stops_writes.md) after one transient error.
+
+**Tests.** The case, and `wal/TestIntermittentlyUnreadableSegmentSuppliesEveryEntry` with the mutation `elections/repeated-segment-read-is-discarded`.
+`wal/TestTransientReadErrorKeepsTheSegment` expected the read error. It now expects no error, and still requires every entry after a reopening.
+
+**Cost.** Each failed read of the backlog adds a read of the whole segment, and 250 ms for each failed poll. The node logs the error, and no longer reopens its replica.
+A read error in a segment that has no summary, or whose entries the store lacks, still closes the replica.

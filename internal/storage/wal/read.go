@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -93,9 +94,9 @@ func (l *Log) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 			prefetchedCount = i + prefetchRecords(records[i:])
 		}
 		buffer = slices.Grow(buffer[:0], record.sizeBytes)[:record.sizeBytes]
-		if entries[i], err = record.readEntry(buffer); err != nil {
-			return nil, &entryError{record.segment, fmt.Errorf("read entry %s from %s at offset %d: %w",
-				record.position, l.getSegmentPath(record.segment.number), record.offset, err)}
+		if entries[i], err = record.readEntry(record.segment.file, buffer); err != nil {
+			return nil, &entryError{segment: record.segment, completed: entries[:i], remaining: records[i:],
+				error: fmt.Errorf("read entry %s from %s at offset %d: %w", record.position, l.getSegmentPath(record.segment.number), record.offset, err)}
 		}
 	}
 	return entries, nil
@@ -104,7 +105,26 @@ func (l *Log) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 // entryError is a failed read of an entry in segment.
 type entryError struct {
 	segment *segment
+	// completed holds the entries before the failure, and remaining the records from it on. A scrub sets neither.
+	completed []*raftpb.Entry
+	remaining []entryRecord
 	error
+}
+
+// completeRead continues the failed read through the end of e.segment, whose verified bytes are content.
+func (e *entryError) completeRead(content []byte) ([]*raftpb.Entry, error) {
+	entries := e.completed
+	for _, record := range e.remaining {
+		if record.segment != e.segment {
+			break
+		}
+		entry, err := record.readEntry(bytes.NewReader(content), make([]byte, record.sizeBytes))
+		if err != nil {
+			return nil, errors.Join(e, err)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
 }
 
 func (e *entryError) Unwrap() error { return e.error }
@@ -128,8 +148,11 @@ func (l *Log) ReadBacklog(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := l.readEntries(low, high, maxSize)
 	l.backlogMutex.Unlock()
 	if damage, isDamaged := errors.AsType[*entryError](err); isDamaged {
-		if isDropped, err := l.dropDamagedPrefix(damage, cluster.LogIndex(high)); isDropped {
+		if isDropped, content, err := l.dropDamagedPrefix(damage, cluster.LogIndex(high)); isDropped {
 			return nil, cmp.Or(err, raft.ErrCompacted)
+		} else if content != nil {
+			// Another read of the file could fail again.
+			return damage.completeRead(content)
 		}
 		if errors.Is(err, ErrCorrupt) {
 			l.removeSummary(damage.segment.number)
@@ -168,9 +191,9 @@ func (l *Log) selectRecords(low, high cluster.LogIndex, maxSize uint64) ([]entry
 	return slices.Clone(records), nil
 }
 
-// readEntry reads and verifies the entry, using buffer of r.sizeBytes as scratch space.
-func (r *entryRecord) readEntry(buffer []byte) (*raftpb.Entry, error) {
-	if _, err := r.segment.file.ReadAt(buffer, r.offset); errors.Is(err, io.EOF) {
+// readEntry reads and verifies the entry in source, which holds r.segment. It uses buffer of r.sizeBytes as scratch space.
+func (r *entryRecord) readEntry(source io.ReaderAt, buffer []byte) (*raftpb.Entry, error) {
+	if _, err := source.ReadAt(buffer, r.offset); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: the file is truncated", ErrCorrupt)
 	} else if err != nil {
 		return nil, err

@@ -65,7 +65,7 @@ func (e SalvagedEntry) GetPosition() cluster.LogPosition {
 
 // ReadEntry verifies the entry again.
 func (e SalvagedEntry) ReadEntry() (*raftpb.Entry, error) {
-	return e.record.readEntry(make([]byte, e.record.sizeBytes))
+	return e.record.readEntry(e.record.segment.file, make([]byte, e.record.sizeBytes))
 }
 
 // salvagedGroup is a valid header, with its payload if that is intact.

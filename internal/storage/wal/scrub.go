@@ -20,21 +20,21 @@ func (l *Log) ScrubSummarizedSegments(durableIndex cluster.LogIndex, throttle fu
 		if err := throttle(int(full.usedBytes)); err != nil {
 			return err
 		}
-		readErr := l.verifySegment(full)
+		_, readErr := l.readVerifiedSegment(full)
 		if readErr == nil {
 			continue
 		}
-		if isDropped, err := l.dropDamagedPrefix(&entryError{full, readErr}, durableIndex+1); err != nil {
+		if isDropped, content, err := l.dropDamagedPrefix(&entryError{segment: full, error: readErr}, durableIndex+1); err != nil {
 			return err
-		} else if !isDropped && !errors.Is(readErr, ErrCorrupt) {
+		} else if !isDropped && content == nil && !errors.Is(readErr, ErrCorrupt) {
 			return readErr
 		}
 	}
 	return nil
 }
 
-// verifySegment checks every group of full, unless Trim has dropped it.
-func (l *Log) verifySegment(full *segment) error {
+// readVerifiedSegment returns the used bytes of full after a check of every group, or nil if Trim has dropped it.
+func (l *Log) readVerifiedSegment(full *segment) ([]byte, error) {
 	l.backlogMutex.Lock()
 	defer l.backlogMutex.Unlock()
 	l.fileMutex.RLock()
@@ -43,22 +43,22 @@ func (l *Log) verifySegment(full *segment) error {
 	isListed := slices.Contains(l.segments, full)
 	l.mutex.Unlock()
 	if !isListed {
-		return nil
+		return nil, nil
 	}
 	defer host.EvictPages(full.file.Fd(), 0, 0)
 	content := make([]byte, full.usedBytes)
 	readBytes, err := full.file.ReadAt(content, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read %s: %w", l.getSegmentPath(full.number), err)
+		return nil, fmt.Errorf("read %s: %w", l.getSegmentPath(full.number), err)
 	}
 	for offset := int64(0); offset < full.usedBytes; {
 		group := content[min(offset, int64(readBytes)):readBytes]
 		header, isValid := decodeGroupHeader(group)
 		if !isValid || header.salt != full.salt || header.payloadBytes > uint64(len(group)-groupHeaderBytes) ||
 			computeChecksum(group[groupHeaderBytes:][:header.payloadBytes]) != header.payloadChecksum {
-			return fmt.Errorf("%w: %s has no valid group at offset %d", ErrCorrupt, l.getSegmentPath(full.number), offset)
+			return nil, fmt.Errorf("%w: %s has no valid group at offset %d", ErrCorrupt, l.getSegmentPath(full.number), offset)
 		}
 		offset += alignToBlock(groupHeaderBytes + int64(header.payloadBytes))
 	}
-	return nil
+	return content, nil
 }

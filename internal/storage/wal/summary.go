@@ -128,17 +128,18 @@ func (r *replay) loadSummary(full *segment, nextSalt uint64) (isLoaded bool) {
 
 // dropDamagedPrefix trims the log through a corrupt or unreadable segment that only a lagging peer needs, which
 // then copies the store instead. A scan would end the log there, and discard every later promise.
-func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) (isDropped bool, _ error) {
+// If a repeated read succeeds, the segment stays, and content holds its verified bytes.
+func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex) (isDropped bool, content []byte, _ error) {
 	lastIndex, isSummarized := l.getSummarizedEnd(damage.segment)
 	if !isSummarized || lastIndex >= appliedEnd {
-		return false, nil
+		return false, nil, nil
 	}
 	if !errors.Is(damage, ErrCorrupt) {
-		if !l.canDropUnreadableSegment(damage, lastIndex) {
+		if canDrop, content := l.canDropUnreadableSegment(damage, lastIndex); !canDrop {
 			// A concurrent call may have dropped the segment.
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			return !slices.Contains(l.segments, damage.segment), nil
+			return !slices.Contains(l.segments, damage.segment), content, nil
 		}
 		l.mutex.Lock()
 		damage.segment.isUnreadable = true
@@ -147,31 +148,34 @@ func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex)
 	if l.options.OnDroppedDamage != nil {
 		l.options.OnDroppedDamage(damage)
 	}
-	return true, l.Trim(lastIndex, lastIndex, 0)
+	return true, nil, l.Trim(lastIndex, lastIndex, 0)
 }
 
 // canDropUnreadableSegment blocks for up to UnreadableTimeout and a call of VerifyStore. A read error may be transient,
 // and the store may have damage that no read has found, in which case the segment is a lagging peer's only source.
-func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.LogIndex) bool {
+// content is nil unless a read of the segment succeeds.
+func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.LogIndex) (canDrop bool, content []byte) {
 	if iofault.Classify(damage) != iofault.Unreadable || l.options.IsDurableInStore == nil || !l.options.IsDurableInStore(lastIndex) {
-		return false
+		return false, content
 	}
 	if l.options.OnUnreadable != nil {
 		l.options.OnUnreadable(damage)
 	}
 	isUnreadable := func() bool {
-		err := l.verifySegment(damage.segment)
+		var err error
+		content, err = l.readVerifiedSegment(damage.segment)
 		return err != nil && !errors.Is(err, ErrCorrupt) && iofault.Classify(err) == iofault.Unreadable
 	}
 	for deadline := time.Now().Add(l.options.UnreadableTimeout); time.Now().Before(deadline); time.Sleep(unreadablePollInterval) {
 		if !isUnreadable() {
-			return false
+			return false, content
 		}
 	}
 	if l.options.VerifyStore != nil && l.options.VerifyStore() != nil {
-		return false
+		return false, content
 	}
-	return isUnreadable() && l.options.IsDurableInStore(lastIndex)
+	canDrop = isUnreadable() && l.options.IsDurableInStore(lastIndex)
+	return canDrop, content
 }
 
 // getSummarizedEnd returns the last index of a summarized segment, or the start of the log if the segment was dropped since.

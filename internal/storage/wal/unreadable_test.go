@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 )
@@ -97,11 +98,32 @@ func TestTransientReadErrorKeepsTheSegment(t *testing.T) {
 			fs, intact := newRetainedLog(t)
 			readCount := 0
 			log := openLogWithFaults(t, fs, func() bool { readCount++; return readCount <= 3 }, time.Hour, nil)
-			require.ErrorIs(t, readSegments(log), syscall.EIO, "the segment is dropped")
+			require.NoError(t, readSegments(log))
 			require.NoError(t, log.Close())
 			actual, _ := recoverContents(t, fs)
-			require.Equal(t, intact.entries, actual.entries)
+			require.Equal(t, intact.entries, actual.entries, "the segment is dropped")
+			require.Equal(t, 4, readCount)
 		})
+	}
+}
+
+func TestIntermittentlyUnreadableSegmentSuppliesEveryEntry(t *testing.T) {
+	for _, failingRemainder := range []int{0, 1} {
+		fs, _ := newRetainedLog(t)
+		isFaulty, readCount := false, 0
+		log := openLogWithFaults(t, fs, func() bool { readCount++; return isFaulty && readCount%2 == failingRemainder }, time.Hour, nil)
+		expected, err := log.ReadBacklog(2, 42, math.MaxUint64)
+		require.NoError(t, err)
+		isFaulty, readCount = true, 0
+		var actual []*raftpb.Entry
+		for len(actual) < len(expected) {
+			entries, err := log.ReadBacklog(uint64(2+len(actual)), 42, math.MaxUint64)
+			require.NoError(t, err, "the read of the backlog fails")
+			require.NotEmpty(t, entries)
+			actual = append(actual, entries...)
+		}
+		require.Equal(t, expected, actual)
+		require.NoError(t, log.Close())
 	}
 }
 
