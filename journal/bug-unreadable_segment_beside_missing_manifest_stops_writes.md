@@ -1,4 +1,4 @@
-# A missing snapshot manifest prevents the drop of an unreadable WAL segment (open)
+# A missing snapshot manifest prevented the drop of an unreadable WAL segment
 
 Case: `unreadable_segment_beside_missing_manifest_stops_writes`. Found by a model tester.
 
@@ -6,5 +6,10 @@ Case: `unreadable_segment_beside_missing_manifest_stops_writes`. Found by a mode
 
 **Cause.** The verification before the drop fails on damage that the node could repair from its own files, and only logs it. The replica then closes, so no repair runs.
 
-**Why it is open.** The first fix of [an unreadable segment](bug-unreadable_summarized_segment_stops_writes.md) passed this case, but [deleted intact data](bug-transient_wal_read_error_beside_damaged_delta_stops_writes.md) after one transient error.
-Its correction stays, since the build before both fails this case too. The verification could report the damage, and the replica could stay open and retry the drop. That has not been tried.
+**Fix.** A peer that copies the store derives its own manifests. The verification before the drop, `Store.VerifyCopiedFiles`, therefore skips a manifest that it cannot read or parse. It checks every base, delta and table as before.
+
+**Rejected.** Deriving the manifests before the verification would overwrite one that contradicts its delta, before a peer has confirmed that delta. Such a manifest still keeps the segment, and so does any damaged base or delta.
+
+**Tests.** The case, and `store/TestVerificationOfCopiedFilesNeedsNoManifest`. Mutations: `local-fault/copy-needs-manifest` and `local-fault/copy-ignores-contradicting-manifest`.
+
+**Cost.** The manifest stays missing until the next scrub finds it.

@@ -63,7 +63,7 @@ func (r *Replica) isDurableInStore(index cluster.LogIndex) bool {
 
 // verifyStoreFiles implements wal.Options.VerifyStore. It is not rate-limited, since writes may be waiting for the lagging peer.
 func (r *Replica) verifyStoreFiles() error {
-	err := r.store.VerifySnapshotFiles(func(int) error {
+	err := r.store.VerifyCopiedFiles(func(int) error {
 		if r.isVerificationCanceled.Load() {
 			return context.Canceled
 		}

@@ -54,7 +54,7 @@ func TestRetentionIsBoundedUnlessPinned(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, len(listing.Deltas), 2*maxDeltaCount)
 	require.Equal(t, pinnedBases, listing.Bases)
-	require.NoError(t, store.verifyListing(listing))
+	require.NoError(t, store.verifyListing(listing, store.verifyManifest))
 	contents, err := store.snapshots.ListContents()
 	require.NoError(t, err)
 	require.Equal(t, len(listFiles(t, store).Bases)+1, len(contents.Bases), "a pin retains no later base")

@@ -22,6 +22,12 @@ func (s *Store) VerifySnapshotFiles(throttle pacing.Throttle) error {
 	return s.ResumeSnapshotVerification(FileCursor{}, throttle, func(FileCursor) {})
 }
 
+// VerifyCopiedFiles is VerifySnapshotFiles for a peer's copy of the store. The peer derives
+// its own manifests, so one that cannot be read is no failure, unlike one that contradicts the state.
+func (s *Store) VerifyCopiedFiles(throttle pacing.Throttle) error {
+	return s.verifyFiles(FileCursor{}, throttle, func(FileCursor) {}, s.compareReadableManifest)
+}
+
 // FileCursor is the position of a pass over the snapshot files. The zero value starts a pass.
 type FileCursor struct {
 	// EndIndex was the last flush point at the start of the pass, which omits later files.
@@ -35,12 +41,16 @@ type FileCursor struct {
 
 // ResumeSnapshotVerification is VerifySnapshotFiles after cursor. It calls recordCursor after each file.
 func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle pacing.Throttle, recordCursor func(FileCursor)) error {
+	return s.verifyFiles(cursor, throttle, recordCursor, s.verifyManifest)
+}
+
+func (s *Store) verifyFiles(cursor FileCursor, throttle pacing.Throttle, recordCursor func(FileCursor), verifyManifest func(metadata) error) error {
 	cursor.EndIndex, cursor.EndTableName = cmp.Or(cursor.EndIndex, s.GetDurableIndex()), cmp.Or(cursor.EndTableName, s.getLastTableName())
 	// The pin covers the structure only: reading every block can take hours.
 	pin := s.PinSnapshots()
 	listing, err := pin.ListFiles()
 	if err == nil {
-		err = s.verifyListing(listing)
+		err = s.verifyListing(listing, verifyManifest)
 	}
 	pin.Release()
 	if err != nil {
@@ -75,10 +85,10 @@ func (s *Store) ResumeSnapshotVerification(cursor FileCursor, throttle pacing.Th
 	return s.verifyLiveTables(names, cursor, throttle, recordCursor)
 }
 
-func (s *Store) verifyListing(listing Listing) error {
+func (s *Store) verifyListing(listing Listing, verifyManifest func(metadata) error) error {
 	points, err := s.listSnapshotPoints(listing)
 	for index := 0; index < len(points) && err == nil; index++ {
-		err = s.verifyManifest(points[index])
+		err = verifyManifest(points[index])
 	}
 	return err
 }
@@ -119,6 +129,13 @@ func (s *Store) verifyManifest(point metadata) error {
 		err = compareManifest(manifest, point, s.options.Genesis)
 	}
 	return engine.ClassifyParseError(err)
+}
+
+func (s *Store) compareReadableManifest(point metadata) error {
+	if manifest, err := s.snapshots.ReadManifest(point.LastID.Version); err == nil {
+		return compareManifest(manifest, point, s.options.Genesis)
+	}
+	return nil
 }
 
 func compareManifest(manifest snapshot.Manifest, point metadata, genesis *ledger.Genesis) error {

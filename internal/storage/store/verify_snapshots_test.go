@@ -1,0 +1,40 @@
+package store
+
+import (
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
+)
+
+func TestVerificationOfCopiedFilesNeedsNoManifest(t *testing.T) {
+	options, states := newTestOptions(vfs.Default), generateHistory(1, 80)
+	options.DataDirectory = t.TempDir()
+	store := openTestStore(t, options)
+	states.applyThrough(t, store, states.getLastIndex())
+	contents, err := store.snapshots.ListContents()
+	require.NoError(t, err)
+	version := contents.Manifests[len(contents.Manifests)-1]
+	manifest, err := store.snapshots.ReadManifest(version)
+	require.NoError(t, err)
+
+	manifest.KeyCount++
+	require.NoError(t, store.snapshots.WriteManifest(manifest))
+	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a manifest that contradicts the state")
+
+	path := store.snapshots.GetPath(snapshot.FormatManifestName(version))
+	require.NoError(t, os.Truncate(path, 10))
+	require.NoError(t, store.VerifyCopiedFiles(nil), "a truncated manifest")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, store.VerifyCopiedFiles(nil), "a missing manifest")
+	require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
+
+	path = store.snapshots.GetPath(snapshot.FormatDeltaName(contents.Deltas[len(contents.Deltas)-1]))
+	content := readFile(t, vfs.Default, path)
+	content[0] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a damaged delta beside a missing manifest")
+}
