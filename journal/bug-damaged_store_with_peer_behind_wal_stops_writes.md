@@ -7,4 +7,4 @@
 - **Tests:** the case of this name, `tests/TestChecksumMismatchIsRepairedLocallyIfTheOnlyPeerLags`, `node/TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally` and the mutation `elections/suspect-state-is-rebuilt-locally`.
 - **Wrong guess:** the first test inverted the middle byte of a table, which was sometimes the padding of a page.
 - **Cost:** the node does not vote during the rebuild. Until then it asks for the peers' inventories up to three times per attempt instead of once.
-- **What remains:** with damage other than [a rejected block](bug-damaged_hash_tree_with_peer_behind_wal_stops_writes.md), or if its snapshot files are damaged too, the node stays `recovering` until a third node returns. The ledger cannot replace those files, because it lacks the outcomes of refused requests.
+- **What remains:** with damage other than [a rejected block](bug-damaged_hash_tree_with_peer_behind_wal_stops_writes.md), or if [its snapshot files are damaged too](bug-damaged_snapshots_with_peer_behind_wal_stop_writes.md), the node stays `recovering` until a third node returns. The ledger cannot replace those files, because it lacks the outcomes of refused requests.

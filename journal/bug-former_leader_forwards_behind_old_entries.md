@@ -17,5 +17,5 @@ and the mutation `congestion/former-leader-keeps-queue`.
 **Cost.** One handshake and one warning in the log for each such stream. Bytes that a proxy has already accepted may still occupy a link that the connections share.
 
 **Earlier releases.** In a cluster of only 0.1.0 or only 0.2.0-dev, the former leader committed no write for the 100 s that were observed after this overload, in two runs each.
-Two such peers beside a current node show delays too, which are therefore no regression. In one run per release and leader, an earlier former leader needed 72 and 74 s;
+Two such peers beside a current node [show delays too](bug-mixed_cluster_stalls_after_overload.md), which are therefore no regression. In one run per release and leader, an earlier former leader needed 72 and 74 s;
 a current former leader beside 0.2.0-dev needed over 100 s, and so did both followers of 0.1.0 under a current leader that stayed in office.

@@ -7,4 +7,4 @@
 - **Rejected:** timing the route queries. Their answers name no query, and the first request would still be refused. The leader's messages are no proof either, since they also arrive at a node that cannot send.
 - **Tests:** the case of this name, `TestDistantFollowerRefusesRequestsOnlyIfItIsCutOff` and `TestOneLatePongDoesNotDelayRefusals`, each of the two with a mutation.
 - **Cost:** two small messages per follower and second, of new types that 0.2.0-dev ignores and 0.1.0 is not sent. A distant follower that is cut off refuses requests two round trips later.
-- **What remains:** the node may refuse requests until it has two samples, after its start or a sudden rise of the round trip, and while an earlier release leads.
+- **What remains:** the node [may refuse requests](bug-distant_follower_without_samples_refuses_requests.md) until it has two samples, after its start or a sudden rise of the round trip, and while an earlier release leads.

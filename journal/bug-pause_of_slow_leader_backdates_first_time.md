@@ -8,7 +8,7 @@ Case: `tests/cases/01-store/pause_of_slow_leader_backdates_first_time.py`. A mod
 
 **Fix.** A first time that differs from the leader's clock by over 250 ms, in either direction, needs confirmation.
 
-**Limit.** By the code, readings that waited still need none if the leader's clock is behind by the length of the pause, to within 250 ms, because they then match it. This was not run.
+**Limit.** Readings that waited still need none if the leader's clock is behind by the length of the pause, to within 250 ms, because they then match it. That is [an open bug](bug-pause_equal_to_clock_error_backdates_first_time.md).
 
 **Test.** `ledgerclock/TestPauseOfALeaderWhoseClockIsBehindDoesNotBackdateTheTime`, with the mutation `clock/first-time-of-slow-leader-unconfirmed`. `TestRandomSchedulesKeepTheTimeRight` also passed with 1,200 seeds.
 

@@ -1,0 +1,57 @@
+"""A pause of a restarted leader backdates records if its clock is behind by the length of the pause, although every voter answers.
+
+Input: as in pause_of_slow_leader_backdates_first_time, but the leader's clock is 1.1 s behind, which is also the length of its pause. The case needs Linux on x86-64.
+Expected: two of the three clocks are right, so a record's time is not before its request (docs/architecture.md#record-times).
+Actual: the two readings that waited for the end of the pause match the leader's clock, so they need no confirmation.
+--control or CASE_CONTROL=1 pauses the leader 2 s after its election."""
+import concurrent.futures
+import datetime
+import signal
+import time
+
+import harness
+from record_time_helpers import IS_CONTROL, start_cluster
+
+PAUSE_SECONDS, OFFSET_SECONDS, LINK_DELAYS, FOLLOWER_LINK_DELAY_SECONDS = 1.1, -1.1, {2: 0.03, 3: 0.1}, 6
+
+
+def measure_offset_after_pause(cluster, pause_delay_seconds, key):
+    """Returns the seconds from a request at the end of the leader's pause to its record's time, or None if node 1 does not commit it."""
+    # The longer log and the shorter link make node 1 the likely winner of the election.
+    cluster.transfer_leadership(1)
+    cluster.kill_nodes(2)
+    cluster.put_value("row", "1")
+    cluster.kill_nodes()
+    for peer_id, delay_seconds in LINK_DELAYS.items():
+        cluster.link_delays[1, peer_id] = cluster.link_delays[peer_id, 1] = delay_seconds
+    cluster.link_delays[2, 3] = cluster.link_delays[3, 2] = FOLLOWER_LINK_DELAY_SECONDS
+    cluster.start_nodes(1)
+    time.sleep(0.3)
+    cluster.set_clock_offset(1, OFFSET_SECONDS)
+    cluster.start_nodes(2, 3)
+    harness.require_setup(harness.wait_until(lambda: cluster.get_status(1).get("leader_id"), 20, 0.003), "a leader within 20 s", cluster.get_status(1))
+    is_leader = cluster.get_status(1).get("role") == "leader"
+    time.sleep(2 if IS_CONTROL else pause_delay_seconds)
+    cluster.processes[1].send_signal(signal.SIGSTOP)
+    time.sleep(PAUSE_SECONDS)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        sent_at = time.time()
+        executor.submit(cluster.send_request, 1, "PUT", f"/v1/kv/{key}", "1")
+        time.sleep(0.01)
+        cluster.processes[1].send_signal(signal.SIGCONT)
+    cluster.link_delays.clear()
+    cluster.set_clock_offset(1, 0)
+    cluster.require_ready(*cluster.node_ids)
+    items = cluster.send_request(1, "GET", f"/v1/history/{key}")[1].get("items")
+    return round(datetime.datetime.fromisoformat(items[0]["time"]).timestamp() - sent_at, 2) if is_leader and items else None
+
+
+def check_behavior():
+    cluster = start_cluster(3)
+    offsets = [measure_offset_after_pause(cluster, delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate((0.03, 0.06, 0.1, 0.15, 0.2))]
+    offsets = [offset for offset in offsets if offset is not None]
+    harness.require_setup(offsets, "a write that node 1 commits", "none")
+    return min(offsets) > -0.5, f"the seconds from each request to its record's time are {offsets}"
+
+
+harness.run_case(check_behavior, "a pause of the leader backdates no record")

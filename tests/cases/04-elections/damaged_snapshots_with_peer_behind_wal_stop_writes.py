@@ -1,0 +1,54 @@
+"""A node with a damaged store and damaged snapshot files, and a peer that is behind the start of its WAL, accept no write.
+
+Input: node 3 is down for longer than wal_retention covers. Node 1 stays down. Node 2 restarts with one inverted byte in a table of its store, and one in each base table and delta.
+Expected: both nodes accept a write, since node 3 has an intact store and node 2 has every later record in its ledger.
+Actual: each of the two nodes waits for a copy of the other's store. The case also requires that all nodes have the last write once node 1 has returned.
+--control or CASE_CONTROL=1 leaves the snapshot files intact."""
+import os
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv or bool(os.environ.get("CASE_CONTROL"))
+sys.argv = [argument for argument in sys.argv if argument != "--control"]
+
+
+def check_behavior():
+    cluster = harness.Cluster(3, "--insecure", "--snapshot-interval=50")
+    for node_id in cluster.node_ids:
+        path = cluster.get_node_directory(node_id) / "config.toml"
+        path.write_text('wal_retention = "1 MiB"\n' + path.read_text())
+    cluster.start_all_nodes()
+    cluster.run_client("member", "transfer-leader", "1")
+    cluster.kill_nodes(3)
+    for _ in range(40):
+        is_written = harness.wait_until(lambda: cluster.send_request(1, "PUT", "/v1/kv/large", os.urandom(600_000))[0] == 200, 20)
+        harness.require_setup(is_written, "a write commits within 20 s", cluster.get_status())
+    cluster.import_rows("rows", 3000)
+    cluster.put_value("last", "acknowledged")
+    cluster.wait_until_signed()
+    time.sleep(2)
+    cluster.kill_nodes()
+    directory = cluster.get_data_directory(2)
+    tables = [table for table in directory.glob("store/*.sst") if table.stat().st_nlink == 1]
+    harness.require_setup(tables, "a table that no snapshot file links to", tables)
+    snapshot_paths = [*directory.glob("snapshots/*.delta"), *directory.glob("snapshots/base-*/*.sst")]
+    harness.require_setup(snapshot_paths, "a base or a delta", snapshot_paths)
+    paths = [max(tables, key=lambda table: table.stat().st_size), *([] if IS_CONTROL else snapshot_paths)]
+    for path in {path.stat().st_ino: path for path in paths}.values():  # Each inode is edited once.
+        harness.invert_byte(path, path.stat().st_size // 2 // 4096 * 4096)  # The first byte of a page is no padding.
+    cluster.start_nodes(2)
+    harness.require_setup(harness.wait_until((directory / "store-damaged").exists, 20), "node 2 finds the damage", cluster.get_status(2))
+    cluster.start_nodes(3)
+
+    has_committed = harness.wait_until(lambda: cluster.send_request(2, "PUT", "/v1/kv/probe?timeout=1s", b"1")[0] == 200, 30, 0.3)
+    details = {node_id: cluster.get_status(node_id).get("detail") for node_id in (2, 3)}
+    cluster.start_nodes(1)
+    cluster.require_ready(*cluster.node_ids)
+    harness.require_setup("catching up from peers" in cluster.read_log(3), "node 3 is behind the WAL", cluster.read_diagnostics(3))
+    wrong_ids = [node_id for node_id in cluster.node_ids if cluster.send_request(node_id, "GET", "/v1/kv/last")[1].get("value") != "acknowledged"]
+    return has_committed and not wrong_ids, f"a write commits in 30 s: {has_committed}; nodes with a wrong value after the return of node 1: {wrong_ids}; status before: {details}"
+
+
+harness.run_case(check_behavior, "a majority with one damaged node accepts a write")
