@@ -11,4 +11,4 @@ Case: `wipes_discard_detached_open_chunk_after_accepted_loss`. A model tester fo
 **Tests.** The case, and `chunkstore/TestDetachedOpenChunkIsListedThroughItsLastRecord`. Mutation: `last-copy/list-a-detached-open-chunk-by-its-name`.
 
 **Cost and limits.** Each process reads a detached open chunk once, at the first survey. While the archive cannot supply that chunk, a node that lacks some of the file's records is not ready,
-until `accept_loss_through` covers them or the file is moved away. Records after damage or a read error in the file are not listed.
+until `accept_loss_through` covers them or the file is moved away. Records after damage or a read error in the file were not listed until [a later fix](bug-wipes_discard_records_after_damage_in_detached_chunk.md).

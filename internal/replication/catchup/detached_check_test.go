@@ -45,3 +45,20 @@ func TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions(t *testing.T) {
+	holder := fixedHolder{holding: chunkstore.Holding{
+		FirstVersion: 101, LastVersion: 200, LastExaminedVersion: 200,
+		Detached: []chunkstore.VersionRange{{First: 1, Last: 3}}, PossiblyDetached: []chunkstore.VersionRange{{First: 4, Last: 50}},
+	}}
+	var verified []chunkstore.VersionRange
+	check := CopyCheck{RequiredCount: 1, FirstAvailableVersion: 1, AcceptedLossVersion: 10}
+	check.Members = append(check.Members, holder)
+	check.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
+		verified = append(verified, versions)
+		return ledger.ErrCorrupt
+	}
+	err := check.CheckPeerDetachedChunks(t.Context(), 100)
+	require.Equal(t, []chunkstore.VersionRange{{First: 11, Last: 50}}, verified, "versions read from the archive")
+	require.ErrorIs(t, err, ErrTooFewCopies)
+}

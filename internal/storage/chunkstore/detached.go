@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,30 +41,51 @@ type detachedFileKey struct {
 	stamp fileStamp
 }
 
-// findDetachedLastVersion returns the last version of a file of ListDetachedChunks, and at least name.FirstVersion.
-// An unsealed file ends at the record before the first invalid or unreadable one. It is replayed once while it is unchanged.
-func (s *Store) findDetachedLastVersion(name ledger.ChunkName) ledger.Version {
+// minFrameBytes is the size of a frame with only a kind, a term, a version and a time.
+const minFrameBytes = ledger.FrameHeaderBytes + 4
+
+// detachedExtent describes a file of ListDetachedChunks.
+type detachedExtent struct {
+	// lastVersion precedes the first invalid or unreadable record of an unsealed file. It is at least the first version of the name.
+	lastVersion ledger.Version
+	// maxVersion bounds the records that may follow that one, by the number of remaining bytes. Without any, it is lastVersion.
+	maxVersion ledger.Version
+}
+
+// findDetachedExtent replays an unsealed file once while it is unchanged.
+func (s *Store) findDetachedExtent(name ledger.ChunkName) detachedExtent {
 	if name.IsSealed() {
-		return name.LastVersion
+		return detachedExtent{name.LastVersion, name.LastVersion}
 	}
 	key := detachedFileKey{name, s.readPathStamp(s.GetDetachedPath(name))}
-	if last, isCached := s.detachedLastVersions.Load(key); isCached {
-		return last.(ledger.Version)
+	if extent, isCached := s.detachedExtents.Load(key); isCached {
+		return extent.(detachedExtent)
 	}
-	last := name.FirstVersion
+	var builder *ledger.ChunkBuilder
 	file, err := s.OpenDetachedChunk(name)
-	if err != nil {
-		return last
+	if err == nil {
+		defer closeReadOnly(file)
+		builder, _, err = s.replayStream(name, file)
 	}
-	defer closeReadOnly(file)
-	builder, _, err := s.replayStream(name, file)
+	last, remainingBytes := name.FirstVersion, key.stamp.sizeBytes
 	if builder != nil {
 		last = max(last, builder.GetLastID().Version)
 	}
-	if ignoreInvalid(err) == nil {
-		s.detachedLastVersions.Store(key, last)
+	if damage, isDamaged := errors.AsType[*DamageError](err); isDamaged {
+		remainingBytes = max(remainingBytes-damage.Offset, 0)
 	}
-	return last
+	extent := detachedExtent{last, last}
+	switch {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+	case key.stamp == fileStamp{}: // The size is unknown.
+		extent.maxVersion = math.MaxUint64
+	default:
+		extent.maxVersion += ledger.Version(remainingBytes / minFrameBytes)
+	}
+	if ignoreInvalid(err) == nil && key.stamp != (fileStamp{}) {
+		s.detachedExtents.Store(key, extent)
+	}
+	return extent
 }
 
 // OpenDetachedChunk opens a file of ListDetachedChunks. The caller closes it.

@@ -39,6 +39,8 @@ type Holding struct {
 	MissingStartVersion ledger.Version `json:"missing_start_version,omitempty"`
 	// Detached lists the versions of the detached chunks, which no peer can copy. An unsealed one ends at its last valid record.
 	Detached []VersionRange `json:"detached,omitempty"`
+	// PossiblyDetached lists the versions before FirstVersion that may follow an invalid or unreadable record of such a chunk.
+	PossiblyDetached []VersionRange `json:"possibly_detached,omitempty"`
 }
 
 // fileStamp changes when a file is written or replaced.
@@ -78,7 +80,11 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 		return Holding{}, err
 	}
 	for _, name := range detached {
-		holding.Detached = AppendVersionRange(holding.Detached, VersionRange{First: name.FirstVersion, Last: s.findDetachedLastVersion(name)})
+		extent := s.findDetachedExtent(name)
+		holding.Detached = AppendVersionRange(holding.Detached, VersionRange{First: name.FirstVersion, Last: extent.lastVersion})
+		if last := min(extent.maxVersion, holding.FirstVersion-1); last > extent.lastVersion {
+			holding.PossiblyDetached = append(holding.PossiblyDetached, VersionRange{First: extent.lastVersion + 1, Last: last})
+		}
 	}
 	next := max(versions.First, holding.FirstVersion)
 	for chunkCount := 0; next <= min(versions.Last, holding.LastVersion); chunkCount++ {

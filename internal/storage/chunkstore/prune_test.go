@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -242,4 +243,54 @@ func TestDetachedOpenChunkIsListedThroughItsLastRecord(t *testing.T) {
 	requireLastVersion(last - 1)
 	require.NoError(t, durable.ReplaceFile(store.fs, store.GetDetachedPath(name), content[:3]))
 	requireLastVersion(first)
+}
+
+func TestRecordsAfterDamageInADetachedOpenChunkAreListed(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	start, err := f.openStore(t, f.copyFiles(t)).ReadChunkHeader(f.sealed[5].FirstVersion)
+	require.NoError(t, err)
+	name, last := ledger.ChunkName{FirstVersion: f.sealed[3].FirstVersion}, f.sealed[3].LastVersion-1
+	store := f.openStore(t, vfs.NewMem())
+	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, int(last))), store.Sync(), store.Prune(name.FirstVersion), store.DeferChunksBefore(&start, true)))
+	getHolding := func() Holding {
+		holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+		require.NoError(t, err)
+		return holding
+	}
+	requireListed := func(fault string) {
+		holding := getHolding()
+		listed := holding.Detached
+		for _, versions := range holding.PossiblyDetached {
+			listed = AppendVersionRange(listed, versions)
+		}
+		require.Len(t, listed, 1, fault)
+		require.GreaterOrEqual(t, listed[0].Last, last, "versions after the damage: %s", fault)
+		require.Less(t, listed[0].Last, holding.FirstVersion, fault)
+	}
+	require.Empty(t, getHolding().PossiblyDetached, "intact file")
+
+	content := readFiles(t, store.fs, testDirectory+detachedSuffix)[name.String()]
+	for offset := range content {
+		damaged := slices.Clone(content)
+		damaged[offset] ^= 0xff
+		require.NoError(t, durable.ReplaceFile(store.fs, store.GetDetachedPath(name), damaged))
+		store.detachedExtents.Clear() // The modification time may be unchanged.
+		requireListed(fmt.Sprintf("inverted byte %d", offset))
+	}
+
+	require.NoError(t, durable.ReplaceFile(store.fs, store.GetDetachedPath(name), content))
+	intactFS := store.fs
+	for _, kinds := range [][]errorfs.OpKind{{errorfs.OpFileRead}, {errorfs.OpOpen}, {errorfs.OpOpen, errorfs.OpStat}} {
+		store.detachedExtents.Clear()
+		store.fs = errorfs.Wrap(intactFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Path == store.GetDetachedPath(name) && slices.Contains(kinds, operation.Kind) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		requireListed(fmt.Sprintf("EIO of operations %v", kinds))
+		require.NotEmpty(t, getHolding().PossiblyDetached, "EIO of operations %v", kinds)
+		store.fs = intactFS
+		require.Empty(t, getHolding().PossiblyDetached, "after EIO of operations %v", kinds)
+	}
 }

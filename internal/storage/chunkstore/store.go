@@ -54,8 +54,8 @@ type Store struct {
 	isIncomplete atomic.Bool
 	// verifiedStamps holds the fileStamp that each local sealed chunk had when this Store last authenticated it.
 	verifiedStamps sync.Map
-	// detachedLastVersions caches the ledger.Version of findDetachedLastVersion by detachedFileKey.
-	detachedLastVersions sync.Map
+	// detachedExtents caches the results of findDetachedExtent by detachedFileKey.
+	detachedExtents sync.Map
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// needsSync is read by the loop, which must not wait for the write that holds mutex.

@@ -79,7 +79,11 @@ func init() {
 	register("deferral-removes-the-pruned-roots", "./internal/storage/chunkstore", "TestPrunedRootsAreRemovedOnlyFromANewLedger", "the deferral removes",
 		replaceText("storage/chunkstore/recovery.go", " && s.GetFirstLocalVersion() == s.genesis.GetFirstAvailableVersion()", ""))
 	register("list-a-detached-open-chunk-by-its-name", "./internal/storage/chunkstore", "TestDetachedOpenChunkIsListedThroughItsLastRecord", "versions of the detached open chunk",
-		replaceText("storage/chunkstore/holding.go", "s.findDetachedLastVersion(name)", "max(name.FirstVersion, name.LastVersion)"))
+		replaceText("storage/chunkstore/holding.go", "Last: extent.lastVersion}", "Last: max(name.FirstVersion, name.LastVersion)}"))
+	register("omit-records-after-damage-in-a-detached-chunk", "./internal/storage/chunkstore", "TestRecordsAfterDamageInADetachedOpenChunkAreListed", "versions after the damage",
+		replaceText("storage/chunkstore/detached.go", "remainingBytes / minFrameBytes", "0 * remainingBytes"))
+	register("ignore-possibly-detached-versions", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "versions read from the archive",
+		replaceText("replication/catchup/holding.go", "holding.PossiblyDetached...", "holding.PossiblyDetached[:0]..."))
 	ignorePrunedRoots := replaceText("storage/chunkstore/pruned_roots.go", "bytes.Contains(roots, root[:])", "bytes.Contains(roots, nil)")
 	register("trust-an-unknown-root", archive, "TestAttestationsOfAnotherHistoryBeforeALostChunkAuthenticateNothing", "another history is returned", ignorePrunedRoots)
 	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",
