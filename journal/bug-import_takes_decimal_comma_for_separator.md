@@ -12,3 +12,6 @@ That table must have a header among the next ten records or, with `--columns`, i
 **Test.** `importfile/TestTableWithOnlyDecimalCommasIsNotSplitAtThem`, which failed before the fix, with the mutation `outcomes/decimal-comma-is-the-separator`.
 
 **Cost.** A file without a header whose keys are like `a;x;1` and whose values are all integers needs the line `sep=,`.
+
+**Correction.** The first pattern listed number formats, and a model tester found ten that it missed, such as `1 200,5`, `€ 1,50` and `1,5E+03`.
+A comma now counts as decimal if it is the only one in its cell, follows no letter and precedes a digit. `importfile/TestDecimalCommaIsRecognizedInEachNumberFormat` failed before that change.

@@ -17,8 +17,8 @@ const (
 	maxComparedRowCount = 100
 )
 
-// decimalCommaPattern matches a number with a decimal comma and an optional unit.
-var decimalCommaPattern = regexp.MustCompile(`^[-+]?[\d.]*\d,\d+( ?%| [^\s,]+)?$`)
+// decimalCommaPattern matches a cell whose only comma follows no letter and precedes a digit, as in € 1 200,5 or 1,5kg.
+var decimalCommaPattern = regexp.MustCompile(`^[^,\pL]*,\d[^,]*$`)
 
 // checkDecimalCommas refuses text, whose first record selected the comma, if it is also
 // a table with another separator in which every comma of the rows is a decimal comma.

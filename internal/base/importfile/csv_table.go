@@ -84,11 +84,11 @@ func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
 func (t *csvTable) takeLastRow() (Row, error) {
 	if line := t.headerCandidates.findAmbiguousLine(); line != 0 {
 		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so either could be the header; "+
-			"if this line is, make it the first, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
+			"if this line is, make it the first, and otherwise remove the header and the titles above it, and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
 	}
 	if line := t.renamedHeader.findAmbiguousLine(t.columns, t.key); line != 0 {
 		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so this could be a second header; "+
-			"if it is, import each table from its own file, and otherwise remove the header and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
+			"if it is, import each table from its own file, and otherwise remove the header and the titles above it, and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
 	}
 	return Row{}, nil
 }

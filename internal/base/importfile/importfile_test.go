@@ -423,6 +423,25 @@ func TestTableWithOnlyDecimalCommasIsNotSplitAtThem(t *testing.T) {
 	}
 }
 
+func TestDecimalCommaIsRecognizedInEachNumberFormat(t *testing.T) {
+	for _, number := range []string{"1 200,5", "1\u202f200,5", "1,5\u00a0%", "€ 1,50", "1,5E+03", ",5", "1,5kg", "1,5-", "(1,5)", "\u22121,5"} {
+		_, _, err := formatRows(strings.NewReader("a;x;2,5\nb;y;"+number+"\n"), Options{Columns: []string{"key", "value"}})
+		require.ErrorContains(t, err, "the separator ';' gives 3 cells", number)
+	}
+}
+
+// Options.Columns skips no title, so a remedy that left one in the file would store it as a row.
+func TestRemedyForSecondHeaderNamesTheTitles(t *testing.T) {
+	for table, options := range map[string]Options{
+		"name,length\nid,10\nname,unlimited\nowner,40\n": {KeyColumn: "name", ValueColumn: "length"},
+		"name,note\nid,x\nowner,name\n":                  {KeyColumn: "name", RowAsJSON: true},
+	} {
+		text := "Field lengths 2027,\n,\n" + table
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.ErrorContains(t, err, "remove the header and the titles above it", text)
+	}
+}
+
 func TestSecondHeaderWithRenamedValueColumnIsRefused(t *testing.T) {
 	options := Options{KeyColumn: "name", ValueColumn: "status"}
 	for _, text := range []string{
