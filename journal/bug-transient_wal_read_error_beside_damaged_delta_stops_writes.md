@@ -13,4 +13,4 @@ If a read succeeds, the segment stays and [supplies the entries](bug-intermitten
 Mutations: `elections/transient-read-error-drops-segment` and `elections/segment-is-dropped-beside-unverified-store`.
 
 **Cost.** The drop takes 4 s plus one read of the store's files, without a rate limit. Meanwhile no other lagging peer receives entries from the WAL's files. A stop can wait up to 4 s longer.
-With five nodes, of which one was down and two lagged, a model tester saw writes pause for 5 to 10 s after `EIO` on the leader. That is [an open bug](bug-unreadable_segment_of_leader_pauses_writes.md).
+With five nodes, of which one was down and two lagged, a model tester saw writes pause for 5 to 10 s after `EIO` on the leader. That has [its own fix](bug-unreadable_segment_of_leader_pauses_writes.md).

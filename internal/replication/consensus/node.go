@@ -72,6 +72,8 @@ type Options struct {
 	OnJoined func() error
 	// IsLedgerIncomplete, unless nil, reports whether this node still copies old chunks. It must not block.
 	IsLedgerIncomplete func() bool
+	// HasUnreadableSegment, unless nil, is that of Log.
+	HasUnreadableSegment func() bool
 	// Applied is the position of the committed store.
 	Applied cluster.LogPosition
 	// Apply receives committed, locally durable entries in order. The caller
@@ -113,6 +115,7 @@ type Node struct {
 	replicatedIndex cluster.LogIndex
 	isResigning     bool
 	requestProgress detector.RequestProgress
+	readErrors      readErrorSeries
 
 	detector   *detector.Detector
 	disk       *diskState

@@ -83,6 +83,7 @@ func (s *succession) advanceTransfer() time.Time {
 		s.replaceStalledLeader(stall)
 	} else if !n.state.Transferring {
 		s.startTransferIfNeeded(progress)
+		s.startTransferAfterReadError()
 	} else if !n.now.Before(s.transferAbortAt) {
 		n.raft.TransferLeader(uint64(n.options.NodeID))
 		n.refreshState()

@@ -175,6 +175,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	consensusOptions.OnKnownMembership = r.handleKnownMembership
 	consensusOptions.Applied, consensusOptions.Apply = r.applied.Log, r.scheduleApply
 	consensusOptions.IsLedgerIncomplete = r.chunks.IsIncomplete
+	consensusOptions.HasUnreadableSegment = r.log.HasUnreadableSegment
 	consensusOptions.OnReadIndex = r.reads.confirmRound
 	r.consensus, err = consensus.NewNode(consensusOptions, now)
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -135,6 +136,9 @@ type logState struct {
 
 // Log is a write-ahead log of Raft entries.
 type Log struct {
+	// unreadableCount is the number of calls of canDropUnreadableSegment that poll a segment or verify the store.
+	unreadableCount atomic.Int32
+
 	options Options
 	// groupBuffer is reused by Append.
 	groupBuffer []byte

@@ -158,6 +158,8 @@ func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.Log
 	if iofault.Classify(damage) != iofault.Unreadable || l.options.IsDurableInStore == nil || !l.options.IsDurableInStore(lastIndex) {
 		return false, content
 	}
+	l.unreadableCount.Add(1)
+	defer l.unreadableCount.Add(-1)
 	if l.options.OnUnreadable != nil {
 		l.options.OnUnreadable(damage)
 	}
@@ -176,6 +178,11 @@ func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.Log
 	}
 	canDrop = isUnreadable() && l.options.IsDurableInStore(lastIndex)
 	return canDrop, content
+}
+
+// HasUnreadableSegment reports whether a failed read of a segment awaits a successful one, or the segment's drop. It does not block.
+func (l *Log) HasUnreadableSegment() bool {
+	return l.unreadableCount.Load() > 0
 }
 
 // getSummarizedEnd returns the last index of a summarized segment, or the start of the log if the segment was dropped since.

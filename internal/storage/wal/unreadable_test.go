@@ -140,6 +140,18 @@ func TestUnreadableSegmentIsKeptIfTheStoreFailsVerification(t *testing.T) {
 	}
 }
 
+func TestUnreadableSegmentIsReportedUntilItsDrop(t *testing.T) {
+	fs, _ := newRetainedLog(t)
+	var log *Log
+	wasReported := false
+	log = openLogWithFaults(t, fs, func() bool { return true }, 0, func() error { wasReported = log.HasUnreadableSegment(); return nil })
+	require.False(t, log.HasUnreadableSegment())
+	require.NoError(t, summarizedSegmentReaders["backlog"](log))
+	require.True(t, wasReported)
+	require.False(t, log.HasUnreadableSegment())
+	require.NoError(t, log.Close())
+}
+
 // Every operation fails from the one at failureIndex on, as after a kill. Open must never read the dropped segment.
 func TestInterruptedDropKeepsTheLog(t *testing.T) {
 	for failureIndex, isInterrupted := 0, true; isInterrupted; failureIndex++ {
