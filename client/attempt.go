@@ -152,6 +152,7 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 
 	mismatch := c.checkLedgerID(a.endpoint, result.ledgerID)
 	if mismatch == nil {
+		c.recordAuthentication(&result)
 		c.recordResponse(a.endpoint, result.statusCode, result.members)
 	}
 	if mismatch == nil && err == nil && result.statusCode < http.StatusInternalServerError {

@@ -95,9 +95,12 @@ type Client struct {
 	// ledgerID is nil until Options or a response names the ledger, and then constant.
 	ledgerID            atomic.Pointer[string]
 	hasAskedForLedgerID atomic.Bool
+	// isClusterAuthenticating is set by the first response with headerAuthenticates.
+	isClusterAuthenticating atomic.Bool
 	// principalName is nil until the first write or import, and then constant.
 	principalName atomic.Pointer[string]
 	// firstPrincipalQuery is an index of principalQueries. It changes when a query outlasts its call.
+	// Without a credential it starts at the fallback, since a proxy may add another credential, or none, to a read.
 	firstPrincipalQuery atomic.Int64
 	// supportsAdditions is set once every node is known to decode an addition.
 	supportsAdditions atomic.Bool
@@ -137,6 +140,9 @@ func New(options Options) (*Client, error) {
 	}
 	if options.LedgerID != "" {
 		c.ledgerID.Store(&options.LedgerID)
+	}
+	if !options.hasCredential() {
+		c.firstPrincipalQuery.Store(1)
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.window.initialize(max(options.FirstRequestNumber, 1))

@@ -57,6 +57,8 @@ type response struct {
 	ledgerID   string // set only in the response to anyLedgerID
 	members    string // set only if the node has another list than it last sent
 	date       [len(http.TimeFormat)]byte
+	// isAuthenticating is set if the response has headerAuthenticates.
+	isAuthenticating bool
 }
 
 // connection is an HTTP/1.1 connection with at most one request in flight.
@@ -254,5 +256,7 @@ func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
 		ledgerID:   string(parser.response.Header.Peek(headerLedgerID)),
 		members:    string(parser.response.Header.Peek(cluster.AdvertisementHeader)),
 		keepAlive:  !parser.response.ConnectionClose() && parser.reader.Buffered() == 0,
+
+		isAuthenticating: len(parser.response.Header.Peek(headerAuthenticates)) > 0,
 	}, nil
 }

@@ -15,6 +15,7 @@ const (
 	headerMatchTags       = "Ledger-Match-Tags"
 	headerMatchPrincipals = "Ledger-Match-Principals"
 	headerFindRequest     = "Ledger-Find-Request"
+	headerAuthenticates   = "Ledger-Authenticates"
 	// anyPrincipal as headerPrincipal lets a relaying node answer whoamiPath.
 	anyPrincipal = "*"
 	// invalidPrincipal is the name of no principal.
@@ -53,16 +54,31 @@ func (c *Client) executeChange(ctx context.Context, r request) callResult {
 	return c.executeRequest(ctx, r)
 }
 
+// recordAuthentication takes a response of the client's ledger. One that names the ledger replaces the probe.
+func (c *Client) recordAuthentication(result *response) {
+	if result.isAuthenticating && !c.isClusterAuthenticating.Load() {
+		c.isClusterAuthenticating.Store(true)
+	}
+	if result.ledgerID != "" {
+		c.hasAskedForLedgerID.Store(true)
+	}
+}
+
 // probeCluster sends a request if no response has yet named the ledger or, with needsDate, the cluster's time.
 func (c *Client) probeCluster(ctx context.Context, deadline time.Time, needsDate bool) *Error {
 	if c.getLedgerID() == anyLedgerID && !c.hasAskedForLedgerID.Load() || needsDate && c.clock.needsMeasurement(time.Now()) {
-		result := c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: deadline})
-		// Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
-		if result.failure != nil && (result.endpoint == nil || result.failure.Code.isRetryable()) {
-			return result.failure
-		}
-		c.hasAskedForLedgerID.Store(true)
+		return c.sendProbe(ctx, deadline)
 	}
+	return nil
+}
+
+func (c *Client) sendProbe(ctx context.Context, deadline time.Time) *Error {
+	result := c.executeRequest(ctx, request{target: probePath, class: classLocalRead, deadline: deadline})
+	// Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
+	if result.failure != nil && (result.endpoint == nil || result.failure.Code.isRetryable()) {
+		return result.failure
+	}
+	c.hasAskedForLedgerID.Store(true)
 	return nil
 }
 
@@ -80,7 +96,15 @@ func parseActualPrincipal(failure *Error) (name string, isMismatch bool) {
 // and a later handshake can present another certificate, so the request names its principal.
 func (c *Client) executeTransactions(ctx context.Context, r request) callResult {
 	if !c.options.hasCredential() {
-		return c.executeChange(ctx, r)
+		// A proxy may add a credential. A claim already keeps another principal from repeating the request.
+		if !r.matching.claimsIDs && !c.hasAskedForLedgerID.Load() && !c.isClusterAuthenticating.Load() {
+			if failure := c.sendProbe(ctx, r.deadline); failure != nil {
+				return callResult{failure: failure}
+			}
+		}
+		if r.matching.claimsIDs || !c.isClusterAuthenticating.Load() {
+			return c.executeChange(ctx, r)
+		}
 	}
 	if r.principalName = r.matching.principalName; r.principalName == "" {
 		if failure := c.bindPrincipal(ctx, r.deadline); failure != nil {

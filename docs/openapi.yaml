@@ -9,7 +9,8 @@ info:
     (`client_id` and `request_number`) then gets its first outcome and is never executed twice.
 
     Any request may have the header `Ledger-Id`, with the `ledger_id` of `trust.json`. A node of another ledger then answers
-    421 `wrong_ledger`. With the value `*`, the response has that header with the node's ID.
+    421 `wrong_ledger`. With the value `*`, the response has that header with the node's ID. With either value, a node that
+    authenticates requests adds `Ledger-Authenticates: true`.
 
     With the header `Ledger-Principal`, a credential of any other principal gets 401. The headers `Ledger-Match-Tags` and
     `Ledger-Match-Principals` of a write widen the search for its earlier attempts, as api.md describes.

@@ -18,4 +18,4 @@ Two existing tests changed with the protocol. `TestConformanceOfDiscoveryWithARe
 
 **Cost.** One read per client, and so per writing command. After a change of principal, a program needs a new client. The fallback counts as a 401 on the node, and on an earlier release it precedes every write for which `/v1/whoami` fails.
 
-**Not covered.** [Nodes of earlier releases](bug-earlier_node_repeats_write_of_reassigned_credential.md), a proxy that removes the header, and [a client without a credential](bug-client_without_credential_repeats_write_as_new_principal.md) whose proxy adds one.
+**Not covered.** [Nodes of earlier releases](bug-earlier_node_repeats_write_of_reassigned_credential.md), a proxy that removes the header, and [a client without a credential](bug-unrouted_probe_repeats_first_write_as_new_principal.md) whose proxy adds one and answers `/healthz` itself.

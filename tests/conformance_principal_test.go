@@ -267,3 +267,76 @@ func TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal(t *testing.
 		}
 	})
 }
+
+func TestConformanceOfAReassignedTokenThatAProxyAdds(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		options := cluster.GetClientOptions()
+		admin := connectToCluster(t, options)
+		for _, name := range []string{"commit", "anonymous-reads", "replaced-401", "outbox"} {
+			token := strings.Repeat(name, 8)
+			addTokenPrincipal(ctx, t, options, name, token)
+			executed, resumed := make(chan struct{}), make(chan struct{})
+			upstream, err := url.Parse(startLossyProxy(t, options, http.StatusOK, executed, resumed))
+			require.NoError(t, err)
+			proxy := httputil.NewSingleHostReverseProxy(upstream)
+			proxy.Transport = &http.Transport{DisableKeepAlives: true}
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if name == "replaced-401" && request.Header.Get("Ledger-Principal") == "?" {
+					writer.WriteHeader(http.StatusUnauthorized)
+					return
+				}
+				if name != "anonymous-reads" || request.Method == http.MethodPost {
+					request.Header.Set("Authorization", "Bearer "+token)
+				}
+				proxy.ServeHTTP(writer, request)
+			}))
+			t.Cleanup(server.Close)
+			d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{server.URL}, AttemptTimeoutSeconds: 3600})
+			increment := formatEntry(`{"writes":[{"key":%q,"add":1}]}`, name)
+			if name == "outbox" {
+				d.openOutbox(t.TempDir())
+				d.appendEntries(increment)
+				d.sendCommand(flushCommand)
+			} else {
+				d.sendCommand(newCommit(increment))
+			}
+			select {
+			case <-executed:
+			case <-ctx.Done():
+				require.FailNow(t, "no write reached the node", name)
+			}
+			runCommand(ctx, t, "principal", "revoke", name, "--credentials", cluster.AdminDirectory)
+			addTokenPrincipal(ctx, t, options, name+"-2", token)
+			close(resumed)
+
+			completion := d.readMessage()
+			item, err := admin.Get(ctx, name)
+			require.NoError(t, err)
+			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
+			if name != "outbox" { // The entry's claim refuses the retry.
+				require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
+			}
+		}
+	})
+}
+
+// Such a client needs no probe for the ledger's ID or the cluster's time.
+func TestClientWithLedgerIDAndRequestNumbersNamesThePrincipalOfAProxy(t *testing.T) {
+	ctx, token := t.Context(), strings.Repeat("token", 8)
+	options := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}).GetClientOptions()
+	require.NotEmpty(t, options.LedgerID)
+	addTokenPrincipal(ctx, t, options, "gate", token)
+	proxy := newReverseProxy(t, options)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > 0 {
+			assert.Equal(t, "gate", request.Header.Get("Ledger-Principal"), "principal of the write")
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	terminal := connectToCluster(t, client.Options{Endpoints: []string{server.URL}, LedgerID: options.LedgerID, ClientID: "gate", FirstRequestNumber: 1})
+	_, err := terminal.Put(ctx, "key", nil)
+	require.NoError(t, err)
+}

@@ -256,7 +256,7 @@ class Outbox:
 
     def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, deadline: float) -> Iterator[OutboxResult]:
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
-        header_lines = format_principal_header(self._transport, self._principal or "") + "Ledger-Match-Tags: *\r\n"
+        header_lines = format_principal_header(self._principal if self._transport.may_have_credential else None) + "Ledger-Match-Tags: *\r\n"
         # An image of the directory may have sent an entry as another principal, without a claim. The search is too slow for every handoff.
         if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
             header_lines += "Ledger-Match-Principals: retained\r\n"

@@ -109,7 +109,10 @@ class Transport:
         # None until the first write, and then constant.
         self.principal_name: str | None = None
         # An index of PRINCIPAL_QUERIES. It changes when a query outlasts its call.
-        self.first_principal_query = 0
+        # Without a credential it starts at the fallback, since a proxy may add another credential, or none, to a read.
+        self.first_principal_query = 0 if self.may_have_credential else 1
+        # Set by the first response with the header Ledger-Authenticates.
+        self.is_cluster_authenticating = False
         # Set once every node is known to decode an addition.
         self.supports_additions = False
         self.discovery: MemberDiscovery | None = None
@@ -163,6 +166,10 @@ class Transport:
                     self.ledger_id = actual
             if actual != self.ledger_id:
                 raise LedgerError("wrong_ledger", f"{source.url} serves ledger {actual!r:.64}, expected {self.ledger_id!r}")
+        if "ledger-authenticates" in head.headers:
+            self.is_cluster_authenticating = True
+        if actual:
+            self.has_asked_for_ledger_id = True
         if head.status < 500:
             self.clock.record_response(head.headers.get("date", ""))
         if head.status == 200:

@@ -44,8 +44,8 @@ def _parse_actual_principal(failure: LedgerError) -> str | None:
     return match[1] if match else None
 
 
-def format_principal_header(transport: Transport, name: str) -> str:
-    return f"Ledger-Principal: {name}\r\n" if name and transport.may_have_credential else ""
+def format_principal_header(name: str | None) -> str:
+    return f"Ledger-Principal: {name}\r\n" if name else ""
 
 
 def _execute_write(transport: Transport, call: Call, deadline: float, canceled: threading.Event | None) -> Attempt:
@@ -95,14 +95,18 @@ def _bind_principal(transport: Transport, deadline: float) -> None:
 def probe_cluster(transport: Transport, deadline: float, canceled: threading.Event | None = None, needs_date: bool = False) -> None:
     """Sends a request if no response has yet named the ledger or, with needs_date, the cluster's time."""
     if transport.ledger_id is None and not transport.has_asked_for_ledger_id or needs_date and transport.clock.needs_measurement():
-        try:
-            Call(transport, PROBE_REQUEST, deadline, canceled).execute_request()
-        except LedgerError as failure:
-            # Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
-            if is_retryable(failure) or failure.code == "closed":
-                failure.outcome = decide_outcome(failure, may_be_submitted=False)
-                raise
-        transport.has_asked_for_ledger_id = True
+        _send_probe(transport, deadline, canceled)
+
+
+def _send_probe(transport: Transport, deadline: float, canceled: threading.Event | None = None) -> None:
+    try:
+        Call(transport, PROBE_REQUEST, deadline, canceled).execute_request()
+    except LedgerError as failure:
+        # Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
+        if is_retryable(failure) or failure.code == "closed":
+            failure.outcome = decide_outcome(failure, may_be_submitted=False)
+            raise
+    transport.has_asked_for_ledger_id = True
 
 
 def _select_ordered_prefix(transport: Transport, writes: Sequence[EncodedWrite]) -> Sequence[EncodedWrite]:
@@ -120,13 +124,15 @@ def _send_request(transport: Transport, write: EncodedWrite, header_lines: str, 
 
 def commit_request(transport: Transport, write: EncodedWrite, deadline: float) -> CommitResult | LedgerError:
     """Names the principal, because a request ID executes once for each, and an admin can assign any credential to another."""
-    if transport.may_have_credential:
-        try:
+    try:
+        if not (transport.may_have_credential or transport.is_cluster_authenticating or transport.has_asked_for_ledger_id):
+            _send_probe(transport, deadline)  # A proxy may add a credential.
+        if transport.may_have_credential or transport.is_cluster_authenticating:
             _bind_principal(transport, deadline)
-        except LedgerError as failure:
-            failure.outcome = "not_submitted"
-            return failure
-    return _send_request(transport, write, format_principal_header(transport, transport.principal_name or ""), deadline)
+    except LedgerError as failure:
+        failure.outcome = "not_submitted"
+        return failure
+    return _send_request(transport, write, format_principal_header(transport.principal_name), deadline)
 
 
 def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:

@@ -7,6 +7,8 @@ const (
 	headerLedgerID = "Ledger-Id"
 	// anyLedgerID accepts every ledger, and requests its ID in the response.
 	anyLedgerID = "*"
+	// headerAuthenticates tells a client without a credential that its writes need headerPrincipal, since a proxy may add a credential.
+	headerAuthenticates = "Ledger-Authenticates"
 )
 
 // checkLedgerID precedes authentication, since a restored ledger and its parent share only some principals.
@@ -16,10 +18,14 @@ func (s *Server) checkLedgerID(e *exchange) *service.Error {
 	case count > 1:
 		return service.NewError(service.CodeInvalidRequest, "header %s: occurs %d times, expected at most once", headerLedgerID, count)
 	case len(expected) == 0:
+		return nil
 	case string(expected) == anyLedgerID:
 		e.Response.Header.Set(headerLedgerID, s.getLedgerID())
 	case string(expected) != s.getLedgerID():
 		return service.NewError(service.CodeWrongLedger, "header %s is %.40q, but this node serves ledger %s", headerLedgerID, expected, s.getLedgerID())
+	}
+	if s.service.HasPrincipals() {
+		e.Response.Header.Set(headerAuthenticates, "true")
 	}
 	return nil
 }

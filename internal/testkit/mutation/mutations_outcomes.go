@@ -56,7 +56,9 @@ func init() {
 	register("repeated-delivery-is-not-submitted", "./tests", "TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal", "Not equal",
 		"client/request_scope.go", "result.maybeSubmitted = true", "")
 	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
-		"client/request_scope.go", "!c.options.hasCredential()", "!c.options.reloadsCertificate()")
+		"client/request_scope.go", "if !c.options.hasCredential() {", "if !c.options.reloadsCertificate() {\nreturn c.executeChange(ctx, r)\n} else if !c.options.hasCredential() {")
+	register("token-of-proxy-is-not-bound", "./tests", "TestConformanceOfAReassignedTokenThatAProxyAdds", "count of executions",
+		"client/request_scope.go", "r.matching.claimsIDs || !c.isClusterAuthenticating.Load()", "true")
 	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",
 		"client/attempt.go", "(!isReused || errors.Is(err, errNoResponse))", "(isReused || errors.Is(err, errNoResponse))")
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",

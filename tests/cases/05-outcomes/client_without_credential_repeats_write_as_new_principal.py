@@ -17,7 +17,7 @@ sys.path.insert(0, "python")
 from ledgerkv import Add, Client, LedgerError, Transaction, load_credentials
 
 
-def check_counter():
+def check_counter(routes_probe=True):
     cluster, directory, has_discarded = start_cluster(1), create_directory("terminal"), threading.Event()
     token_directory = cluster.add_principal("gate", "read,write")
     credentials = [{"token_sha256": hashlib.sha256((token_directory / "token").read_text().strip().encode()).hexdigest()}]
@@ -26,6 +26,9 @@ def check_counter():
         protocol_version = "HTTP/1.1"
 
         def forward_request(self):
+            if self.path == "/healthz" and not routes_probe:
+                self.send_error(404)
+                return
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             upstream = http.client.HTTPSConnection("127.0.0.1", cluster.client_ports[1], context=create_tls_context(None))
             upstream.request(self.command, self.path, body or None, {**self.headers, **read_token_header(token_directory)})
@@ -58,4 +61,5 @@ def check_counter():
     return value == "1", f"the counter is {value} after {outcome}"
 
 
-run_case(check_counter, "the counter is 1")
+if __name__ == "__main__":
+    run_case(check_counter, "the counter is 1")

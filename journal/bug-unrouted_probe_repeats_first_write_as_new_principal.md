@@ -1,0 +1,9 @@
+# A first write repeats as a new principal if no node answers the probe
+
+Case `unrouted_probe_repeats_first_write_as_new_principal`, which is open. A model developer found it. It is the remainder of [an earlier bug](bug-client_without_credential_repeats_write_as_new_principal.md).
+
+**How it shows.** A proxy adds a token to the requests of a client that has none, and answers `/healthz` itself. The client's first addition commits, its response is lost, and the token passes to another principal. The retry executes again. By the code, the same follows if a node of an earlier release answers the probe, or a proxy removes `Ledger-Authenticates`.
+
+**Cause.** The client names its principal only in calls that start after a response with that header.
+
+**Why it is open.** A query for the name before every client's first write was tried for the earlier bug, and failed. A second probe with `GET /v1/transactions` would cover this proxy. It was not built, and would have to tolerate a proxy that closes or ignores that request.
