@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"hubbard.example/ledgerkv/ledger"
@@ -50,10 +51,23 @@ func (c *Client) AddMember(ctx context.Context, node ledger.Node) (MemberList, e
 
 // RemoveMember removes a member permanently. The call may be repeated.
 func (c *Client) RemoveMember(ctx context.Context, id ledger.NodeID) (MemberList, error) {
+	return c.removeMember(ctx, id, url.Values{})
+}
+
+// RemoveMemberWithLostDisk is RemoveMember for an unreachable member whose disk is lost. It gives up
+// each chunk that only that member may have. A node of an earlier release fails the call with ErrInvalidRequest.
+func (c *Client) RemoveMemberWithLostDisk(ctx context.Context, id ledger.NodeID) (MemberList, error) {
+	return c.removeMember(ctx, id, url.Values{"disk_lost": {"true"}})
+}
+
+func (c *Client) removeMember(ctx context.Context, id ledger.NodeID, query url.Values) (MemberList, error) {
 	target := fmt.Sprintf("%s/%d", membersPath, id)
 	// The node verifies the remaining copies of the chunks within the request's timeout.
 	if timeout := min(c.options.AttemptTimeout, time.Until(c.getDeadline(ctx))).Truncate(time.Second); timeout > defaultServerTimeout {
-		target += fmt.Sprintf("?timeout=%ds", timeout/time.Second)
+		query.Set("timeout", fmt.Sprintf("%ds", timeout/time.Second))
+	}
+	if len(query) > 0 {
+		target += "?" + query.Encode()
 	}
 	return c.changeMembers(ctx, request{method: http.MethodDelete, target: target}, nil)
 }

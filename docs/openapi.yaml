@@ -598,6 +598,11 @@ paths:
       tags: [members]
       summary: Remove a member
       description: May be repeated. Needs `admin` on the empty prefix.
+      parameters:
+        - name: disk_lost
+          in: query
+          description: States that the disk of an unreachable member is lost, which gives up each chunk that only it may have.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/MemberList"}
         "400": {$ref: "#/components/responses/InvalidRequest"}

@@ -12,7 +12,7 @@ A member is lost after 30 s in which a majority of the voters answered each prob
 **Tests.** `catchup/TestSilentMemberIsAPossibleHolderUntilItIsLost`, `catchup/TestMemberIsLostOnlyAfterContinuousUnreachableProbes` and `node/TestProbeFindsAnyPathToAMember`. `tests/TestReplacementOfADeadNodeEndsItsCopy` shows that a dead node is still given up. Mutations: `last-copy/lose-a-*`.
 
 **Cost and limits.** Beside a connected member that does not answer, a rebuilt node or a replacement reads the whole archive. If that is damaged or has an accepted loss, it waits until the member answers or stops.
-A member that is stopped, or cut off from all others, for 30 s still counts as lost. So does one whose only connections are to members of an earlier release, which report none.
+A member that is stopped, or cut off from all others, for 30 s still counts as lost. So does one whose only connections are to members of an earlier release, which report none. A lost member's chunks [need other copies too](bug-replacement_discards_last_copy_of_isolated_member.md).
 
 A replaced node that restarts repeatedly is neither lost nor, for long, an assumed holder, so it delays its replacement. A model tester measured this with an intact archive, and saw no loss:
 

@@ -197,6 +197,7 @@ func checkMemberOperations(c apiChecker) {
 
 	require.Contains(c.t, c.checkCall(apiCall{request: "PUT /v1/members/4?timeout=60s", body: member}).body, `"replaces":3`)
 	c.checkCall(apiCall{request: "DELETE /v1/members/4?timeout=60s"})
+	c.checkCall(apiCall{request: "DELETE /v1/members/4?timeout=60s&disk_lost=true"})
 	c.checkCall(apiCall{request: "PUT /v1/members/4", body: member, status: 409, code: "change_refused"})
 	c.checkCall(apiCall{request: "DELETE /v1/members/9", status: 409, code: "change_refused"})
 	c.checkCall(apiCall{request: "PUT /v1/leader", body: `{"id": 9}`, status: 409, code: "change_refused"})

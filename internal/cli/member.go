@@ -180,12 +180,13 @@ func waitForMembers(ctx context.Context, connection *client.Client, timeout time
 			return list, err
 		}
 		if time.Now().After(deadline) || !timing.SleepContext(ctx, memberPollInterval) {
-			return list, fmt.Errorf("the members are still changing after --wait %v; `ledgerkv status` shows whether each learner is up and how far it lags", timeout)
+			return list, fmt.Errorf("the members are still changing after --wait %v; `ledgerkv status` shows whether each learner is up and how far it lags, and an alarm says why a replaced node must stay", timeout)
 		}
 	}
 }
 
 func newMemberRemoveCommand() *cobra.Command {
+	var isDiskLost bool
 	command := &cobra.Command{
 		Use:   "remove ID",
 		Short: "Remove a node permanently",
@@ -195,13 +196,18 @@ A running node learns of its removal and stops serving. Its ID is never reused.`
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addMemberFlags(command)
+	command.Flags().BoolVar(&isDiskLost, "disk-lost", false, "state that the unreachable node's disk is lost, and give up each chunk that only it may have")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := parseNodeIDArgument(arguments[0])
 		if err != nil {
 			return err
 		}
 		return flags.runMemberCommand(command, func(connection *client.Client) (client.MemberList, error) {
-			list, err := connection.RemoveMember(command.Context(), id)
+			removeMember := connection.RemoveMember
+			if isDiskLost {
+				removeMember = connection.RemoveMemberWithLostDisk
+			}
+			list, err := removeMember(command.Context(), id)
 			if err == nil {
 				fmt.Fprintf(command.ErrOrStderr(), "Node %d is no longer a member. Stop it, and delete its keys and its data directory.\n", id)
 			}

@@ -31,7 +31,11 @@ type CopyCheck struct {
 	Leaving Holder
 	// IsLeavingConnected shows that a silent Leaving is only slow or partly cut off, so it may have every chunk.
 	IsLeavingConnected bool
-	RequiredCount      int
+	// MayLeavingReconnect makes an unreachable Leaving a possible holder of every chunk after AcceptedLossVersion.
+	MayLeavingReconnect bool
+	// IsLeavingDiskLost is the operator's statement that an unreachable Leaving has no copies, so its removal needs no others.
+	IsLeavingDiskLost bool
+	RequiredCount     int
 	// FirstAvailableVersion starts the ledger.
 	FirstAvailableVersion ledger.Version
 	// AcceptedLossVersion ends the versions that no member of an earlier release is assumed to have.
@@ -42,7 +46,7 @@ type CopyCheck struct {
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
 	WaitForBytes func(ctx context.Context, bytes int) error
-	// Silences, unless nil, makes a silent peer a possible holder of every chunk until it is lost.
+	// Silences, unless nil, makes a silent peer a possible holder of every chunk until it is lost, and then of those after AcceptedLossVersion.
 	Silences *SilenceTracker
 }
 
@@ -56,6 +60,9 @@ type memberCopies struct {
 	// isAssumedHolder is set instead for a running member that has been silent for membership.SilentMemberTimeout.
 	// It may have every chunk, and only the archive or other members can replace those copies.
 	isAssumedHolder bool
+	// isUnreachable is set instead for a member that SilenceTracker.IsLost reports. It may only be stopped or partitioned,
+	// so it may have every chunk after AcceptedLossVersion.
+	isUnreachable bool
 	// lastAbsentVersion, for a member of an earlier release, ends the versions that it has shown to lack.
 	lastAbsentVersion ledger.Version
 }
@@ -84,13 +91,15 @@ func (m *memberCopies) isSilent() bool {
 	return m.FirstVersion == 0 && !m.isEarlierRelease()
 }
 
-// classifySilence records the survey, and sets isAwaited or isAssumedHolder for a silent member that is not lost.
+// classifySilence records the survey, and sets isAwaited, isAssumedHolder or isUnreachable for a silent member.
 func (m *memberCopies) classifySilence(silences *SilenceTracker, peerID ledger.NodeID, now time.Time) {
 	silence := silences.recordSurvey(peerID, m.isSilent(), now)
 	hasAnswered := errors.Is(m.err, errPeerUnavailable)
 	if m.isSilent() && (hasAnswered || !silences.IsLost(peerID, now)) {
 		m.isAssumedHolder = silence >= membership.SilentMemberTimeout && silences.getRecentProbes(peerID, now).result == Reachable
 		m.isAwaited = !m.isAssumedHolder
+	} else {
+		m.isUnreachable = m.isSilent()
 	}
 }
 
@@ -138,6 +147,11 @@ func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context, last ledger.Versio
 	return c.getFirstHeldVersion(members), !hasAwaitedMember(members)
 }
 
+// getFirstRequiredVersion returns the first version of the ledger after AcceptedLossVersion.
+func (c *CopyCheck) getFirstRequiredVersion() ledger.Version {
+	return max(c.FirstAvailableVersion, c.AcceptedLossVersion+1)
+}
+
 func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version {
 	first, hasPruned := ledger.Version(math.MaxUint64), false
 	for _, member := range members {
@@ -146,6 +160,8 @@ func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version 
 			first, hasPruned = min(first, member.FirstVersion), hasPruned || !member.IsDeferred
 		case member.isAssumedHolder:
 			return c.FirstAvailableVersion
+		case member.isUnreachable:
+			first = min(first, c.getFirstRequiredVersion())
 		case member.isEarlierRelease():
 			first, hasPruned = min(first, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1, member.lastAbsentVersion+1)), true
 		}
@@ -179,7 +195,13 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 		} else if leaving.isSilent() && c.isLeavingRunning(leaving) {
 			versions.First = min(versions.First, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1))
 		} else if leaving.isSilent() {
+			if c.IsLeavingDiskLost {
+				return nil
+			}
 			versions.First = c.getFirstHeldVersion(slices.DeleteFunc(slices.Clone(staying), (*memberCopies).isEarlierRelease))
+			if c.MayLeavingReconnect {
+				versions.First = min(versions.First, c.getFirstRequiredVersion())
+			}
 		}
 	}
 	var verifications sync.WaitGroup
@@ -349,8 +371,8 @@ func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopie
 		if leaving != nil && leaving.err == nil {
 			mayExist = leaving.hasVerified(short.First) || isWellFormed || leaving.hasUnreadable(short.First)
 		} else if leaving != nil {
-			// Only a member that gave no answer at all counts as a lost disk.
-			mayExist = mayExist || !leaving.isSilent() || c.isLeavingRunning(leaving)
+			// Only a member that gave no answer at all can count as a lost disk.
+			mayExist = mayExist || !leaving.isSilent() || c.isLeavingRunning(leaving) || c.MayLeavingReconnect && short.Last > c.AcceptedLossVersion
 		}
 		if mayExist && short.copyCount < c.RequiredCount {
 			shortfalls = append(shortfalls, short)

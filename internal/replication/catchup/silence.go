@@ -24,9 +24,9 @@ const (
 	Unreachable
 )
 
-// SilenceTracker alone decides that a member's copies of the old chunks are lost without an operator's request: every
-// probe of the last membership.SilentMemberTimeout was Unreachable. Silence towards one node, or in one protocol,
-// is no such evidence. It is safe for concurrent use.
+// SilenceTracker alone decides that a member is lost, so that no node waits for its answer: every probe of the last
+// membership.SilentMemberTimeout was Unreachable. Silence towards one node, or in one protocol, is no such evidence.
+// A lost member's disk may be intact, so its chunks still need other copies. It is safe for concurrent use.
 type SilenceTracker struct {
 	mutex       sync.Mutex
 	silentSince map[ledger.NodeID]time.Time

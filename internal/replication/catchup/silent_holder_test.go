@@ -80,9 +80,11 @@ func TestSilentMemberIsAPossibleHolderUntilItIsLost(t *testing.T) {
 			acceptedLoss.AcceptedLossVersion = lastPruned
 
 			first, isFinal := rebuild.FindFirstHeldVersion(t.Context(), lastPruned)
-			require.Equal(t, test.isLost, isFinal && first > lastPruned, "the copy ends")
-			require.Equal(t, test.isAwaited, !isFinal)
-			require.Equal(t, test.isLost, rebuild.CheckVersions(t.Context(), lastPruned) == nil, "the rebuilt node is ready")
+			require.False(t, isFinal && first > lastPruned, "the copy ends without a read of the archive")
+			require.Equal(t, test.isAwaited, !isFinal, "the copy ends only after the member has answered or is lost")
+			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), lastPruned), ErrTooFewCopies, "the rebuilt node is ready")
+			first, isFinal = acceptedLoss.FindFirstHeldVersion(t.Context(), lastPruned)
+			require.Equal(t, test.isLost, isFinal && first > lastPruned, "the copy ends after the accepted loss")
 			require.Equal(t, test.isLost, replacement.CheckReplacedMember(t.Context(), f.last) == nil, "the replaced node may leave")
 			if !test.isAwaited {
 				require.Equal(t, test.isLost, acceptedLoss.CheckArchivedCopies(t.Context(), lastPruned) == nil, "the copy ends at the accepted loss")
@@ -93,4 +95,27 @@ func TestSilentMemberIsAPossibleHolderUntilItIsLost(t *testing.T) {
 			require.Equal(t, !test.isAwaited, replacement.CheckReplacedMember(t.Context(), f.last) == nil, "an intact archive replaces the member's copies")
 		})
 	}
+}
+
+func TestRemovalOfUnreachableMemberRequiresOtherCopiesOrLostDisk(t *testing.T) {
+	f := newCopyFixture(t)
+	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
+	unreachable := Client{PeerID: 4, StallTimeout: time.Minute, Get: func(context.Context, ledger.NodeID, string, http.Header) (*http.Response, error) {
+		return nil, errors.New("connection refused")
+	}}
+	archiveErr, last := ledger.ErrCorrupt, f.sealed[len(f.sealed)-1].LastVersion
+	removal := CopyCheck{
+		Members: []Holder{LocalHolder{Chunks: f.nodes[0].chunks}}, Leaving: unreachable, MayLeavingReconnect: true, RequiredCount: 1, FirstAvailableVersion: 1,
+		VerifyArchive: func(context.Context, chunkstore.VersionRange) error { return archiveErr },
+	}
+	require.ErrorIs(t, removal.CheckVersions(t.Context(), last), ErrTooFewCopies, "a possible holder of the last copy is removed")
+
+	lostDisk, acceptedLoss := removal, removal
+	lostDisk.IsLeavingDiskLost, lostDisk.RequiredCount, acceptedLoss.AcceptedLossVersion = true, 2, f.sealed[3].LastVersion
+	require.NoError(t, lostDisk.CheckVersions(t.Context(), last), "the removal of a lost disk reduces no copy count")
+	lostDisk.IsLeavingConnected = true
+	require.ErrorIs(t, lostDisk.CheckVersions(t.Context(), last), ErrTooFewCopies, "IsLeavingDiskLost applies to a connected member")
+	require.NoError(t, acceptedLoss.CheckVersions(t.Context(), last))
+	archiveErr = nil
+	require.NoError(t, removal.CheckVersions(t.Context(), last))
 }

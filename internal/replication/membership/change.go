@@ -15,7 +15,7 @@ import (
 // MaxMemberCount bounds the voters and learners of a cluster.
 const MaxMemberCount = 15
 
-// SilentMemberTimeout is how long a member must be unreachable before its copies of the old chunks count as lost.
+// SilentMemberTimeout is how long a member must be unreachable before other copies of the old chunks are verified in place of its own.
 const SilentMemberTimeout = 30 * time.Second
 
 // ErrRefused reports a change that was not made, and that no delayed copy of the request will make.
@@ -43,6 +43,9 @@ type Change struct {
 	Node           ledger.Node
 	ClusterVersion ledger.ClusterVersion
 	Principal      string
+	// IsDiskLost is the operator's statement that an unreachable Node.ID has no chunks. Only the node that
+	// receives a RemoveMember reads it, so it is not encoded.
+	IsDiskLost bool
 }
 
 // IsMadeIn reports whether current already has the member added or removed.
@@ -171,7 +174,7 @@ func HasRemainingSteps(current *ledger.Membership) bool {
 }
 
 // PlanRemainingStep returns the membership after the first such step that is safe now, or nil.
-// lostIDs have been unreachable for SilentMemberTimeout.
+// lostIDs have been unreachable for SilentMemberTimeout, and their chunks have other verified copies.
 func PlanRemainingStep(current *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID, lostIDs ...ledger.NodeID) *ledger.Membership {
 	for index, node := range current.Nodes {
 		var next *ledger.Membership

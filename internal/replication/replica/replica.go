@@ -66,7 +66,7 @@ type Options struct {
 	Network consensus.Network
 	// GetPeerBuild returns the zero Build for a peer that is not connected.
 	GetPeerBuild func(ledger.NodeID) cluster.Build
-	// IsMemberLost is catchup.SilenceTracker.IsLost. It must not block.
+	// IsMemberLost reports whether member id is lost, and its chunks have other verified copies. It must not block.
 	IsMemberLost func(id ledger.NodeID, now time.Time) bool
 	// IsCongested reports whether the data stream to a peer has a lasting queue.
 	IsCongested func(ledger.NodeID) bool

@@ -50,7 +50,11 @@ func (s *Server) handleRemoveMember(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	return s.changeMembers(e, membership.RemoveMember, ledger.Node{Member: ledger.Member{ID: id}})
+	list, failure := s.service.RemoveMember(e.call, id, e.query.isDiskLost)
+	if failure != nil {
+		return failure
+	}
+	return s.writeJSON(e, list)
 }
 
 func (s *Server) handleTransferLeadership(e *exchange) *service.Error {

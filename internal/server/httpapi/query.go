@@ -28,12 +28,14 @@ const (
 	parameterFrom        = "from"
 
 	parameterChangedAfter = "changed_after"
+	parameterDiskLost     = "disk_lost"
 )
 
 // query holds the validated query parameters of a request, or their defaults.
 type query struct {
 	timeout      time.Duration
 	waitAccepted bool
+	isDiskLost   bool
 	consistency  service.Consistency
 	hasMinID     bool
 	prefix       []byte
@@ -103,6 +105,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		q.timeout, failure = parseTimeout(value)
 	case parameterWait:
 		q.waitAccepted, failure = parseChoice(value, "committed", "accepted")
+	case parameterDiskLost:
+		q.isDiskLost, failure = parseChoice(value, "false", "true")
 	case parameterConsistency:
 		q.consistency.Session, failure = parseChoice(value, "linearizable", "session")
 	case parameterMinID:

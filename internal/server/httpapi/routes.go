@@ -59,7 +59,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handleRevokePrincipal},
 		{method: http.MethodGet, pattern: "/v1/members", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleListMembers},
 		{method: http.MethodPut, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleAddMember},
-		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleRemoveMember},
+		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: []string{parameterTimeout, parameterDiskLost}, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleRemoveMember},
 		{method: http.MethodPut, pattern: "/v1/leader", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleTransferLeadership},
 		{method: http.MethodPut, pattern: "/v1/cluster-version", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleFinalizeUpgrade},
 		{method: http.MethodGet, pattern: "/v1/rejoin", parameters: timeoutParameters, operation: service.OperationRejoin, handle: (*Server).handleRejoinPlan},

@@ -72,7 +72,8 @@ func (n *Node) getHolder(current *instance, id ledger.NodeID) catchup.Holder {
 
 // checkRemoval refuses the removal of a voter of members, unless each sealed chunk that it has would survive the loss
 // of as many disks as the other voters tolerate. It runs on the node that received the request, so under any leader.
-func (n *Node) checkRemoval(ctx context.Context, current *instance, members *ledger.Membership, removedID ledger.NodeID) (err error) {
+// Unless isDiskLost, an unreachable voter may have every chunk.
+func (n *Node) checkRemoval(ctx context.Context, current *instance, members *ledger.Membership, removedID ledger.NodeID, isDiskLost bool) (err error) {
 	var voterIDs []ledger.NodeID
 	for _, id := range members.GetVoterIDs() {
 		if id != removedID {
@@ -85,7 +86,7 @@ func (n *Node) checkRemoval(ctx context.Context, current *instance, members *led
 	ctx, cancel := context.WithTimeout(ctx, time.Until(getDeadline(ctx))/100*removalCheckPercent)
 	defer cancel()
 	check := n.newCopyCheck(current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
-	check.Leaving = n.getHolder(current, removedID)
+	check.Leaving, check.MayLeavingReconnect, check.IsLeavingDiskLost = n.getHolder(current, removedID), true, isDiskLost
 	if n.archive != nil {
 		verified := current.resumeRemoval(removedID)
 		check.VerifyArchive = n.newArchiveVerifier(current, verified)
@@ -109,6 +110,9 @@ func (n *Node) checkRemoval(ctx context.Context, current *instance, members *led
 		return fmt.Errorf("%w: it is reopening its data directory", cluster.ErrUnavailable)
 	} else if ctx.Err() != nil {
 		err = fmt.Errorf("%w; the verification did not end within the timeout, so repeat the request with a longer one", err)
+	}
+	if !isDiskLost && !check.IsLeavingConnected {
+		err = fmt.Errorf("%w; %s", err, describeUnreachableHolder(removedID))
 	}
 	return fmt.Errorf("%w: without node %d there would be %w", membership.ErrRefused, removedID, err)
 }

@@ -249,6 +249,11 @@ func (n *Node) listLedgerAlarms() (alarms []string) {
 	if version := n.getLastDeferredVersion(); version != 0 {
 		alarms = append(alarms, fmt.Sprintf("%s through version %d from its peers", cluster.IncompleteLedgerAlarm, version))
 	}
+	if current := n.instance.Load(); current != nil {
+		if result := current.lostMemberCheck.Load(); result != nil && result.alarm != "" {
+			alarms = append(alarms, result.alarm)
+		}
+	}
 	if damaged := n.listDamagedChunks(); len(damaged) > 0 {
 		alarms = append(alarms, fmt.Sprintf("%d missing or damaged parts of its ledger wait for a peer's copy; the first is %s", len(damaged), damaged[0].FileName))
 	}

@@ -47,6 +47,7 @@ type instance struct {
 	hasConfirmedCopies atomic.Bool
 	peerSilences       catchup.SilenceTracker
 	interruptedRemoval atomic.Pointer[interruptedRemoval]
+	lostMemberCheck    atomic.Pointer[lostMemberCheck]
 
 	// lifetime is held for reading by every use of the replica outside the loop.
 	lifetime sync.RWMutex
@@ -112,7 +113,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
 	options.Scheduler, options.Timer = current.runner, n.recordStep
-	options.IsMemberLost, options.Clock = current.peerSilences.IsLost, n.ledgerClock
+	options.IsMemberLost, options.Clock = current.isLostAndRemovable, n.ledgerClock
 	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {
 		current.runner.Stop()

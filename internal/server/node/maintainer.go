@@ -65,6 +65,7 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 		maintenance.compareStates, maintenance.confirmCopiedStore, maintenance.acceptCopyIfNobodyServes, maintenance.leadIfNobodyCan, maintenance.pollClocksOfFirstRelease,
 		maintenance.checkKnownMemberships, maintenance.copyDeferredChunks, maintenance.maintainScanStates,
 		maintenance.confirmDeferredCopies, maintenance.reportMissingChunks, maintenance.limitRetainedFiles, maintenance.probeHolders,
+		maintenance.checkLostMembers,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

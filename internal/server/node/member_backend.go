@@ -71,7 +71,7 @@ func (b memberBackend) checkChange(ctx context.Context, change membership.Change
 		return 0, err
 	}
 	status := current.getStatus()
-	if err = b.checkRemoval(ctx, current, status.Membership, change.Node.ID); err != nil && status.IsChanging {
+	if err = b.checkRemoval(ctx, current, status.Membership, change.Node.ID, change.IsDiskLost); err != nil && status.IsChanging {
 		// The change in progress may be an earlier attempt of this one, so a refusal is not final.
 		err = fmt.Errorf("%w: the members are changing", cluster.ErrUnavailable)
 	}

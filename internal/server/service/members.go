@@ -56,6 +56,11 @@ func (s *Service) ChangeMembers(call *Call, kind membership.ChangeKind, node led
 	return s.submitChange(call, membership.Change{Kind: kind, Node: node})
 }
 
+// RemoveMember returns the members once member id is removed. isDiskLost sets membership.Change.IsDiskLost.
+func (s *Service) RemoveMember(call *Call, id ledger.NodeID, isDiskLost bool) (MemberList, *Error) {
+	return s.submitChange(call, membership.Change{Kind: membership.RemoveMember, Node: ledger.Node{Member: ledger.Member{ID: id}}, IsDiskLost: isDiskLost})
+}
+
 // FinalizeUpgrade returns the members once the cluster version is target.
 func (s *Service) FinalizeUpgrade(call *Call, target ledger.ClusterVersion) (MemberList, *Error) {
 	if target == 0 {

@@ -24,6 +24,13 @@ func init() {
 		replaceText("replication/catchup/silence.go", "series.result == Unreachable && ", ""))
 	register("lose-a-member-by-survey-silence", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost", "the copy ends",
 		replaceText("replication/catchup/copy_check.go", "!silences.IsLost(peerID, now)", "silence < membership.SilentMemberTimeout"))
+	register("omit-the-chunks-of-an-unreachable-member", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost/lost", "without a read of the archive",
+		replaceText("replication/catchup/copy_check.go", "m.isUnreachable = m.isSilent()", "m.isUnreachable = false"))
+	register("remove-an-unreachable-holder", catchup, "TestRemovalOfUnreachableMemberRequiresOtherCopiesOrLostDisk", "a possible holder of the last copy is removed",
+		replaceText("replication/catchup/copy_check.go", "if c.MayLeavingReconnect {", "if false {"))
+	register("replace-an-unreachable-holder", processes, "TestUnreachableHolderStaysUntilItReconnectsOrItsDiskIsLost/reconnects", "the holder of the last copy is removed",
+		replaceText("server/node/instance.go", "current.isLostAndRemovable,", "current.peerSilences.IsLost,"),
+		replaceText("server/node/lost_member_check.go", "m.getHolder(m.current, lostID), true", "m.getHolder(m.current, lostID), false"))
 	register("lose-a-member-without-a-majority", "./internal/server/node", "TestProbeFindsAnyPathToAMember/minority", "reachability of node 3",
 		replaceText("server/node/peer_connection.go", "answerCount < cluster.GetMajority(voterCount)", "answerCount < 0"))
 	register("ignore-a-detached-chunk-of-a-peer", catchup, "TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks", "versions read from the archive",
