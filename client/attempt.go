@@ -203,6 +203,9 @@ type failureBody struct {
 // unknownAdditionPattern matches the answer of release 0.1.0 to an addition.
 var unknownAdditionPattern = regexp.MustCompile(`^writes\[[0-9]+\]: unknown field "add"`)
 
+// envelopeErrorPattern matches a rejection of the request line or the headers, which a proxy can alter in one attempt only.
+var envelopeErrorPattern = regexp.MustCompile(`^(the request (line|target)|headers?|trailer|((unknown|duplicate) )?query parameters?) `)
+
 // convertToError keeps OutcomeRefused only for a verdict that every attempt of the request would get.
 func (b *failureBody) convertToError() *Error {
 	var failure *Error
@@ -217,9 +220,13 @@ func (b *failureBody) convertToError() *Error {
 		failure.Outcome = OutcomeNotSubmitted
 		return failure
 	}
+	outcome := b.Outcome
+	if outcome == OutcomeRefused && envelopeErrorPattern.MatchString(b.Error.Message) {
+		outcome = OutcomeNotSubmitted
+	}
 	return &Error{
 		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex,
-		Outcome: b.Outcome, ReadAt: b.ReadAt,
+		Outcome: outcome, ReadAt: b.ReadAt,
 	}
 }
 

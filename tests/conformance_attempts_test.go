@@ -166,6 +166,33 @@ func TestConformanceOfARequestThatIsTruncatedInTransit(t *testing.T) {
 	})
 }
 
+func TestConformanceOfARetryWithRejectedHeaders(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		for _, test := range []struct{ code, message, expectedOutcome string }{
+			{"too_large", "the request line and headers exceed the limit of 8192 bytes", "unknown"},
+			{"invalid_request", "the request target contains #", "unknown"},
+			{"invalid_request", "header Content-Encoding is gzip", "unknown"},
+			{"invalid_request", "headers Content-Length and Transfer-Encoding are both present", "unknown"},
+			{"invalid_request", "trailer If-Match: must be sent as a header", "unknown"},
+			{"invalid_request", "duplicate query parameter timeout", "unknown"},
+			{"invalid_request", "unknown query parameter trace", "unknown"},
+			{"invalid_request", "query parameter timeout: is 0", "unknown"},
+			{"too_large", "writes: the limit is 1000 conditions plus writes", "refused"},
+		} {
+			var writeCount atomic.Int64
+			endpoint := startMockLedger(t, mockLedgerID, func(writer http.ResponseWriter, _ *http.Request) {
+				if writeCount.Add(1) == 1 {
+					panic(http.ErrAbortHandler)
+				}
+				http.Error(writer, fmt.Sprintf(`{"error":{"code":%q,"message":%q},"outcome":"refused"}`, test.code, test.message), http.StatusBadRequest)
+			})
+			d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{endpoint}})
+			_, completion := d.tryCommand(newCommit(newPutEntry("key", nil)))
+			require.Equal(t, []string{test.code, test.expectedOutcome}, []string{completion.Code, completion.Outcome}, "code and outcome after: %s", test.message)
+		}
+	})
+}
+
 func TestConformanceOfAnUpdateWithAnUnknownOutcome(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		bodies := make(chan string, 100)
