@@ -158,6 +158,9 @@ func (c *connection) writeRequest(r *request) error {
 	} else if r.matching.claimsIDs {
 		message = append(message, "\r\n"+headerMatchPrincipals+": claimed"...)
 	}
+	if r.matching.batchTag != "" {
+		message = append(append(message, "\r\n"+headerBatchTag+": "...), r.matching.batchTag...)
+	}
 	if r.matching.soughtNumber != 0 {
 		message = strconv.AppendUint(append(message, "\r\n"+headerFindRequest+": "...), r.matching.soughtNumber, 10)
 	}

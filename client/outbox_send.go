@@ -77,7 +77,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
-	matching := requestMatching{principalName: batch.Principal, taggedPrefix: "*", claimsIDs: true, includesPrincipals: o.needsPrincipalSearch(&records[0])}
+	matching := requestMatching{principalName: batch.Principal, taggedPrefix: "*", claimsIDs: true, batchTag: batch.LedgerTag, includesPrincipals: o.needsPrincipalSearch(&records[0])}
 	commitRange := func(first, end int, ledgerTag string) ([]OutboxResult, error) {
 		transactions := make([]Transaction, end-first)
 		for index := range transactions {

@@ -14,6 +14,7 @@ const (
 	headerPrincipal       = "Ledger-Principal"
 	headerMatchTags       = "Ledger-Match-Tags"
 	headerMatchPrincipals = "Ledger-Match-Principals"
+	headerBatchTag        = "Ledger-Batch-Tag"
 	headerFindRequest     = "Ledger-Find-Request"
 	headerAuthenticates   = "Ledger-Authenticates"
 	// anyPrincipal as headerPrincipal lets a relaying node answer whoamiPath.
@@ -42,6 +43,8 @@ type requestMatching struct {
 	includesPrincipals bool
 	// claimsIDs makes it a conflict if another principal has claimed its ID. includesPrincipals implies it.
 	claimsIDs bool
+	// batchTag, unless empty, is the ledger tag of the outbox's batch record.
+	batchTag string
 	// soughtNumber, unless zero, asks whoamiPath whether that request of the client taggedPrefix has executed.
 	soughtNumber uint64
 }

@@ -14,6 +14,7 @@ info:
 
     With the header `Ledger-Principal`, a credential of any other principal gets 401. The headers `Ledger-Match-Tags` and
     `Ledger-Match-Principals` of a write widen the search for its earlier attempts, as api.md describes.
+    An outbox adds `Ledger-Batch-Tag`.
 
     Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
     request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
@@ -1191,7 +1192,7 @@ components:
           enum: [refused, not_submitted, unknown]
           description: |
             Present on writes, and on requests too malformed to classify.
-            - `refused` (`condition_failed`, `invalid_request`, `too_large`): final; the request never commits.
+            - `refused` (`condition_failed`, `invalid_request`, `too_large`): final; the request never commits. An error about the request line or the headers judges only this attempt, which a proxy may have altered.
             - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `ledger_restored`, `internal`): it may have committed, or may yet.
             - `not_submitted` (every other code): this attempt entered no log, but an earlier attempt may have.
         read_at: {$ref: "#/components/schemas/TransactionID"}

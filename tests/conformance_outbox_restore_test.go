@@ -1,8 +1,10 @@
 package tests
 
 import (
+	"bytes"
 	"context"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -108,5 +110,65 @@ func TestConformanceOfOutboxOrderAfterARestoreByRelease010(t *testing.T) {
 		d.openOutbox(directory)
 		require.Len(t, d.runCommand(flushCommand), 2)
 		require.Equal(t, "truck", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "holder"})[0].Value))
+	})
+}
+
+// The entry has the tag of a ledger that is no ancestor of the last one.
+func TestConformanceOfOutboxEntryFromADiscardedLedger(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		startTerminal := func(cluster *localcluster.Cluster) *driverProcess {
+			return startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
+		}
+		first, directory := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), t.TempDir()
+		startTerminal(first).putValue("count", []byte("0"))
+		d := startTerminal(restoreWholeCluster(ctx, t, first))
+		d.putValue("count", []byte("0")) // The response has the ledger ID.
+		d.openOutbox(directory)
+		d.appendEntries(formatEntry(`{"writes":[{"key":"count","add":1}]}`))
+		d.killProcess()
+		image, second := readOutboxLog(t, directory), restoreWholeCluster(ctx, t, first)
+		d = startTerminal(second).restoreOutbox(directory, image)
+		expected := d.runCommand(flushCommand)
+		d.killProcess()
+
+		d = startTerminal(restoreWholeCluster(ctx, t, second, "--keep-client-ids")).restoreOutbox(directory, image)
+		require.Equal(t, expected, d.runCommand(flushCommand), "result under the tag of a discarded ledger")
+	})
+}
+
+func TestConformanceOfOutboxImageAfterLedgerRestored(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		parent, directory := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), t.TempDir()
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
+		increment := formatEntry(`{"writes":[{"key":"count","add":1}]}`)
+		d.putValue("count", []byte("0"))
+		configuration := conformance.Configuration{Endpoints: restoreWholeCluster(ctx, t, parent).GetEndpoints()}
+		d.openOutbox(directory)
+		d.appendEntries(increment, increment)
+		image := readOutboxLog(t, directory)
+		d.runCommand(flushCommand)
+		d.killProcess()
+		original, _, _ := bytes.Cut(readOutboxLog(t, directory)[len(image):], []byte("\n"))
+		require.Contains(t, string(original), `"batch"`)
+		original = slices.Concat(image, original, []byte("\n"))
+
+		for range 2 {
+			d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, original)
+			expected := []conformance.Message{{Sequence: 1, Code: "ledger_restored", Outcome: "unknown"}, {Sequence: 2, Code: "ledger_restored", Outcome: "unknown"}}
+			require.Equal(t, expected, d.runCommand(flushCommand))
+			d.killProcess()
+
+			d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, image)
+			for sequence := range uint64(2) {
+				_, completion := d.tryCommand(flushCommand)
+				require.Equal(t, "outbox_copied", completion.Code, "result of an image without the batch record")
+				d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: sequence + 1})
+			}
+			d.killProcess()
+		}
+		d = startDriver(ctx, t, program, configuration)
+		d.openOutbox(directory)
+		d.appendEntries(increment)
+		require.Equal(t, map[string]int64{"count": 1}, d.runCommand(flushCommand)[0].Sums)
 	})
 }

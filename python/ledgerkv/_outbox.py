@@ -244,19 +244,19 @@ class Outbox:
         first_tag = get_first_tag(entries[0])
         entries = list(itertools.takewhile(lambda entry: "transaction" in entry and entry["sequence"] <= batch["last_sequence"] and get_first_tag(entry) == first_tag, entries))
         if first_tag == batch["ledger_tag"]:
-            yield from self._commit_entries(entries, first_tag, deadline)
+            yield from self._commit_entries(entries, first_tag, batch["ledger_tag"], deadline)
             return
         # Each entry goes alone, since a later one might execute under the first tag, and overtake it.
         for entry in entries:
             deadline = time.monotonic() + self._client._timeout
-            [result] = self._commit_entries([entry], first_tag, deadline)
+            [result] = self._commit_entries([entry], first_tag, batch["ledger_tag"], deadline)
             if result.failure and result.failure.code == "ledger_restored":
-                [result] = self._commit_entries([entry], batch["ledger_tag"], deadline)
+                [result] = self._commit_entries([entry], batch["ledger_tag"], batch["ledger_tag"], deadline)
             yield result
 
-    def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, deadline: float) -> Iterator[OutboxResult]:
+    def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, batch_tag: str, deadline: float) -> Iterator[OutboxResult]:
         writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
-        header_lines = format_principal_header(self._principal if self._transport.may_have_credential else None) + "Ledger-Match-Tags: *\r\n"
+        header_lines = format_principal_header(self._principal if self._transport.may_have_credential else None) + f"Ledger-Match-Tags: *\r\nLedger-Batch-Tag: {batch_tag}\r\n"
         # An image of the directory may have sent an entry as another principal, without a claim. The search is too slow for every handoff.
         if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
             header_lines += "Ledger-Match-Principals: retained\r\n"

@@ -10,6 +10,8 @@ const (
 	headerMatchTags = "Ledger-Match-Tags"
 	// headerMatchPrincipals refuses a request ID that another principal has "claimed" or, with "retained", has otherwise used.
 	headerMatchPrincipals = "Ledger-Match-Principals"
+	// headerBatchTag is the ledger tag of an outbox's batch record.
+	headerBatchTag = "Ledger-Batch-Tag"
 	// headerFindRequest asks /v1/whoami whether that request number of the client in headerMatchTags has executed.
 	headerFindRequest = "Ledger-Find-Request"
 	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami, without read_at.
@@ -30,6 +32,9 @@ func (e *exchange) applyRequestScope(policy *service.Service) *service.Error {
 		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected retained or claimed", headerMatchPrincipals, outcomes)
 	}
 	e.call.Matching = service.RequestMatching{IncludesTags: len(prefix) > 0, IncludesPrincipals: outcomes == "retained", ClaimsIDs: outcomes != ""}
+	if outcomes != "" {
+		e.call.Matching.BatchTag = string(header.PeekCanonical([]byte(headerBatchTag)))
+	}
 	if string(prefix) != "*" {
 		e.call.Matching.ClientPrefix = string(prefix)
 	}

@@ -8,22 +8,37 @@ import (
 const (
 	// claimPrincipal is no valid name, so no caller shares its request IDs.
 	claimPrincipal = "(claim)"
+	// retiredClaimSuffix follows the principal's name in the claim of an entry whose batch precedes the restore.
+	retiredClaimSuffix = "(retired)"
 	// claimGranted is the result of the first claim of an ID, and of each repetition by the same principal.
 	claimGranted = transaction.ConditionFailed
 )
 
 // newClaim returns a request that can only be refused, and so leaves no record. All principals share its ID, and its content
 // names one of them. The request table therefore grants the ID to the first, and answers any other with RequestConflict.
-func (s *Service) newClaim(request *transaction.Request) transaction.Request {
+func (s *Service) newClaim(matching RequestMatching, request *transaction.Request) transaction.Request {
 	principal, key := claimPrincipal, append([]byte(claimPrincipal), request.Principal...)
 	if s.isRestored() {
 		principal += ledger.GetClientTag(s.genesis.LedgerID)
 	}
+	// This sender will report ledger_restored, so its claim must conflict with that of a copy which would execute the entry.
+	if matching.BatchTag != "" && !s.acceptsClient(request.Principal, []byte(matching.BatchTag)) {
+		key = append(key, retiredClaimSuffix...)
+	}
 	return transaction.Request{
-		Principal: []byte(principal), ClientID: s.removeClientTag(request.ClientID), Number: request.Number,
+		Principal: []byte(principal), ClientID: s.removeClientTag(request), Number: request.Number,
 		Conditions: []transaction.Condition{{Kind: transaction.KeyExists, Key: key}, {Kind: transaction.KeyAbsent, Key: key}},
 		Writes:     []transaction.Write{{Key: key}},
 	}
+}
+
+func (s *Service) acceptsClient(principal, clientID []byte) bool {
+	return !s.isRestored() || s.genesis.AcceptsClient(principal, clientID)
+}
+
+// usesClaims reports whether two copies of an outbox can differ in their principals, or in whether the ledger accepts their tags.
+func (s *Service) usesClaims(matching RequestMatching) bool {
+	return s.principals != nil || matching.BatchTag != "" && !s.acceptsClient(nil, nil)
 }
 
 // claimRequests returns a result for each request. One that is not from an outbox needs no claim.
@@ -31,7 +46,7 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 	var claims []transaction.Request
 	for index := range requests {
 		if hasOutboxID(&requests[index]) {
-			claims = append(claims, s.newClaim(&requests[index]))
+			claims = append(claims, s.newClaim(call.Matching, &requests[index]))
 		}
 	}
 	results, codes := make([]transaction.Result, len(claims)), make([]transaction.ResultCode, len(requests))
@@ -51,12 +66,12 @@ func (s *Service) countPermittedRequests(call *Call, requests []transaction.Requ
 	count, err := s.matchRequests(call, requests, nil)
 	if err != nil {
 		return 0, transaction.Unavailable
-	} else if s.principals == nil || !needsClaims(call.Matching, requests) {
+	} else if !s.usesClaims(call.Matching) || !needsClaims(call.Matching, requests) {
 		return count, transaction.RequestConflict
 	}
 	// For the same reason, a first request that has a claim learns its holder before the others are claimed.
 	if count > 1 && hasOutboxID(&requests[0]) {
-		claim := s.newClaim(&requests[0])
+		claim := s.newClaim(call.Matching, &requests[0])
 		call.detachTask()
 		if states, err := s.ledger.GetRequestStates(call, []RequestKey{{claim.Principal, claim.ClientID, claim.Number}}); err != nil {
 			return 0, transaction.Unavailable

@@ -22,6 +22,8 @@ type RequestMatching struct {
 	IncludesPrincipals bool
 	// ClaimsIDs reserves an outbox's request ID for its principal before the request is submitted.
 	ClaimsIDs bool
+	// BatchTag, unless empty, is the last tag under which the outbox will try the request.
+	BatchTag string
 }
 
 // minOutboxRequestNumber is below the time-based number of every outbox entry.
@@ -29,6 +31,9 @@ const minOutboxRequestNumber = 1 << 32
 
 // outboxClientIDPattern matches a client ID that ends in a client index and an optional tag.
 var outboxClientIDPattern = regexp.MustCompile(`\.[0-9]{1,2}(@[^.@]+)?$`)
+
+// clientTagSuffixPattern matches the tag of any ledger at the end of a client ID.
+var clientTagSuffixPattern = regexp.MustCompile(`@[0-9a-f]{8}$`)
 
 // hasOutboxID reports whether the ID of request has an outbox's form, which is random. Any other ID may
 // depend on data, as an import's hash does, so its use by one principal is never disclosed to another.
@@ -74,7 +79,7 @@ func (s *Service) listClientIDs(matching RequestMatching, request *transaction.R
 	if !matching.IncludesTags || !s.isRestored() || !bytes.HasPrefix(request.ClientID, []byte(matching.ClientPrefix)) {
 		return clientIDs
 	}
-	untagged := s.removeClientTag(request.ClientID)
+	untagged := s.removeClientTag(request)
 	for _, tag := range s.clientTags {
 		if clientID := slices.Concat(untagged, []byte(tag)); !bytes.Equal(clientID, request.ClientID) {
 			clientIDs = append(clientIDs, clientID)
@@ -83,7 +88,12 @@ func (s *Service) listClientIDs(matching RequestMatching, request *transaction.R
 	return clientIDs
 }
 
-func (s *Service) removeClientTag(clientID []byte) []byte {
+// removeClientTag returns the client ID of request without its tag. That of an outbox entry may belong to a ledger that is no ancestor.
+func (s *Service) removeClientTag(request *transaction.Request) []byte {
+	clientID := request.ClientID
+	if hasOutboxID(request) {
+		return clientTagSuffixPattern.ReplaceAll(clientID, nil)
+	}
 	for _, tag := range s.clientTags[1:] {
 		if prefix, hasTag := bytes.CutSuffix(clientID, []byte(tag)); hasTag {
 			return prefix
@@ -129,7 +139,7 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request, clai
 			requests[index].ClientID = keys[startIndex+match].ClientID
 		} else if claims != nil && claims[index] == transaction.RequestConflict {
 			return index, nil
-		} else if checksPrincipals && hasOutboxID(&requests[index]) && (claims == nil || claims[index] != claimGranted) {
+		} else if checksPrincipals && s.principals != nil && hasOutboxID(&requests[index]) && (claims == nil || claims[index] != claimGranted) {
 			// Each request needs its own search, since the other sender may have abandoned the earlier ones.
 			if isUsed, err := s.isUsedByAnotherPrincipal(call, &requests[index], claims != nil); isUsed || err != nil {
 				return index, err

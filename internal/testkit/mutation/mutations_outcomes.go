@@ -35,6 +35,12 @@ func init() {
 		"internal/server/service/request_matching.go", "return len(requests) > 0", "return false")
 	register("expired-claim-stops-earlier-outbox", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of an unsent entry",
 		"internal/server/service/request_claim.go", "&& !call.Matching.ClaimsIDs", "&& false")
+	register("rejected-header-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
+		"client/attempt.go", "outcome == OutcomeRefused && envelopeErrorPattern", "false && envelopeErrorPattern")
+	register("discarded-ledger-tag-is-kept", "./tests", "TestConformanceOfOutboxEntryFromADiscardedLedger", "tag of a discarded ledger",
+		"internal/server/service/request_matching.go", "if hasOutboxID(request) {", "if false {")
+	register("retired-entry-has-ordinary-claim", "./tests", "TestConformanceOfOutboxImageAfterLedgerRestored", "image without the batch record",
+		"internal/server/service/request_claim.go", "key = append(key, retiredClaimSuffix...)", "")
 	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
 	register("stream-continues-after-copied-entry", "./tests", "TestConformanceOfTheOrderAfterACopiedEntry", "execution order of the entries",
