@@ -153,7 +153,7 @@ func (l *Log) dropDamagedPrefix(damage *entryError, appliedEnd cluster.LogIndex)
 
 // canDropUnreadableSegment blocks for up to UnreadableTimeout and a call of VerifyStore. A read error may be transient,
 // and the store may have damage that no read has found, in which case the segment is a lagging peer's only source.
-// content is nil unless a read of the segment succeeds.
+// A read that returns ErrCorrupt counts as failed. content is nil unless a read of the segment succeeds.
 func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.LogIndex) (canDrop bool, content []byte) {
 	if iofault.Classify(damage) != iofault.Unreadable || l.options.IsDurableInStore == nil || !l.options.IsDurableInStore(lastIndex) {
 		return false, content
@@ -166,7 +166,7 @@ func (l *Log) canDropUnreadableSegment(damage *entryError, lastIndex cluster.Log
 	isUnreadable := func() bool {
 		var err error
 		content, err = l.readVerifiedSegment(damage.segment)
-		return err != nil && !errors.Is(err, ErrCorrupt) && iofault.Classify(err) == iofault.Unreadable
+		return errors.Is(err, ErrCorrupt) || err != nil && iofault.Classify(err) == iofault.Unreadable
 	}
 	for deadline := time.Now().Add(l.options.UnreadableTimeout); time.Now().Before(deadline); time.Sleep(unreadablePollInterval) {
 		if !isUnreadable() {

@@ -184,3 +184,22 @@ func TestInterruptedDropKeepsTheLog(t *testing.T) {
 		require.Equal(t, intact.entries[len(intact.entries)-len(actual.entries):], actual.entries)
 	}
 }
+
+func TestCorruptSegmentIsDroppedAfterOneReadError(t *testing.T) {
+	for name, readSegments := range summarizedSegmentReaders {
+		for _, verifyErr := range []error{nil, errors.New("invalid checksum")} {
+			fs, _ := newRetainedLog(t)
+			readCount := 0
+			log := openLogWithFaults(t, fs, func() bool { readCount++; return readCount == 1 }, 0, func() error { return verifyErr })
+			file, err := fs.OpenReadWrite(log.getSegmentPath(2), writeCategory)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("corrupt"), groupHeaderBytes+100)
+			require.NoError(t, errors.Join(err, file.Close()))
+
+			err = readSegments(log)
+			require.Equal(t, verifyErr == nil, log.index.start.Index == 5, "drop of the segment by reader=%s with verifyErr=%v", name, verifyErr)
+			require.Equal(t, verifyErr == nil, err == nil, "reader=%s returns %v", name, err)
+			require.NoError(t, log.Close())
+		}
+	}
+}

@@ -26,6 +26,8 @@ func init() {
 			replaceText("storage/wal/summary.go", " && l.options.IsDurableInStore(lastIndex)", "")),
 		newElectionUnitMutation("elections/transient-read-error-drops-segment", walPackage, "TestTransientReadErrorKeepsTheSegment", "the segment is dropped",
 			replaceText("storage/wal/summary.go", "Add(l.options.UnreadableTimeout)", "Add(0)")),
+		newElectionUnitMutation("elections/corrupt-poll-cancels-drop", walPackage, "TestCorruptSegmentIsDroppedAfterOneReadError", "drop of the segment",
+			replaceText("storage/wal/summary.go", "errors.Is(err, ErrCorrupt) || err != nil", "err != nil")),
 		newElectionUnitMutation("elections/repeated-segment-read-is-discarded", walPackage, "TestIntermittentlyUnreadableSegmentSuppliesEveryEntry", "the read of the backlog fails",
 			replaceText("storage/wal/read.go", "else if content != nil {", "else if false {")),
 		newElectionUnitMutation("elections/segment-is-dropped-beside-unverified-store", walPackage, "TestUnreadableSegmentIsKeptIfTheStoreFailsVerification", "the segment is dropped",
