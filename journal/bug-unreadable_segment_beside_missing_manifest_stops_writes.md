@@ -8,7 +8,7 @@ Case: `unreadable_segment_beside_missing_manifest_stops_writes`. Found by a mode
 
 **Fix.** A peer that copies the store derives its own manifests. The verification before the drop, `Store.VerifyCopiedFiles`, therefore skips a manifest that it cannot read or parse. It checks every base, delta and table as before.
 
-**Rejected.** Deriving the manifests before the verification would overwrite one that contradicts its delta, before a peer has confirmed that delta. Such a manifest still keeps the segment, and so does any damaged base or delta.
+**Rejected.** Deriving the manifests before the verification would overwrite one that contradicts its delta, before a peer has confirmed that delta. Such a manifest still keeps the segment unless [only one byte differs](bug-unreadable_segment_beside_altered_manifest_stops_writes.md), and so does any damaged base or delta.
 
 **Tests.** The case, and `store/TestVerificationOfCopiedFilesNeedsNoManifest`. Mutations: `local-fault/copy-needs-manifest` and `local-fault/copy-ignores-contradicting-manifest`.
 

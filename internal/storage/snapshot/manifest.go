@@ -47,16 +47,46 @@ func ParseManifest(content []byte) (Manifest, error) {
 	return manifest, nil
 }
 
-// ReadManifest reads the manifest of version.
-func (d *Directory) ReadManifest(version ledger.Version) (Manifest, error) {
+func (d *Directory) readManifestBytes(version ledger.Version) ([]byte, error) {
 	path := d.GetPath(FormatManifestName(version))
 	file, err := d.fs.Open(path)
 	if err != nil {
-		return Manifest{}, fmt.Errorf("open manifest of version %d: %w", version, err)
+		return nil, fmt.Errorf("open manifest of version %d: %w", version, err)
 	}
 	content, err := io.ReadAll(io.LimitReader(file, maxManifestBytes+1))
 	if err = errors.Join(err, file.Close()); err != nil {
-		return Manifest{}, fmt.Errorf("read %s: %w", path, err)
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return content, nil
+}
+
+// HasOneAlteredByte reports whether the manifest file of expected's version differs from the encoding of expected in exactly one byte.
+func (d *Directory) HasOneAlteredByte(expected Manifest) bool {
+	content, readErr := d.readManifestBytes(expected.TransactionID.Version)
+	encoded, encodeErr := encodeManifest(expected)
+	if readErr != nil || encodeErr != nil || len(content) != len(encoded) {
+		return false
+	}
+	alteredCount := 0
+	for index := range content {
+		if content[index] != encoded[index] {
+			alteredCount++
+		}
+	}
+	return alteredCount == 1
+}
+
+func encodeManifest(manifest Manifest) ([]byte, error) {
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	return append(content, '\n'), err
+}
+
+// ReadManifest reads the manifest of version.
+func (d *Directory) ReadManifest(version ledger.Version) (Manifest, error) {
+	path := d.GetPath(FormatManifestName(version))
+	content, err := d.readManifestBytes(version)
+	if err != nil {
+		return Manifest{}, err
 	}
 	manifest, err := ParseManifest(content)
 	if err != nil {
@@ -70,7 +100,7 @@ func (d *Directory) ReadManifest(version ledger.Version) (Manifest, error) {
 
 // WriteManifest creates or replaces a manifest. It is durable after Sync.
 func (d *Directory) WriteManifest(manifest Manifest) error {
-	content, err := json.MarshalIndent(manifest, "", "  ")
+	content, err := encodeManifest(manifest)
 	if err != nil {
 		return fmt.Errorf("encode manifest %s: %w", manifest.TransactionID, err)
 	}
@@ -79,7 +109,7 @@ func (d *Directory) WriteManifest(manifest Manifest) error {
 		if err != nil {
 			return err
 		}
-		if _, err = file.Write(append(content, '\n')); err == nil {
+		if _, err = file.Write(content); err == nil {
 			err = file.Sync()
 		}
 		return errors.Join(err, file.Close())

@@ -23,7 +23,7 @@ func (s *Store) VerifySnapshotFiles(throttle pacing.Throttle) error {
 }
 
 // VerifyCopiedFiles is VerifySnapshotFiles for a peer's copy of the store. The peer derives
-// its own manifests, so one that cannot be read is no failure, unlike one that contradicts the state.
+// its own manifests, so one that cannot be read or has one altered byte is no failure, unlike one that describes another state.
 func (s *Store) VerifyCopiedFiles(throttle pacing.Throttle) error {
 	return s.verifyFiles(FileCursor{}, throttle, func(FileCursor) {}, s.compareReadableManifest)
 }
@@ -131,7 +131,11 @@ func (s *Store) verifyManifest(point metadata) error {
 	return engine.ClassifyParseError(err)
 }
 
+// compareReadableManifest attributes one altered byte to the manifest, which has no checksum, unlike the file that point is from.
 func (s *Store) compareReadableManifest(point metadata) error {
+	if s.snapshots.HasOneAlteredByte(point.buildManifest(s.options.Genesis.LedgerID)) {
+		return nil
+	}
 	if manifest, err := s.snapshots.ReadManifest(point.LastID.Version); err == nil {
 		return compareManifest(manifest, point, s.options.Genesis)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -21,11 +22,20 @@ func TestVerificationOfCopiedFilesNeedsNoManifest(t *testing.T) {
 	manifest, err := store.snapshots.ReadManifest(version)
 	require.NoError(t, err)
 
-	manifest.KeyCount++
+	path := store.snapshots.GetPath(snapshot.FormatManifestName(version))
+	intact := readFile(t, vfs.Default, path)
+	for _, prefix := range []string{`"key_co`, `"tree_root": "`, `"state_digest": "`} {
+		altered := bytes.Clone(intact)
+		altered[bytes.Index(intact, []byte(prefix))+len(prefix)] ^= 1
+		require.NoError(t, os.WriteFile(path, altered, 0o600))
+		require.NoError(t, store.VerifyCopiedFiles(nil), "one altered byte after %s", prefix)
+		require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
+	}
+
+	manifest.StateDigest = "xx" + manifest.StateDigest[2:]
 	require.NoError(t, store.snapshots.WriteManifest(manifest))
 	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a manifest that contradicts the state")
 
-	path := store.snapshots.GetPath(snapshot.FormatManifestName(version))
 	require.NoError(t, os.Truncate(path, 10))
 	require.NoError(t, store.VerifyCopiedFiles(nil), "a truncated manifest")
 	require.NoError(t, os.Remove(path))

@@ -30,6 +30,8 @@ func init() {
 			replaceText("storage/store/verify_snapshots.go", "return s.verifyLiveTables(names, cursor, throttle, recordCursor)", "return nil")),
 		newMutation("copy-ignores-contradicting-manifest", "./internal/storage/store", "TestVerificationOfCopiedFilesNeedsNoManifest", "a manifest that contradicts the state",
 			replaceText("storage/store/verify_snapshots.go", "return compareManifest(manifest, point, s.options.Genesis)", "_ = manifest")),
+		newMutation("copy-needs-unaltered-manifest", "./internal/storage/store", "TestVerificationOfCopiedFilesNeedsNoManifest", "one altered byte",
+			replaceText("storage/snapshot/manifest.go", "alteredCount == 1", "alteredCount < 0")),
 		newMutation("copy-needs-manifest", "./internal/storage/store", "TestVerificationOfCopiedFilesNeedsNoManifest", "a truncated manifest",
 			replaceText("storage/store/verify_snapshots.go", "{}, s.compareReadableManifest)", "{}, s.verifyManifest)")),
 		newMutation("any-digest-offset-accepted", "./internal/storage/store", "TestAcceptedDigestOffsetCoversLaterRecordsAndNoOtherMismatch", "Expected error with",
