@@ -51,6 +51,10 @@ type Options struct {
 	// ShortLivedKeysEnd bounds the keys that are few, and soon deleted. Steps merge them directly into
 	// the bottom run, so that a scan of them passes no deleted rows beyond those of the first tier.
 	ShortLivedKeysEnd []byte
+	// DecodeSequence, unless nil, returns a number from a value of SequenceKey that no later write of that key lowers.
+	// Open uses it to check the order of the tables if the manifest has no hash of them.
+	DecodeSequence func(value []byte) (sequence uint64, isValid bool)
+	SequenceKey    []byte
 	// CreatesPebble makes a new directory a Pebble database, which release 0.1.0 can open.
 	CreatesPebble bool
 	// Deterministic runs all work in the calling goroutine, without pacing.
@@ -100,6 +104,9 @@ func Open(options Options, directory string) (*Engine, error) {
 	e := newEngine(options, directory)
 	e.mutex.Lock()
 	err := e.recoverDirectory()
+	if err == nil {
+		err = e.verifyUnhashedTables(&e.current.Load().layout)
+	}
 	e.mutex.Unlock()
 	if err = cmp.Or(e.GetWriteFailure(), err); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", directory, errors.Join(e.CheckError(ClassifyParseError(err)), e.Close()))

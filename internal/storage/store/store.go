@@ -94,7 +94,14 @@ func (o Options) getEngineOptions() engine.Options {
 	return engine.Options{
 		FS: o.DatabaseFS, UnpacedFS: o.UnpacedFS, MemoryBytes: o.CacheBytes, Shape: o.Shape, Deterministic: o.Deterministic, Logger: o.Logger,
 		Governor: o.Governor, CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
+		SequenceKey: keyspaceMetadata.encodeKey(nil), DecodeSequence: o.decodeLogIndex,
 	}
+}
+
+// decodeLogIndex implements engine.Options.DecodeSequence for the metadata row.
+func (o Options) decodeLogIndex(value []byte) (index uint64, isValid bool) {
+	point, err := decodeMetadata(value, o.Genesis.LedgerID)
+	return uint64(point.Log.Index), err == nil
 }
 
 func (o Options) getPath(name string) string {
