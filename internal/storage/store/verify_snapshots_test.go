@@ -24,14 +24,6 @@ func TestVerificationOfCopiedFilesNeedsNoManifest(t *testing.T) {
 
 	path := store.snapshots.GetPath(snapshot.FormatManifestName(version))
 	intact := readFile(t, vfs.Default, path)
-	for _, prefix := range []string{`"key_co`, `"tree_root": "`, `"state_digest": "`} {
-		altered := bytes.Clone(intact)
-		altered[bytes.Index(intact, []byte(prefix))+len(prefix)] ^= 1
-		require.NoError(t, os.WriteFile(path, altered, 0o600))
-		require.NoError(t, store.VerifyCopiedFiles(nil), "one altered byte after %s", prefix)
-		require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
-	}
-
 	manifest.StateDigest = "xx" + manifest.StateDigest[2:]
 	require.NoError(t, store.snapshots.WriteManifest(manifest))
 	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a manifest that contradicts the state")
@@ -41,6 +33,15 @@ func TestVerificationOfCopiedFilesNeedsNoManifest(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, store.VerifyCopiedFiles(nil), "a missing manifest")
 	require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
+
+	for _, prefix := range []string{`"key_co`, `"tree_root": "`, `"state_digest": "`} {
+		altered := bytes.Clone(intact)
+		altered[bytes.Index(intact, []byte(prefix))+len(prefix)] ^= 1
+		require.NoError(t, os.WriteFile(path, altered, 0o600))
+		require.NoError(t, store.VerifyCopiedFiles(nil), "one altered byte after %s", prefix)
+		require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
+	}
+	require.NoError(t, os.Remove(path))
 
 	path = store.snapshots.GetPath(snapshot.FormatDeltaName(contents.Deltas[len(contents.Deltas)-1]))
 	content := readFile(t, vfs.Default, path)
