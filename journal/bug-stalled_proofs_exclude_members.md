@@ -11,4 +11,4 @@ Case: `stalled_proofs_exclude_members`. Found by a model tester, as a regression
 **Tests.** The case, and `transport/TestStalledProofsOfOneKeyOccupyOneSlot`. Mutation: `trust/one-key-occupies-every-proof-slot`.
 
 **Cost and limits.** After a lost connection, a member's next proof can be refused for 5 s.
-16 keys with node certificates could still occupy every slot until [a later fix](bug-stalled_proofs_of_many_keys_exclude_members.md).
+16 keys with node certificates [still occupy every slot](bug-stalled_proofs_of_many_keys_exclude_members.md), and the holder of the key of a CA in `ca.crt` can issue those. The node then needs a member's `members.json`.

@@ -16,8 +16,6 @@ const (
 	maxMemberProofBytes = 1 << 20
 	// maxConcurrentProofs bounds the memory of senders that are not admitted. It exceeds the number of members.
 	maxConcurrentProofs = 16
-	// maxIncompleteProofs is the largest number of other members. It is below maxConcurrentProofs, so stalled senders leave a slot free.
-	maxIncompleteProofs = 14
 )
 
 // MemberProver binds a TLS certificate, in DER, to the signing key of a member.
@@ -69,9 +67,7 @@ func (t *Transport) acceptMemberProof(request *http.Request, senderID ledger.Nod
 	}
 	// The connection still counts as unidentified, and closes after this request.
 	getAcceptedConnection(request.Context()).FinishHandshake()
-	incomplete := t.incompleteProofs.AdmitConnection(getAcceptedConnection(request.Context()), maxIncompleteProofs)
 	proof, err := io.ReadAll(io.LimitReader(request.Body, maxMemberProofBytes+1))
-	incomplete.MarkAuthenticated() // This frees only the slot in incompleteProofs.
 	if err != nil {
 		return err
 	} else if len(proof) > maxMemberProofBytes {

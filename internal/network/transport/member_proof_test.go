@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -140,45 +139,4 @@ func TestStalledProofsOfOneKeyOccupyOneSlot(t *testing.T) {
 	require.NoError(t, writer.Close())
 	require.ErrorContains(t, <-stalledResult, "invalid proof")
 	require.NoError(t, acceptValidProof(stalledCertificate), "the key's slot is free again")
-}
-
-func TestStalledProofsOfManyKeysLeaveASlotFree(t *testing.T) {
-	first, second := newAuthority(t), newAuthority(t)
-	receiver := startNode(t, Options{
-		NodeID: 1, LedgerID: testLedgerID, MinVersion: &memoryMinVersion{}, Listener: listenOnLoopback(t),
-		Identity: newIdentity(t, first, testLedgerID, 1, second), Prover: mockProver(1),
-	})
-	// startProof returns once the receiver has read the first byte of the proof of a new key. finishProof sends the rest.
-	startProof := func() (finishProof func() error) {
-		certificate, err := x509.ParseCertificate(newIdentity(t, second, testLedgerID, 4, first).GetCertificateDER())
-		require.NoError(t, err)
-		connection, accepted := net.Pipe()
-		t.Cleanup(func() { _ = connection.Close() })
-		ctx := context.WithValue(t.Context(), acceptedConnectionKey{}, &pki.LimitedConnection{Conn: accepted})
-		request := httptest.NewRequestWithContext(ctx, http.MethodPost, memberProofPath, accepted)
-		request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}
-		result := make(chan error, 1)
-		go func() {
-			defer accepted.Close()
-			result <- receiver.acceptMemberProof(request, 4)
-		}()
-		proof, _ := mockProver(4).CreateProof(certificate.Raw)
-		_, err = connection.Write(proof[:1])
-		require.NoError(t, err, "the proof gets a slot")
-		return func() error {
-			_, err := connection.Write(proof[1:])
-			return errors.Join(err, connection.Close(), <-result)
-		}
-	}
-	var finishers []func() error
-	for index := range 2 * maxConcurrentProofs {
-		finishers = append(finishers, startProof())
-		if index >= maxIncompleteProofs {
-			require.ErrorIs(t, finishers[index-maxIncompleteProofs](), io.ErrClosedPipe, "the oldest stalled proof is closed")
-		}
-	}
-	for _, finishProof := range finishers[len(finishers)-maxIncompleteProofs:] {
-		require.NoError(t, finishProof(), "a newer proof is accepted")
-	}
-	require.Zero(t, receiver.proofCount.Load())
 }

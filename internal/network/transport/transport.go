@@ -117,8 +117,6 @@ type Transport struct {
 	proofSenderKeys sync.Map
 	// proofCount is the number of proofs in progress.
 	proofCount atomic.Int32
-	// incompleteProofs closes the oldest connection whose proof has not fully arrived, to admit another.
-	incompleteProofs pki.AdmissionLimit
 	// proofMutex serializes verification, since a decoded proof can be many times larger than its encoding.
 	proofMutex sync.Mutex
 	proofLog   rate.Sometimes

@@ -49,8 +49,6 @@ func init() {
 			replaceText("server/node/member_proof.go", "return actual.Version ==", "return verifier.GetMembership().Version > expected.Version || actual.Version ==")),
 		newMutation("trust/one-key-occupies-every-proof-slot", "./internal/network/transport", "TestStalledProofsOfOneKeyOccupyOneSlot", "An error is expected",
 			replaceText("network/transport/member_proof.go", "nil); isReading {", "nil); isReading && false {")),
-		newMutation("trust/many-keys-occupy-every-proof-slot", "./internal/network/transport", "TestStalledProofsOfManyKeysLeaveASlotFree", "the oldest stalled proof is closed",
-			replaceText("network/transport/member_proof.go", "maxIncompleteProofs)", "2*maxConcurrentProofs)")),
 		newMutation("trust/proof-has-the-handshake-limit", "./internal/network/transport", "TestMemberProofIsAcceptedWithinItsLimitsOrLogged", "acceptance of the proof",
 			replaceText("network/transport/member_proof.go", "getAcceptedConnection(request.Context()).FinishHandshake()", "")),
 		newMutation("trust/proof-count-is-unlimited", "./internal/network/transport", "TestMemberProofIsAcceptedWithinItsLimitsOrLogged", "acceptance of the proof",
