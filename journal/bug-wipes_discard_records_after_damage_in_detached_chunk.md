@@ -12,5 +12,5 @@ They are a separate field, so that a node's own damaged file does not exempt a p
 **Tests.** The case, `chunkstore/TestRecordsAfterDamageInADetachedOpenChunkAreListed` and `catchup/TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions`.
 Mutations: `last-copy/omit-records-after-damage-in-a-detached-chunk` and `last-copy/ignore-possibly-detached-versions`.
 
-**Cost.** The bound usually exceeds the file's real end. While a member keeps such a file, a rebuild or a removal reads those versions from the archive, and waits if the archive cannot supply them, until the file is moved away.
+**Cost.** The bound usually exceeds the file's real end. While a member keeps such a file, a rebuild or a removal reads [one chunk](bug-damaged_detached_chunk_blocks_replacement_after_accepted_loss.md) from the archive, and waits if the archive cannot supply it, until the file is moved away.
 No command joins the intact parts of two damaged copies.

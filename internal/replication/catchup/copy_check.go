@@ -215,9 +215,9 @@ func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) erro
 		}
 	}
 	if leaving == nil {
-		return c.checkDetachedChunks(ctx, staying, c.listPeerDetachedVersions(staying, last))
+		return c.checkDetachedFiles(ctx, staying, c.listPeerDetachedVersions(staying, last), c.listPossiblyDetachedVersions(last, staying...))
 	}
-	return c.checkDetachedChunks(ctx, staying, leaving.Detached)
+	return c.checkDetachedFiles(ctx, staying, leaving.Detached, c.listPossiblyDetachedVersions(math.MaxUint64, leaving))
 }
 
 // isLeavingRunning distinguishes a silent leaving member that may have every chunk from a lost disk.
@@ -254,7 +254,7 @@ func (c *CopyCheck) CheckPeerDetachedChunks(ctx context.Context, last ledger.Ver
 	if hasAwaitedMember(members) {
 		return fmt.Errorf("%w: a member did not list its detached chunks", ErrTooFewCopies)
 	}
-	return c.checkDetachedChunks(ctx, members, c.listPeerDetachedVersions(members, last))
+	return c.checkDetachedFiles(ctx, members, c.listPeerDetachedVersions(members, last), c.listPossiblyDetachedVersions(last, members...))
 }
 
 // listPeerDetachedVersions returns each version through last that is detached on one of members, once.
@@ -268,6 +268,32 @@ func (c *CopyCheck) listPeerDetachedVersions(members []*memberCopies, last ledge
 		}
 	}
 	return detached
+}
+
+// listPossiblyDetachedVersions omits the same versions as listPeerDetachedVersions. Each range belongs to one file, so they may overlap.
+func (c *CopyCheck) listPossiblyDetachedVersions(last ledger.Version, members ...*memberCopies) (possible []chunkstore.VersionRange) {
+	for _, member := range members {
+		for _, held := range member.PossiblyDetached {
+			held = chunkstore.VersionRange{First: max(held.First, c.FirstAvailableVersion, c.AcceptedLossVersion+1), Last: min(held.Last, last)}
+			possible = append(possible, subtractVersionRanges(held, c.OwnDetached)...)
+		}
+	}
+	return possible
+}
+
+// checkDetachedFiles applies the rule to detached and possible. A file has records of only one chunk, and VerifyArchive
+// reads whole chunks, so the first version of a range of possible selects all that the archive must supply for it.
+func (c *CopyCheck) checkDetachedFiles(ctx context.Context, staying []*memberCopies, detached, possible []chunkstore.VersionRange) error {
+	if err := c.checkDetachedChunks(ctx, staying, detached); err != nil {
+		return err
+	}
+	firstChunkCheck := *c
+	if c.VerifyArchive != nil {
+		firstChunkCheck.VerifyArchive = func(ctx context.Context, versions chunkstore.VersionRange) error {
+			return c.VerifyArchive(ctx, chunkstore.VersionRange{First: versions.First, Last: versions.First})
+		}
+	}
+	return firstChunkCheck.checkDetachedChunks(ctx, staying, possible)
 }
 
 // subtractVersionRanges returns the nonempty parts of versions that are in none of excluded.
@@ -313,7 +339,7 @@ func (c *CopyCheck) CheckReplacedMember(ctx context.Context, last ledger.Version
 		removal.IsLeavingConnected = true
 		return removal.CheckVersions(ctx, last)
 	}
-	return c.checkDetachedChunks(ctx, members[:len(c.Members)], leaving.Detached)
+	return c.checkDetachedFiles(ctx, members[:len(c.Members)], leaving.Detached, c.listPossiblyDetachedVersions(math.MaxUint64, leaving))
 }
 
 func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {

@@ -59,6 +59,28 @@ func TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions(t *testing.T) {
 		return ledger.ErrCorrupt
 	}
 	err := check.CheckPeerDetachedChunks(t.Context(), 100)
-	require.Equal(t, []chunkstore.VersionRange{{First: 11, Last: 50}}, verified, "versions read from the archive")
+	require.Equal(t, []chunkstore.VersionRange{{First: 11, Last: 11}}, verified, "versions read from the archive")
 	require.ErrorIs(t, err, ErrTooFewCopies)
+}
+
+// The chunks have 10 versions each. The damaged files belong to the first and the third one.
+func TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk(t *testing.T) {
+	holder := fixedHolder{holding: chunkstore.Holding{
+		FirstVersion: 101, LastVersion: 200, LastExaminedVersion: 200,
+		PossiblyDetached: []chunkstore.VersionRange{{First: 4, Last: 100}, {First: 25, Last: 100}},
+	}}
+	for lostFirst, isRequired := range map[ledger.Version]bool{1: true, 11: false, 21: true, 41: false} {
+		rebuild := CopyCheck{Members: []Holder{holder}, RequiredCount: 1, FirstAvailableVersion: 1}
+		rebuild.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
+			if versions.First < lostFirst+10 && lostFirst <= versions.Last {
+				return ledger.ErrCorrupt
+			}
+			return nil
+		}
+		removal := rebuild
+		removal.Members, removal.Leaving = nil, holder
+		for index, runCheck := range []func(context.Context, ledger.Version) error{rebuild.CheckVersions, rebuild.CheckPeerDetachedChunks, removal.CheckVersions, removal.CheckReplacedMember} {
+			require.Equal(t, isRequired, errors.Is(runCheck(t.Context(), 100), ErrTooFewCopies), "refusal of check %d without the chunk of version %d", index, lostFirst)
+		}
+	}
 }

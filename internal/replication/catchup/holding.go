@@ -93,8 +93,6 @@ func queryHolding(ctx context.Context, member any, query HoldingQuery) (holding 
 	if err == nil && (holding.FirstVersion == 0 || holding.LastExaminedVersion < query.Versions.First) {
 		err = fmt.Errorf("holding has first_version=%d and last_examined_version=%d, expected at least 1 and %d", holding.FirstVersion, holding.LastExaminedVersion, query.Versions.First)
 	}
-	// A member's damaged file may have the last copy of these versions. The caller's own one exempts none of them.
-	holding.Detached = append(holding.Detached, holding.PossiblyDetached...)
 	return holding, err
 }
 

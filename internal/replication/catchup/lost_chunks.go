@@ -107,7 +107,7 @@ func findFileHolders(ctx context.Context, peers []Peer, version ledger.Version) 
 	missing.Last = math.MaxUint64
 	for _, peer := range peers {
 		holding, queryErr := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: version, Last: version}})
-		detached = append(detached, holding.Detached...)
+		detached = slices.Concat(detached, holding.Detached, holding.PossiblyDetached)
 		switch {
 		case queryErr != nil:
 			return nil, missing, fmt.Errorf("%w: a peer may have version %d: %s", ErrNoSource, version, queryErr.Error())

@@ -90,7 +90,9 @@ func init() {
 	register("omit-records-after-damage-in-a-detached-chunk", "./internal/storage/chunkstore", "TestRecordsAfterDamageInADetachedOpenChunkAreListed", "versions after the damage",
 		replaceText("storage/chunkstore/detached.go", "remainingBytes / minFrameBytes", "0 * remainingBytes"))
 	register("ignore-possibly-detached-versions", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "versions read from the archive",
-		replaceText("replication/catchup/holding.go", "holding.PossiblyDetached...", "holding.PossiblyDetached[:0]..."))
+		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached", "range member.PossiblyDetached[:0]"))
+	register("require-later-chunks-for-a-damaged-file", catchup, "TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk", "refusal of check",
+		replaceText("replication/catchup/copy_check.go", "First: versions.First, Last: versions.First}", "First: versions.First, Last: versions.Last}"))
 	ignorePrunedRoots := replaceText("storage/chunkstore/pruned_roots.go", "bytes.Contains(roots, root[:])", "bytes.Contains(roots, nil)")
 	register("trust-an-unknown-root", archive, "TestAttestationsOfAnotherHistoryBeforeALostChunkAuthenticateNothing", "another history is returned", ignorePrunedRoots)
 	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",
