@@ -114,6 +114,7 @@ func (p *pruner) removeDetachedChunks(ctx context.Context) error {
 		return err
 	}
 	reader := p.archive.NewReader(objectstore.WithDurableReads(ctx), p.getVerifier)
+	p.removeDetachedDamagedFiles(objectstore.WithDurableReads(ctx), reader)
 	remaining := map[ledger.Version]bool{}
 	for _, name := range names {
 		err := p.compareDetachedChunk(reader, name)
@@ -137,6 +138,16 @@ func (p *pruner) removeDetachedChunks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// removeDetachedDamagedFiles deletes each such file whose archived chunk is intact. The next call repeats a failed step.
+func (p *pruner) removeDetachedDamagedFiles(ctx context.Context, reader *Reader) {
+	files, _ := p.Chunks.ListDetachedDamagedFiles()
+	for _, file := range files {
+		if attestation, err := reader.getAttestation(file.FirstVersion); err == nil && p.archive.verifyChunk(ctx, attestation, p.throttle) == nil {
+			_ = p.Chunks.RemoveDetachedDamagedFile(file)
+		}
+	}
 }
 
 func (p *pruner) compareDetachedChunk(reader *Reader, name ledger.ChunkName) error {

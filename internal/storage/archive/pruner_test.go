@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
 )
 
 func TestEachMemberReadsAChunkBeforeItPrunesIt(t *testing.T) {
@@ -56,4 +58,26 @@ func TestDetachedChunkOfAnAcceptedLossIsKeptWithoutAnAlarm(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, remaining, 1)
 	require.Empty(t, stale.GetStatus().Alarms)
+}
+
+func TestDetachedDamagedFileIsKeptUnlessItsArchivedChunkIsIntact(t *testing.T) {
+	for _, expectedCount := range []int{0, 1} {
+		c := newTestCluster(t, 4096, 600)
+		c.commitSnapshots(4)
+		stale := c.nodes[2]
+		c.nodes = c.nodes[:2]
+		c.commitSnapshots(4)
+		first := c.nodes[0].Chunks.ListSealedChunks()[0]
+		c.nodes[0].archiveAndPrune()
+		start, err := c.nodes[0].Chunks.ReadChunkHeader(1)
+		require.NoError(t, errors.Join(err, stale.Chunks.DeferChunksBefore(&start, true), stale.Chunks.EndDeferral(), stale.Chunks.RemoveDetachedChunk(first)))
+		require.NoError(t, durable.ReplaceFile(stale.options.FS, stale.Chunks.GetDetachedPath(first)+".damaged", []byte("damaged")))
+		if expectedCount > 0 {
+			c.flipByte(c.getChunkPath(first), 100)
+		}
+		stale.archiveAndPrune()
+		remaining, err := stale.Chunks.ListDetachedDamagedFiles()
+		require.NoError(t, err)
+		require.Len(t, remaining, expectedCount, "remaining damaged files")
+	}
 }

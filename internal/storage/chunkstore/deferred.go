@@ -42,6 +42,9 @@ func (s *Store) DeferChunksBefore(start *ledger.ChunkHeader, isArchived bool) er
 	if last := s.GetLastID().Version; start.Tree.GetSize() <= last {
 		return fmt.Errorf("defer the versions before %d: the ledger already ends at version %d", start.GetFirstVersion(), last)
 	}
+	if err := s.detachDamagedFiles(start.GetFirstVersion()); err != nil {
+		return err
+	}
 	isNew := s.IsNew()
 	if err := s.Close(); err != nil {
 		return err

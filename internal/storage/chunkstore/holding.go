@@ -86,6 +86,9 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 			holding.PossiblyDetached = append(holding.PossiblyDetached, VersionRange{First: extent.lastVersion + 1, Last: last})
 		}
 	}
+	if err := s.addDamagedFiles(&holding); err != nil {
+		return Holding{}, err
+	}
 	next := max(versions.First, holding.FirstVersion)
 	for chunkCount := 0; next <= min(versions.Last, holding.LastVersion); chunkCount++ {
 		if holding.ReadBytes >= holdingStepBytes || chunkCount == holdingStepChunkCount {

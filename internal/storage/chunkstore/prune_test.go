@@ -294,3 +294,33 @@ func TestRecordsAfterDamageInADetachedOpenChunkAreListed(t *testing.T) {
 		require.Empty(t, getHolding().PossiblyDetached, "after EIO of operations %v", kinds)
 	}
 }
+
+func TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	start, err := f.openStore(t, f.copyFiles(t)).ReadChunkHeader(f.sealed[5].FirstVersion)
+	require.NoError(t, err)
+	for _, sealed := range []ledger.ChunkName{f.sealed[0], f.sealed[3]} {
+		name, last := ledger.ChunkName{FirstVersion: sealed.FirstVersion}, sealed.LastVersion-1
+		original := f.openStore(t, vfs.NewMem())
+		require.NoError(t, errors.Join(original.AppendFrames(f.joinFrames(0, int(last))), original.Sync(), original.removeOpenIndex()))
+		files := readFiles(t, original.fs, testDirectory)
+		content := files[name.String()]
+		// Damage in the header quarantines the file, and damage in a record its suffix.
+		for _, offset := range []int{bytes.Index(content, f.joinFrames(int(name.FirstVersion)-1, int(name.FirstVersion))) - 1, bytes.Index(content, f.joinFrames(int(last)-2, int(last)-1)) + 5} {
+			files[name.String()] = slices.Clone(content)
+			files[name.String()][offset] ^= 0xff
+			fileSystem := vfs.NewMem()
+			require.NoError(t, fileSystem.MkdirAll(testDirectory, directoryMode))
+			for fileName, fileContent := range files {
+				require.NoError(t, durable.ReplaceFile(fileSystem, fileSystem.PathJoin(testDirectory, fileName), fileContent))
+			}
+			store := f.openStore(t, fileSystem)
+			require.Less(t, store.GetLastID().Version, last)
+			require.NoError(t, store.DeferChunksBefore(&start, true))
+			holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+			require.NoError(t, err)
+			require.True(t, len(holding.Detached) > 0 && holding.Detached[len(holding.Detached)-1].Last == last, "versions of the quarantined file are %v, expected through %d", holding.Detached, last)
+			require.Empty(t, holding.PossiblyDetached)
+		}
+	}
+}

@@ -56,6 +56,8 @@ type Store struct {
 	verifiedStamps sync.Map
 	// detachedExtents caches the results of findDetachedExtent by detachedFileKey.
 	detachedExtents sync.Map
+	// intactVersions caches the results of findIntactVersions by damagedFileKey.
+	intactVersions sync.Map
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
 	// needsSync is read by the loop, which must not wait for the write that holds mutex.

@@ -89,6 +89,8 @@ func init() {
 		replaceText("storage/chunkstore/holding.go", "Last: extent.lastVersion}", "Last: max(name.FirstVersion, name.LastVersion)}"))
 	register("omit-records-after-damage-in-a-detached-chunk", "./internal/storage/chunkstore", "TestRecordsAfterDamageInADetachedOpenChunkAreListed", "versions after the damage",
 		replaceText("storage/chunkstore/detached.go", "remainingBytes / minFrameBytes", "0 * remainingBytes"))
+	register("omit-a-quarantined-open-chunk", "./internal/storage/chunkstore", "TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral", "versions of the quarantined file",
+		replaceText("storage/chunkstore/deferred.go", "s.detachDamagedFiles(start.GetFirstVersion())", "s.detachDamagedFiles(0)"))
 	register("ignore-possibly-detached-versions", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "versions read from the archive",
 		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached", "range member.PossiblyDetached[:0]"))
 	register("require-later-chunks-for-a-damaged-file", catchup, "TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk", "refusal of check",
