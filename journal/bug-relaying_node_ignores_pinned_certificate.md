@@ -14,4 +14,4 @@ A node also looks up a certificate's hash and common name under one lock, so tha
 
 **Cost.** Such a pin takes a second transaction, and changes the `transaction_id` of the other principal. All streams and watches of that principal end, and a relaying node answers its writes with 503, as after any change of it.
 
-**Limits.** This covers neither the interval between the two transactions nor a pin without the certificate. [A later fix](bug-relaying_node_ignores_pin_without_certificate.md) does.
+**Limits.** A lagging node can commit a write between the two transactions, before the pin is acknowledged. A pin [without the certificate](bug-relaying_node_ignores_pin_without_certificate.md) is not covered.

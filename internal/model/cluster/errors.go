@@ -11,8 +11,6 @@ var (
 	ErrUnavailable = errors.New("node is unavailable")
 	// ErrRelayOnly is the ErrUnavailable of a read on a node that can still submit writes.
 	ErrRelayOnly = fmt.Errorf("%w: it reaches the leader only through a peer, which serves writes but not reads", ErrUnavailable)
-	// ErrRelayLacksPrincipals is the ErrUnavailable of a request for the principals to a relay of an earlier release.
-	ErrRelayLacksPrincipals = fmt.Errorf("%w: its relay runs an earlier release, which does not supply the principals", ErrUnavailable)
 	// ErrTimeout means that the deadline passed first.
 	ErrTimeout = errors.New("deadline exceeded")
 	// ErrOverloaded means that a bounded queue is full.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -73,9 +72,7 @@ func (n *Node) queryRelay(ctx context.Context, query func(relayID ledger.NodeID)
 	if err := slot.Acquire(ctx, admission.RemoteReaders, nil); err != nil {
 		return err
 	}
-	if err := query(relayID); errors.Is(err, cluster.ErrRelayLacksPrincipals) {
-		return err
-	} else if err != nil {
+	if err := query(relayID); err != nil {
 		return fmt.Errorf("%w: relay node %d: %s", cluster.ErrUnavailable, relayID, err.Error())
 	}
 	return nil

@@ -206,9 +206,6 @@ func (s security) fetchPrincipals(ctx context.Context, peers *transport.Transpor
 	if response.StatusCode == http.StatusNotModified {
 		return nil
 	}
-	if response.StatusCode == http.StatusNotFound && path == relayedPrincipalsPath {
-		return cluster.ErrRelayLacksPrincipals
-	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("get %q: status %d, expected 200 or 304", path, response.StatusCode)
 	}

@@ -105,14 +105,10 @@ func (s *Service) needsRecentPrincipals(call *Call) bool {
 func (s *Service) syncPrincipals(ctx context.Context) *Error {
 	startTime := time.Now()
 	if _, err := s.backend.GetItems(ctx, nil, 0, Consistency{}); err != nil {
-		return s.newSyncError(err)
+		return NewError(CodeUnavailable, "this node cannot check the credential now (%s); send the same request again to any node", s.ConvertError(err).Message)
 	}
 	s.principalsSyncedAt.Store(&startTime)
 	return nil
-}
-
-func (s *Service) newSyncError(err error) *Error {
-	return NewError(CodeUnavailable, "this node cannot check the credential now (%s); send the same request again to any node", s.ConvertError(err).Message)
 }
 
 // arePrincipalsRecent also consults the wall clock, because the monotonic one may stop while a machine is suspended.

@@ -28,8 +28,6 @@ type laggingBackend struct {
 	pendingRecords []access.Record
 	isPartitioned  bool
 	author         string
-	// acceptsOutdated commits a write despite pendingRecords, as the leader does if none is its principal's.
-	acceptsOutdated bool
 }
 
 func (b *laggingBackend) GetItems(ctx context.Context, _ [][]byte, _ int, _ Consistency) (transaction.Page, error) {
@@ -47,7 +45,7 @@ func (b *laggingBackend) GetItems(ctx context.Context, _ [][]byte, _ int, _ Cons
 }
 
 func (b *laggingBackend) SubmitRequests(_ context.Context, requests []transaction.Request, results []transaction.Result, _ bool) {
-	if results[0].Code = transaction.PrincipalChanged; len(b.pendingRecords) == 0 || b.acceptsOutdated {
+	if results[0].Code = transaction.PrincipalChanged; len(b.pendingRecords) == 0 {
 		b.author, results[0].Code = string(requests[0].Principal), transaction.Committed
 	}
 }
@@ -130,56 +128,4 @@ func TestRelayingNodeNamesThePrincipalOfAWrite(t *testing.T) {
 	s, relay, call := startGateCall(t, OperationWrite)
 	s.backend = relayingBackend{relay: relay}
 	require.Contains(t, s.RequirePrincipal(call, "?").Message, `the credential belongs to principal "gate-old"`)
-}
-
-// earlierRelayBackend is a relayingBackend whose relay runs an earlier release.
-type earlierRelayBackend struct{ relayingBackend }
-
-func (earlierRelayBackend) SyncRelayedPrincipals(context.Context) error {
-	return cluster.ErrRelayLacksPrincipals
-}
-
-func TestWriteByCommonNameChecksForAPin(t *testing.T) {
-	pin, commonName := access.Credential{CertificateSHA256: access.ComputeHash([]byte("certificate"))}, access.Credential{CommonName: "gates"}
-	request := transaction.Request{Writes: []transaction.Write{{Key: []byte("key")}}}
-	for _, path := range []string{"direct", "relay", "earlier relay", "partitioned"} {
-		for _, isPinned := range []bool{false, true} {
-			for _, isStream := range []bool{false, true} {
-				synctest.Test(t, func(t *testing.T) {
-					s, backend, call := startGateCall(t, OperationWrite)
-					holder, pinned := newGateRecord("holder"), newGateRecord("pinned")
-					holder.Credentials, pinned.Credentials = []access.Credential{commonName}, []access.Credential{pin}
-					backend.pendingRecords, call.Credentials = []access.Record{holder}, [2]access.Credential{pin, commonName}
-					require.Nil(t, s.refreshPrincipal(call))
-					if isPinned && path != "earlier relay" {
-						backend.pendingRecords = []access.Record{pinned}
-					}
-					expectedAuthor := "holder"
-					if hasPin := len(backend.pendingRecords) > 0; path == "partitioned" || hasPin && isStream {
-						expectedAuthor = ""
-					} else if hasPin {
-						expectedAuthor = "pinned"
-					}
-					backend.isPartitioned, backend.acceptsOutdated = path == "partitioned", true
-					relaying := relayingBackend{Backend: backend, relay: backend}
-					switch path {
-					case "relay":
-						s.backend, s.ledger = relaying, relaying
-					case "earlier relay":
-						s.backend, s.ledger = relaying, earlierRelayBackend{relaying}
-					}
-					var failure *Error
-					if isStream {
-						var group Group
-						group.AddLine(request, nil)
-						failure = s.ExecuteGroup(call, &group, nil, func([]transaction.Write, transaction.Result, *Error) {})
-					} else {
-						_, failure = s.SubmitTransaction(call, request, false)
-					}
-					require.Equal(t, expectedAuthor, backend.author, "author with path=%s isPinned=%t isStream=%t", path, isPinned, isStream)
-					require.Equal(t, expectedAuthor == "", failure != nil && failure.Code == CodeUnavailable, "failure %v", failure)
-				})
-			}
-		}
-	}
 }

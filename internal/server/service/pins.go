@@ -2,11 +2,9 @@ package service
 
 import (
 	"crypto/x509"
-	"errors"
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/access"
-	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -75,25 +73,4 @@ func (s *Service) supersedeHolder(call *Call, commonName access.Credential, pinn
 		}
 	}
 	return s.ConvertError(call.Err())
-}
-
-// confirmCommonName precedes a write. If call has its principal only by a common name, it requires that no committed pin overrides that name.
-// The leader cannot check this, since a pin need not change the record of that principal.
-func (s *Service) confirmCommonName(call *Call) *Error {
-	if s.principals == nil || call.Credentials[1].CommonName == "" || slices.Contains(call.principal.Credentials, call.Credentials[0]) {
-		return nil
-	}
-	call.detachTask()
-	_, err := s.backend.GetItems(call, nil, 0, Consistency{})
-	if errors.Is(err, cluster.ErrRelayOnly) {
-		err = s.ledger.SyncRelayedPrincipals(call)
-	}
-	// A node must relay writes during an upgrade too.
-	if err != nil && !errors.Is(err, cluster.ErrRelayLacksPrincipals) {
-		return s.newSyncError(err)
-	}
-	if holder := s.principals.FindPrincipal(call.Credentials[0]); holder != nil && holder.Name != call.principal.Name {
-		return ErrPrincipalChanged
-	}
-	return nil
 }

@@ -87,19 +87,13 @@ func (s *Service) StartStream(call *Call) *Error {
 // authorizeGroup gives a failure to the first valid line that the principal may
 // not submit, and to every later line, so that no unchecked request is submitted.
 func (s *Service) authorizeGroup(call *Call, group *Group) {
-	var pinFailure *Error
-	if len(group.requests) > 0 {
-		pinFailure = s.confirmCommonName(call)
-	}
 	isCurrent := s.attributeRequests(call.principal, group.requests)
 	requests := group.requests
 	for index, failure := range group.failures {
 		if failure != nil {
 			continue
 		}
-		if pinFailure != nil {
-			failure = pinFailure
-		} else if failure = checkTransactionRights(call.principal, &requests[0]); failure == nil && isCurrent {
+		if failure = checkTransactionRights(call.principal, &requests[0]); failure == nil && isCurrent {
 			if failure = s.checkAdditionSupport(call, &requests[0]); failure == nil {
 				requests = requests[1:]
 				continue

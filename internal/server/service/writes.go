@@ -23,14 +23,6 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		if failure := s.checkAdditionSupport(call, &request); failure != nil {
 			return transaction.Result{}, failure
 		}
-		if failure := s.confirmCommonName(call); failure == ErrPrincipalChanged {
-			if failure := s.reloadPrincipal(call); failure != nil {
-				return transaction.Result{}, failure
-			}
-			continue
-		} else if failure != nil {
-			return transaction.Result{}, failure
-		}
 		if s.attributeRequests(call.principal, requests[:]) {
 			if result := s.submitRequest(call, requests[0], waitAccepted); result.Code != transaction.PrincipalChanged {
 				return s.completeResult(call, &request, result)

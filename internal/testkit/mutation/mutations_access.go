@@ -21,8 +21,6 @@ func init() {
 			replaceText("server/service/authorize.go", "call.principal == nil || !call.principal.IsSuperseded()", "true")),
 		mutation{name: "principal/pin-leaves-common-name-holder", packagePath: "./tests", test: "TestPinSupersedesTheHolderOfTheCommonName", expectedFailure: "version of the holder",
 			edits: []overlay.Replacement{replaceText("server/service/pins.go", "holder == nil || holder.Name == pinnedName", "holder == nil || true")}},
-		newMutation("principal/write-ignores-pin", "server/service", "TestWriteByCommonNameChecksForAPin", "author with path",
-			replaceText("server/service/pins.go", `call.Credentials[1].CommonName == ""`, "true")),
 		newMutation("principal/expected-name-not-rechecked", "server/service", "TestWriteExecutesOnlyAsTheRequiredPrincipal", "Not equal",
 			replaceText("server/service/authenticate.go", "return call.checkExpectedPrincipal()", "return nil")),
 		newMutation("peer/sender-not-bound-to-certificate", "network/transport", "TestPeerPortAcceptsOnlyTheNamedMember", "other ",

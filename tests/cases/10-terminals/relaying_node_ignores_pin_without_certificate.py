@@ -16,5 +16,4 @@ def pin_by_hash(cluster, node_id, certificate):
     require_setup(response[0] == 200, "the certificate is pinned", response)
 
 
-if __name__ == "__main__":
-    run_case(lambda: check_write(pin_by_hash), "status 403 or 503")
+run_case(lambda: check_write(pin_by_hash), "status 403 or 503")

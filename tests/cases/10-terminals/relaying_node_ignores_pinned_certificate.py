@@ -5,7 +5,6 @@ Actual: the write commits as "gates", for as long as the link is cut. The leader
 
 With CASE_CONTROL=1 no link is cut."""
 import os
-import sys
 import time
 
 from harness import CLIENT_AUTH, Certificate, Cluster, create_tls_context, require_setup, run_case, send_http_request
@@ -16,9 +15,7 @@ def pin_with_command(cluster, node_id, certificate):
     cluster.run_client("principal", "add", "gate-7", "--grant=write:container/", "--pin-cert", certificate.path, *cluster.get_endpoint_flags(node_id))
 
 
-def check_write(pin_certificate=pin_with_command, peer_binary=None):
-    """peer_binary, if given, runs on the leader and the relay."""
-    current_binary, sys.argv[1] = sys.argv[1], peer_binary or sys.argv[1]
+def check_write(pin_certificate=pin_with_command):
     authority = Certificate("ca")
     cluster, certificate = Cluster(3, *authority.get_ca_flags()), Certificate("gates", authority, [CLIENT_AUTH])
     links, context = PeerLinks(cluster), create_tls_context(authority.path, certificate.path, certificate.key_path)
@@ -28,11 +25,6 @@ def check_write(pin_certificate=pin_with_command, peer_binary=None):
     cluster.wait_until_signed()
     leader_id = cluster.get_status()["leader_id"]
     follower_id, relay_id = leader_id % 3 + 1, (leader_id + 1) % 3 + 1
-    if peer_binary:
-        cluster.stop_nodes(follower_id)
-        sys.argv[1] = current_binary
-        links.start_nodes(follower_id)
-        cluster.require_ready(follower_id)
     if os.environ.get("CASE_CONTROL") != "1":
         links.allow_only((leader_id, relay_id), (follower_id, relay_id))
     pin_certificate(cluster, leader_id, certificate)
