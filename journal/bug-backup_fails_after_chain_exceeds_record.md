@@ -1,4 +1,4 @@
-# Backups fail once the chain of membership changes exceeds a record
+# Backups fail once the chain of membership changes exceeds a record (open)
 
 Case: `backup_fails_after_chain_exceeds_record`. Open. It remains from [an earlier fix](bug-restore_fails_after_many_membership_changes.md); a model developer wrote the case.
 

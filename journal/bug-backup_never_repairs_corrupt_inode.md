@@ -1,4 +1,4 @@
-# One corrupt inode fails every later backup to its directory
+# One corrupt inode fails every later backup to its directory (open)
 
 Case: `backup_never_repairs_corrupt_inode`, which is **open**. Found by a model tester.
 

@@ -1,4 +1,4 @@
-# A certificate of a clients' CA is accepted at a member's address
+# A certificate of a clients' CA is accepted at a member's address (open)
 
 Case: `client_ca_certificate_at_member_address_is_accepted`. Found by a model developer.
 

@@ -1,4 +1,4 @@
-# A context's deadline never divides a stream, or an import with conditions (still open)
+# A context's deadline never divides a stream, or an import with conditions (open)
 
 Case `context_deadline_never_divides_conditional_import`. A model developer separated it from the [import of plain rows](bug-context_deadline_never_divides_import.md).
 

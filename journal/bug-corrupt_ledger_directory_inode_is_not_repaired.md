@@ -1,4 +1,4 @@
-# A corrupt inode of a top-level directory is not repaired
+# A corrupt inode of a top-level directory is not repaired (open)
 
 Case: `corrupt_ledger_directory_inode_is_not_repaired`, an expected failure. Found by a model developer, in variants of a model tester's cases.
 

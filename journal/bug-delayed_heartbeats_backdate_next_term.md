@@ -1,4 +1,4 @@
-# Open: delayed heartbeats backdate the records of the next term
+# Delayed heartbeats backdate the records of the next term (open)
 
 Case: `tests/cases/01-store/delayed_heartbeats_backdate_next_term.py`. A model tester wrote it for a known limit.
 

@@ -1,4 +1,4 @@
-# An earlier client repeats an outbox entry whose claim has expired (still open)
+# An earlier client repeats an outbox entry whose claim has expired (open)
 
 Case `earlier_client_repeats_expired_outbox_entry`. A model found it while adding [claims for those clients](bug-earlier_client_repeats_outbox_entry.md). The docs of 0.2.0-dev state this limit.
 

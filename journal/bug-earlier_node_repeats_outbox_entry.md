@@ -1,4 +1,4 @@
-# An earlier node repeats an outbox entry for a second principal (still open)
+# An earlier node repeats an outbox entry for a second principal (open)
 
 Case `earlier_node_repeats_outbox_entry`. A model noted it as a limit of [claims](bug-outbox_copies_send_at_once.md).
 

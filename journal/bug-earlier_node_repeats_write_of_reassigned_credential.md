@@ -1,4 +1,4 @@
-# A node of an earlier release repeats a write whose credential passed to another principal
+# A node of an earlier release repeats a write whose credential passed to another principal (open)
 
 Case `earlier_node_repeats_write_of_reassigned_credential`, which is open. Found by a model developer during [the fix for current nodes](bug-reassigned_certificate_duplicates_write.md).
 

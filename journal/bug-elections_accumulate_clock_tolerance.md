@@ -1,4 +1,4 @@
-# Open: beside silent voters, each election can add 250 ms to the record times
+# Beside silent voters, each election can add 250 ms to the record times (open)
 
 Case: `tests/cases/01-store/elections_accumulate_clock_tolerance.py`. A model tester wrote it for a known limit.
 

@@ -1,4 +1,4 @@
-# An idle client stops after its terminal is readmitted under another name
+# An idle client stops after its terminal is readmitted under another name (open)
 
 Case `idle_client_stops_after_readmission`, which is open. Found by a model tester. It is a regression of [the binding of principals](bug-reassigned_certificate_duplicates_write.md) (5521bfd3), whose duplicate write was worse.
 

@@ -1,4 +1,4 @@
-# Open: a lasting link delay joins two clock errors into a majority
+# A lasting link delay joins two clock errors into a majority (open)
 
 Case: `tests/cases/01-store/link_delay_joins_clock_errors.py`. A model developer wrote it for a known limit.
 

@@ -1,4 +1,4 @@
-# Old disks on a majority, in turn, lower the minimum vote position past a committed write (K16, open)
+# Old disks on a majority, in turn, lower the minimum vote position past a committed write (K16) (open)
 
 [Journal 11](11-simulator.md) admitted this, and a model reproduced it on real processes. The case is `tests/cases/04-elections/old_disks_in_turn_lower_min_vote_position.py`.
 

@@ -1,4 +1,4 @@
-# After a second restore, an outbox image executes an entry whose result was ledger_restored
+# After a second restore, an outbox image executes an entry whose result was ledger_restored (open)
 
 Case: `outbox_image_executes_restored_entry_after_second_restore`. Open. Found by a model developer, as the remainder of [a fix](bug-outbox_image_executes_entry_reported_as_restored.md).
 

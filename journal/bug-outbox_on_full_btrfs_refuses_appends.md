@@ -1,4 +1,4 @@
-# An outbox on a full btrfs volume refused appends after it had sent its backlog
+# An outbox on a full btrfs volume refuses appends after it has sent its backlog (open)
 
 Case `outbox_on_full_btrfs_refuses_appends`. A model saw it while testing the [reserve](bug-outbox_that_filled_btrfs_cannot_send.md).
 

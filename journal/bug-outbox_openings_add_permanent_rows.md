@@ -1,4 +1,4 @@
-# Each opening of an outbox adds permanent rows (still open)
+# Each opening of an outbox adds permanent rows (open)
 
 Case: `outbox_openings_add_permanent_rows`. A model found it by reading. It is the cost of [a client ID per opening](bug-outbox_image_expires_new_entries.md) and of [claims](bug-outbox_copies_send_at_once.md), and breaks the rule that nothing on a node grows with time.
 

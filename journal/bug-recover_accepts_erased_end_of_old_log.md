@@ -1,4 +1,4 @@
-# `recover` accepts the erased end of a log of an earlier release
+# `recover` accepts the erased end of a log of an earlier release (open)
 
 Case: `recover_accepts_erased_end_of_old_log`. Found by a model tester, and reproduced by a model developer.
 

@@ -1,4 +1,4 @@
-# With a wrong clock, a later restore can get a lower term
+# With a wrong clock, a later restore can get a lower term (open)
 
 Case: `recovery_after_future_write_has_lower_term`. Open. It remains from [two](bug-restore_with_late_clock_has_lower_term.md) [fixes](bug-restore_after_future_record_has_lower_term.md); a model developer wrote the case.
 

@@ -1,4 +1,4 @@
-# Open: repeated pauses of a restarted leader backdate its first time
+# Repeated pauses of a restarted leader backdate its first time (open)
 
 Case: `tests/cases/01-store/repeated_pauses_backdate_first_time.py`. A model tester found it. It is a regression: commit 2b46e64a passes the case.
 

@@ -1,4 +1,4 @@
-# Open: beside a silent voter, a restarted leader follows a slow clock
+# Beside a silent voter, a restarted leader follows a slow clock (open)
 
 Case: `tests/cases/01-store/restarted_leader_takes_slow_clock.py`. A model tester wrote it for a known limit.
 

@@ -1,4 +1,4 @@
-# A slow TLS link never carries a large entry
+# A slow TLS link never carries a large entry (open)
 
 Open. Case: `slow_tls_link_never_carries_backlog`. Found by a model tester. 0.2.0-dev has it too.
 

@@ -1,4 +1,4 @@
-# Stalled proofs of many keys exclude the members' proofs
+# Stalled proofs of many keys exclude the members' proofs (open)
 
 Open. Case: `stalled_proofs_of_many_keys_exclude_members`. A model developer reproduced it from the limit of [an earlier fix](bug-stalled_proofs_exclude_members.md).
 

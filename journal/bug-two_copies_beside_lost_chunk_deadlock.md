@@ -1,4 +1,4 @@
-# Two copies beside a lost chunk wait for each other
+# Two copies beside a lost chunk wait for each other (open)
 
 Case: `two_copies_beside_lost_chunk_deadlock`. A model tester found it.
 

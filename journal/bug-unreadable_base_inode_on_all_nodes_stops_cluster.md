@@ -1,4 +1,4 @@
-# An unreadable inode of an expired base on all nodes stops the cluster
+# An unreadable inode of an expired base on all nodes stops the cluster (open)
 
 Case: `unreadable_base_inode_on_all_nodes_stops_cluster`. Found by a model tester. Open, and outside the fault model.
 

@@ -1,4 +1,4 @@
-# A first write repeats as a new principal if no node answers the probe
+# A first write repeats as a new principal if no node answers the probe (open)
 
 Case `unrouted_probe_repeats_first_write_as_new_principal`, which is open. A model developer found it. It is the remainder of [an earlier bug](bug-client_without_credential_repeats_write_as_new_principal.md).
 
