@@ -14,7 +14,7 @@ info:
 
     With the header `Ledger-Principal`, a credential of any other principal gets 401. The headers `Ledger-Match-Tags` and
     `Ledger-Match-Principals` of a write widen the search for its earlier attempts, as api.md describes.
-    An outbox adds `Ledger-Batch-Tag`.
+    With `Ledger-Match-Principals`, an outbox adds `Ledger-Batch-Tag`, the last ledger tag under which it will try the entry.
 
     Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
     request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
