@@ -1,4 +1,4 @@
-# An interrupted pin leaves the holder of the common name unchanged
+# An interrupted pin leaves the holder of the common name unchanged (open)
 
 Case `interrupted_pin_leaves_common_name_holder`, which is open. A model tester found it. It is a remainder of [an earlier bug](bug-relaying_node_ignores_pinned_certificate.md).
 

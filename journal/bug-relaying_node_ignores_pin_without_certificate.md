@@ -1,4 +1,4 @@
-# A relaying node ignores a pin whose request has no certificate
+# A relaying node ignores a pin whose request has no certificate (open)
 
 Case `relaying_node_ignores_pin_without_certificate`, which is open. It is the remainder of [a bug that a model tester found](bug-relaying_node_ignores_pinned_certificate.md).
 
