@@ -14,12 +14,16 @@ const (
 	// readErrorSeriesTimeout is the time without an unreadable segment on a leader that ends its readErrorSeries.
 	readErrorSeriesTimeout    = time.Minute
 	readErrorTransferInterval = time.Second
+	// readErrorTransferDelay lets a brief error end before a transfer, since the successor's log may start after the entries.
+	readErrorTransferDelay = time.Second
 )
 
 // readErrorSeries outlasts a term. A node transfers its leadership in only one term of
 // a series, so that the leadership does not alternate between nodes that all have read errors.
 type readErrorSeries struct {
 	lastErrorAt time.Time
+	// unreadableSince is zero while every segment is readable.
+	unreadableSince time.Time
 	// transferTerm is 0 until the first attempt.
 	transferTerm   ledger.Term
 	nextTransferAt time.Time
@@ -29,12 +33,19 @@ type readErrorSeries struct {
 func (s *succession) startTransferAfterReadError() {
 	n, series := s.node, &s.node.readErrors
 	if n.options.HasUnreadableSegment == nil || !n.options.HasUnreadableSegment() {
+		series.unreadableSince = time.Time{}
 		return
 	}
 	if n.now.Sub(series.lastErrorAt) >= readErrorSeriesTimeout {
 		*series = readErrorSeries{}
 	}
 	series.lastErrorAt = n.now
+	if series.unreadableSince.IsZero() {
+		series.unreadableSince = n.now
+	}
+	if n.now.Sub(series.unreadableSince) < readErrorTransferDelay {
+		return
+	}
 	if series.transferTerm != 0 && series.transferTerm != n.state.Term {
 		return
 	}

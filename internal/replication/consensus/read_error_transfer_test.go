@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,6 +39,17 @@ func TestLeaderWithUnreadableSegmentTransfersLeadership(t *testing.T) {
 	c, term := startClusterWithReadErrors(t, []ledger.NodeID{1, 2, 4, 5}, 1)
 	require.NotNil(t, c.waitForLeader(2), "node 1 keeps its leadership")
 	require.Equal(t, term+1, c.commitEntry(1, 2, 4, 5).Term)
+}
+
+func TestBriefReadErrorsCauseNoTransfer(t *testing.T) {
+	t.Parallel()
+	c, _ := startClusterWithReadErrors(t, []ledger.NodeID{1, 2, 4, 5})
+	leader, startedAt := c.members[1].node, c.now
+	leader.options.HasUnreadableSegment = func() bool { return c.now.Sub(startedAt)%time.Second < 700*time.Millisecond }
+	for c.now.Sub(startedAt) < 3*time.Second {
+		c.runTick()
+		require.Zero(t, leader.readErrors.transferTerm, "a brief error starts a transfer")
+	}
 }
 
 func TestTransferAfterReadErrorIsRepeatedInItsTerm(t *testing.T) {

@@ -34,6 +34,8 @@ func init() {
 			replaceText("storage/wal/summary.go", "l.options.VerifyStore() != nil", "false")),
 		newElectionUnitMutation("elections/read-error-keeps-leadership", "./internal/replication/consensus", "TestLeaderWithUnreadableSegmentTransfersLeadership", "keeps its leadership",
 			replaceText("replication/consensus/succession.go", "s.startTransferAfterReadError()", "")),
+		newElectionUnitMutation("elections/brief-read-error-moves-leadership", "./internal/replication/consensus", "TestBriefReadErrorsCauseNoTransfer", "a brief error starts a transfer",
+			replaceText("replication/consensus/read_error_transfer.go", "n.now.Sub(series.unreadableSince) < readErrorTransferDelay", "false")),
 		newElectionUnitMutation("elections/read-errors-alternate-leadership", "./internal/replication/consensus", "TestLeadershipDoesNotAlternateBetweenNodesWithReadErrors", "the leadership alternates",
 			replaceText("replication/consensus/read_error_transfer.go", "series.transferTerm != n.state.Term", "false")),
 		newElectionUnitMutation("elections/summary-is-removed-before-manifest", walPackage, "TestInterruptedDropKeepsTheLog", "existence of summary",
