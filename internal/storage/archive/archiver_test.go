@@ -351,6 +351,22 @@ func TestRunArchivesPrunesAndSavesItsProgress(t *testing.T) {
 	require.Zero(t, NewArchiver(node.options).GetStatus().ArchivedVersion)
 }
 
+func TestChangedEndpointRequiresANewListing(t *testing.T) {
+	node := newTestCluster(t, 4096, 600).nodes[0]
+	for _, storedEndpoint := range []string{"", "https://old.example"} {
+		node.options.Endpoint = storedEndpoint
+		archiver := NewArchiver(node.options)
+		archiver.updateProgress(func(p *progress) { p.IsInitialized, p.IsWhole, p.ListedVersion = true, true, 7 })
+		require.NoError(t, archiver.saveProgress())
+		expected := archiver.getProgress()
+		require.Equal(t, expected, NewArchiver(node.options).getProgress())
+
+		node.options.Endpoint = "https://new.example"
+		expected.Endpoint, expected.IsWhole, expected.ListedVersion = node.options.Endpoint, false, 0
+		require.Equal(t, expected, NewArchiver(node.options).getProgress(), "progress after the endpoint changed")
+	}
+}
+
 func FuzzParseObjects(f *testing.F) {
 	archived := New(nil, "ledger")
 	f.Add(archived.getAttestationName(attestationKey{12345678, 3}))

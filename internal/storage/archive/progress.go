@@ -73,7 +73,10 @@ func (a *Archiver) loadProgress() {
 		a.options.Logger.Warn("comparing all local chunks with the archive again", "file", a.getProgressPath(), "error", err)
 	}
 	a.saved = a.progress
-	a.progress.Endpoint = a.options.Endpoint
+	if a.progress.Endpoint != a.options.Endpoint {
+		// Another server may have a partial copy. The other fields stay, because two URLs can name one server.
+		a.progress.Endpoint, a.progress.IsWhole, a.progress.ListedVersion = a.options.Endpoint, false, 0
+	}
 	if version := a.progress.DamagedVersion; version >= a.getFirstRequiredVersion() {
 		a.alarms[alarmKey{alarmPruned, version}] = fmt.Sprintf("%v: the chunk with version %d was missing or differed before this node restarted", ErrDamaged, version)
 	}

@@ -55,6 +55,8 @@ func init() {
 		backupPackage, "TestUnrelatedQuarantinedFileDoesNotPreventARecovery", "prevents the recovery")
 	register("other-endpoint-is-the-archive", "storage/archive/progress.go", "stored.Endpoint == location.ResolveEndpoint()", "true",
 		backupPackage, "TestRecoverComparesTheEndpointOfAnArchive", "use of the location")
+	register("changed-endpoint-keeps-the-listing", "storage/archive/progress.go", "= a.options.Endpoint, false, 0", "= a.options.Endpoint, a.progress.IsWhole, 0",
+		"./internal/storage/archive", "TestChangedEndpointRequiresANewListing", "progress after the endpoint changed")
 	register("quarantine-precedes-log", "admin/backup/chunk_copies.go", " || cursor.isQuarantined", "",
 		backupPackage, "TestQuarantinedRecordNeverReplacesALoggedOne", "the altered record is used")
 	register("moved-archive-is-new", "admin/backup/recover.go", "isArchive || err != nil {", "isArchive || err == nil {",
