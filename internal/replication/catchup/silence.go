@@ -81,6 +81,11 @@ func (t *SilenceTracker) getRecentProbes(peerID ledger.NodeID, now time.Time) pr
 	return probeSeries{}
 }
 
+// IsReachable reports whether the last recent probe of peerID was Reachable.
+func (t *SilenceTracker) IsReachable(peerID ledger.NodeID, now time.Time) bool {
+	return t.getRecentProbes(peerID, now).result == Reachable
+}
+
 // IsLost reports whether the probes show that peerID has been Unreachable for membership.SilentMemberTimeout.
 func (t *SilenceTracker) IsLost(peerID ledger.NodeID, now time.Time) bool {
 	series := t.getRecentProbes(peerID, now)

@@ -136,6 +136,12 @@ func (c *Change) CheckAvailability(current, next *ledger.Membership, leaderID le
 	return fmt.Errorf("node %d is down or has not caught up", c.Node.ID)
 }
 
+// IsVerifiedRemovalOfDownMember reports whether c removes a member that is not among caughtUpIDs, and comes from a node of
+// this build, which verifies the copies first. Voters that are copying old chunks must not prevent it, since their copies may wait for it.
+func (c *Change) IsVerifiedRemovalOfDownMember(originBuild cluster.Build, caughtUpIDs []ledger.NodeID) bool {
+	return c.Kind == RemoveMember && originBuild == cluster.OwnBuild && !slices.Contains(caughtUpIDs, c.Node.ID)
+}
+
 func checkVoters(current, next *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID) error {
 	voters := next.GetVoterIDs()
 	majority := cluster.GetMajority(len(voters))

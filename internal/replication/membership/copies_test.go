@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -30,4 +31,12 @@ func TestUnverifiedRemovalNeedsVotersThatReportTheirChunks(t *testing.T) {
 	next := removeNode(current, 4)
 	require.ErrorContains(t, CheckUnverifiedRemoval(current, next, []ledger.NodeID{1, 4}), "only the voters [1]")
 	require.NoError(t, CheckUnverifiedRemoval(current, next, []ledger.NodeID{1, 2}))
+}
+
+func TestOnlyThisBuildVerifiesTheRemovalOfADownMember(t *testing.T) {
+	removal, caughtUpIDs := Change{Kind: RemoveMember, Node: ledger.Node{Member: ledger.Member{ID: 3}}}, []ledger.NodeID{1, 2}
+	require.True(t, removal.IsVerifiedRemovalOfDownMember(cluster.OwnBuild, caughtUpIDs))
+	for _, build := range []cluster.Build{{}, cluster.FirstBuild, {Release: "0.2.0-dev", MaxClusterVersion: ledger.ClusterVersion2}} {
+		require.False(t, removal.IsVerifiedRemovalOfDownMember(build, caughtUpIDs), "build %v verifies no copies", build)
+	}
 }

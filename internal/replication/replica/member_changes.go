@@ -117,6 +117,9 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 	next, err := request.Plan(r.genesis, current)
 	if err == nil {
 		incompleteIDs := r.consensus.GetIncompleteIDs(caughtUpIDs)
+		if hasCheckEnded && request.IsVerifiedRemovalOfDownMember(r.getMemberBuild(state.originID), caughtUpIDs) {
+			incompleteIDs = nil // The majority is still required.
+		}
 		err = request.CheckAvailability(current, next, r.nodeID, caughtUpIDs, incompleteIDs)
 		if err == nil && next != nil && state.originID != r.nodeID && r.getMemberBuild(state.originID) == cluster.FirstBuild {
 			err = membership.CheckUnverifiedRemoval(current, next, slices.DeleteFunc(slices.Clone(caughtUpIDs), func(id ledger.NodeID) bool {

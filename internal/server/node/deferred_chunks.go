@@ -67,6 +67,7 @@ func (m *maintainer) newPeerCopyCheck() *catchup.CopyCheck {
 	}
 	check := m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)))
 	check.Silences = &m.current.peerSilences
+	cancelObsoleteArchiveReads(check, peerIDs, m.members.containsID, check.Silences)
 	// After an error, OwnDetached is empty, which only makes the check stricter.
 	own, _ := m.current.replica.GetChunks().VerifyHolding(chunkstore.VersionRange{}, false, nil)
 	check.OwnDetached = own.Detached

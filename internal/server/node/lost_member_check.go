@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -89,7 +91,30 @@ func (m *maintainer) checkCopiesWithoutMember(ctx context.Context, members *ledg
 	voterIDs := slices.DeleteFunc(slices.Clone(members.GetVoterIDs()), func(id ledger.NodeID) bool { return id == lostID })
 	check := m.newCopyCheck(m.current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
 	check.Leaving, check.MayLeavingReconnect = m.getHolder(m.current, lostID), true
+	cancelObsoleteArchiveReads(check, members.GetVoterIDs(), m.members.containsID, &m.current.peerSilences)
 	return check.CheckVersions(ctx, m.current.replica.GetChunks().GetLastSealedVersion())
+}
+
+// cancelObsoleteArchiveReads makes check.VerifyArchive fail once one of memberIDs that was lost at its start is removed or reachable.
+// Such a member requires a read of the whole archive, which can take days, and which the next check does not need.
+func cancelObsoleteArchiveReads(check *catchup.CopyCheck, memberIDs []ledger.NodeID, isMember func(ledger.NodeID) bool, silences *catchup.SilenceTracker) {
+	verifyArchive := check.VerifyArchive
+	if verifyArchive == nil {
+		return
+	}
+	check.VerifyArchive = func(ctx context.Context, versions chunkstore.VersionRange) error {
+		lostIDs := slices.DeleteFunc(slices.Clone(memberIDs), func(id ledger.NodeID) bool { return !silences.IsLost(id, time.Now()) })
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			for timing.SleepContext(ctx, pollInterval) {
+				if slices.ContainsFunc(lostIDs, func(id ledger.NodeID) bool { return !isMember(id) || silences.IsReachable(id, time.Now()) }) {
+					cancel()
+				}
+			}
+		}()
+		return verifyArchive(ctx, versions)
+	}
 }
 
 func describeUnreachableHolder(id ledger.NodeID) string {

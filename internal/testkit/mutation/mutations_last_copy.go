@@ -31,6 +31,10 @@ func init() {
 	register("replace-an-unreachable-holder", processes, "TestUnreachableHolderStaysUntilItReconnectsOrItsDiskIsLost/reconnects", "the holder of the last copy is removed",
 		replaceText("server/node/instance.go", "current.isLostAndRemovable,", "current.peerSilences.IsLost,"),
 		replaceText("server/node/lost_member_check.go", "m.getHolder(m.current, lostID), true", "m.getHolder(m.current, lostID), false"))
+	register("removal-waits-for-copying-voters", "./internal/testkit/simulation", "TestDownVoterIsRemovedWhileOtherVotersCopyOldChunks", "the removal waits for the copies",
+		replaceText("replication/replica/member_changes.go", "hasCheckEnded && request.IsVerified", "false && request.IsVerified"))
+	register("obsolete-archive-read-continues", "./internal/server/node", "TestArchiveReadEndsWhenTheLostMemberIsRemovedOrReachable/removed", "result of the archive read",
+		replaceText("server/node/lost_member_check.go", "!isMember(id) || ", ""))
 	register("lose-a-member-without-a-majority", "./internal/server/node", "TestProbeFindsAnyPathToAMember/minority", "reachability of node 3",
 		replaceText("server/node/peer_connection.go", "answerCount < cluster.GetMajority(voterCount)", "answerCount < 0"))
 	register("ignore-a-detached-chunk-of-a-peer", catchup, "TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks", "versions read from the archive",
