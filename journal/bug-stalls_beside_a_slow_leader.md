@@ -1,4 +1,13 @@
-# Relays flapped beside a slow leader (still open)
+# Writes stall beside a slow leader (open)
+
+Case: `stalls_beside_a_slow_leader`. A model developer wrote it for the limit of [the check for saturated links](bug-leader_with_saturated_links_is_not_replaced.md).
+
+**How it shows.** The leader's links carried 150 kB/s each, and 100 clients wrote values of 20 kB with a timeout of 3 s. The leader stayed, and no write succeeded from 15 to 25 s after the links slowed down.
+
+**Cause.** A leader asks for an election only if its backlog drains at less than 64 KiB/s, and admission does not follow the rate of the links. No fix was attempted for links above that rate.
+Nothing shows that this caused the stalls between machines.
+
+## Earlier runs
 
 Source: [90](90-large-state-and-faults-between-machines.md) and [113](113-promise-check-at-full-rate.md), which record stalls of 3 to 47 s.
 The wait of a catch-up in steps of 5 s was fixed as [paused_catch_up_source_stops_writes](bug-paused_catch_up_source_stops_writes.md). The unexplained stalls between machines were not reproduced.
