@@ -61,6 +61,7 @@ func TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions(t *testing.T) {
 	err := check.CheckPeerDetachedChunks(t.Context(), 100)
 	require.Equal(t, []chunkstore.VersionRange{{First: 11, Last: 11}}, verified, "versions read from the archive")
 	require.ErrorIs(t, err, ErrTooFewCopies)
+	require.ErrorContains(t, err, "versions 11 to 50", "end of the possibly detached range")
 }
 
 // The chunks have 10 versions each. The damaged files belong to the first and the third one.

@@ -71,6 +71,8 @@ func TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped(t *testing.T) {
 		"pruned":      {holding: chunkstore.Holding{FirstVersion: 40}},
 		"unsealed":    {holding: chunkstore.Holding{FirstVersion: 1, Verified: []chunkstore.VersionRange{{First: 20, Last: 25}}}},
 		"detached":    {holding: chunkstore.Holding{FirstVersion: 60, IsDeferred: true, Detached: []chunkstore.VersionRange{{First: 30, Last: 39}}}},
+
+		"possibly detached": {holding: chunkstore.Holding{FirstVersion: 60, IsDeferred: true, PossiblyDetached: []chunkstore.VersionRange{{First: 30, Last: 39}}}},
 	} {
 		holders, missing, err := findFileHolders(t.Context(), []Peer{lacking, fixedHolder{holding: test.holding}}, 20)
 		require.Empty(t, holders, name)

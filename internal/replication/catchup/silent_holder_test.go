@@ -85,6 +85,7 @@ func TestSilentMemberIsAPossibleHolderUntilItIsLost(t *testing.T) {
 			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), lastPruned), ErrTooFewCopies, "the rebuilt node is ready")
 			first, isFinal = acceptedLoss.FindFirstHeldVersion(t.Context(), lastPruned)
 			require.Equal(t, test.isLost, isFinal && first > lastPruned, "the copy ends after the accepted loss")
+			require.Equal(t, test.isLost, acceptedLoss.CheckVersions(t.Context(), lastPruned) == nil, "the rebuilt node is ready after the accepted loss")
 			require.Equal(t, test.isLost, replacement.CheckReplacedMember(t.Context(), f.last) == nil, "the replaced node may leave")
 			if !test.isAwaited {
 				require.Equal(t, test.isLost, acceptedLoss.CheckArchivedCopies(t.Context(), lastPruned) == nil, "the copy ends at the accepted loss")

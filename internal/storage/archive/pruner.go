@@ -114,7 +114,7 @@ func (p *pruner) removeDetachedChunks(ctx context.Context) error {
 		return err
 	}
 	reader := p.archive.NewReader(objectstore.WithDurableReads(ctx), p.getVerifier)
-	p.removeDetachedDamagedFiles(objectstore.WithDurableReads(ctx), reader)
+	p.removeDetachedDamagedFiles(objectstore.WithDurableReads(ctx))
 	remaining := map[ledger.Version]bool{}
 	for _, name := range names {
 		err := p.compareDetachedChunk(reader, name)
@@ -140,11 +140,13 @@ func (p *pruner) removeDetachedChunks(ctx context.Context) error {
 	return nil
 }
 
-// removeDetachedDamagedFiles deletes each such file whose archived chunk is intact. The next call repeats a failed step.
-func (p *pruner) removeDetachedDamagedFiles(ctx context.Context, reader *Reader) {
+// removeDetachedDamagedFiles deletes each such file whose archived chunk matches this node's Merkle tree.
+// An attestation is insufficient, because the voters also sign another history. The next call repeats a failed step.
+func (p *pruner) removeDetachedDamagedFiles(ctx context.Context) {
+	reader := &scrubber{session: p.session, throttle: p.throttle}
 	files, _ := p.Chunks.ListDetachedDamagedFiles()
 	for _, file := range files {
-		if attestation, err := reader.getAttestation(file.FirstVersion); err == nil && p.archive.verifyChunk(ctx, attestation, p.throttle) == nil {
+		if _, err := reader.verifyArchivedChunk(ctx, file.FirstVersion, func(ledger.ChunkName) {}); err == nil {
 			_ = p.Chunks.RemoveDetachedDamagedFile(file)
 		}
 	}

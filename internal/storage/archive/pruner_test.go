@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestEachMemberReadsAChunkBeforeItPrunesIt(t *testing.T) {
@@ -80,4 +81,36 @@ func TestDetachedDamagedFileIsKeptUnlessItsArchivedChunkIsIntact(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, remaining, expectedCount, "remaining damaged files")
 	}
+}
+
+func TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory(t *testing.T) {
+	c, other := newTestCluster(t, 4096, 600), newTestCluster(t, 4096, 600)
+	stale := c.nodes[2]
+	commitSealed := func(history *testCluster) {
+		history.commitSigned(60)
+		for _, node := range history.nodes {
+			require.NoError(t, node.Chunks.Sync())
+		}
+		history.commitSigned(1)
+	}
+	// Values of equal length give both histories the same chunk boundaries.
+	for value, history := range map[string]*testCluster{"a": c, "b": other} {
+		history.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: []byte("key"), Value: []byte(value)}}})
+		commitSealed(history)
+		history.nodes = history.nodes[:2]
+		commitSealed(history)
+	}
+	first := c.nodes[0].Chunks.ListSealedChunks()[0]
+	require.NoError(t, errors.Join(c.nodes[0].runUntilIdle(c.nodes[0].archiveChunks), other.nodes[0].runUntilIdle(other.nodes[0].archiveChunks)))
+	start, err := c.nodes[0].Chunks.ReadChunkHeader(c.nodes[0].Chunks.GetLastSealedVersion() + 1)
+	require.NoError(t, errors.Join(err, stale.Chunks.DeferChunksBefore(&start, true), stale.Chunks.EndDeferral(), stale.Chunks.RemoveDetachedChunk(first)))
+	require.NoError(t, durable.ReplaceFile(stale.options.FS, stale.Chunks.GetDetachedPath(first)+".damaged", []byte("damaged")))
+	attestationName := stale.archive.getAttestationName(attestationKey{first.LastVersion, 1})
+	require.NoError(t, os.WriteFile(c.getChunkPath(first), other.readFile(other.getChunkPath(first)), 0o600))
+	require.NoError(t, os.WriteFile(c.getObjectPath(attestationName), other.readFile(other.getObjectPath(attestationName)), 0o600))
+
+	stale.pruner.removeDetachedDamagedFiles(t.Context())
+	remaining, err := stale.Chunks.ListDetachedDamagedFiles()
+	require.NoError(t, err)
+	require.Len(t, remaining, 1, "damaged files that remain beside another history")
 }

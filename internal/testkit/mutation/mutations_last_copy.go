@@ -95,6 +95,13 @@ func init() {
 		replaceText("storage/chunkstore/detached.go", "remainingBytes / minFrameBytes", "0 * remainingBytes"))
 	register("omit-a-quarantined-open-chunk", "./internal/storage/chunkstore", "TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral", "versions of the quarantined file",
 		replaceText("storage/chunkstore/deferred.go", "s.detachDamagedFiles(start.GetFirstVersion())", "s.detachDamagedFiles(0)"))
+	register("release-damaged-file-on-an-attestation", "./internal/storage/archive", "TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory", "remain beside another history",
+		replaceText("storage/archive/pruner.go", "_, err := reader.verifyArchivedChunk(ctx, file.FirstVersion, func(ledger.ChunkName) {}); err == nil",
+			"attestation, err := reader.archive.NewReader(ctx, p.getVerifier).getAttestation(file.FirstVersion); err == nil && p.archive.verifyChunk(ctx, attestation, p.throttle) == nil"))
+	register("truncate-possibly-detached-range", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "end of the possibly detached range",
+		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached {", "range member.PossiblyDetached {\nheld.Last = min(held.Last, c.getFirstRequiredVersion())"))
+	register("skip-possibly-detached-chunk", catchup, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist: possibly detached",
+		replaceText("replication/catchup/lost_chunks.go", "holding.Detached, holding.PossiblyDetached)", "holding.Detached)"))
 	register("ignore-possibly-detached-versions", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "versions read from the archive",
 		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached", "range member.PossiblyDetached[:0]"))
 	register("require-later-chunks-for-a-damaged-file", catchup, "TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk", "refusal of check",

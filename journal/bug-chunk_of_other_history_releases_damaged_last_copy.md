@@ -1,0 +1,15 @@
+# A chunk of another history released a damaged last copy
+
+Case: `chunk_of_other_history_releases_damaged_last_copy`. A model tester found it while checking [an earlier fix](bug-wipes_discard_open_chunk_with_damaged_header.md).
+
+**How it showed.** Two of five nodes had the only copies of a write, in an open chunk with a damaged header. The archive had an attested chunk with the same versions from another run of the same configuration. A node deleted its `.damaged` link in `ledger.detached`, and after two wipes no member had the write.
+
+**Cause.** The pruner compared the archived object only with an attestation. The voters sign both histories with the same keys.
+
+**Fix.** The pruner authenticates the object against the node's Merkle tree, as the scrubber and the copy check do.
+
+**Tests.** The case and `archive/TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory`. Mutation: `last-copy/release-damaged-file-on-an-attestation`.
+
+**Cost and limits.** The authentication may read later archived chunks, and the link stays while it fails.
+By reading, the pruner's other deletions compare the object with the detached file, or with the node's own attestation. The latter does not identify the history if another run with the same keys replaced both the chunk and that attestation.
+The repair of an unreadable inode accepts an attested chunk without a Merkle tree, since the replica may be closed.
