@@ -7,9 +7,10 @@ Case: `chunk_of_other_history_releases_damaged_last_copy`. A model tester found 
 **Cause.** The pruner compared the archived object only with an attestation. The voters sign both histories with the same keys.
 
 **Fix.** The pruner authenticates the object against the node's Merkle tree, as the scrubber and the copy check do.
+Ordinary pruning had the same mistake, because another run can also replace the node's own attestation. It now compares that attestation with the local chunk. Only a Go test showed this variant.
 
-**Tests.** The case and `archive/TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory`. Mutation: `last-copy/release-damaged-file-on-an-attestation`.
+**Tests.** The case and `archive/TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory`. For ordinary pruning, `archive/TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent`. Mutations: `last-copy/release-damaged-file-on-an-attestation` and `last-copy/prune-on-an-own-attestation-alone`.
 
 **Cost and limits.** The authentication may read later archived chunks, and the link stays while it fails.
-By reading, the pruner's other deletions compare the object with the detached file, or with the node's own attestation. The latter does not identify the history if another run with the same keys replaced both the chunk and that attestation.
+Before it prunes a chunk that is not among the last that it wrote, a node reads and authenticates it once more; the cost was not measured. A damaged local chunk is still pruned on the node's own attestation.
 The repair of an unreadable inode accepts an attested chunk without a Merkle tree, since the replica may be closed.

@@ -104,7 +104,26 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
+	if err := p.compareLocalChunk(own); err != nil {
+		return nil, err
+	}
 	return own, p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)
+}
+
+// compareLocalChunk returns ErrDamaged if the local chunk is authentic and differs from own, which this node's key
+// may have signed for another history. A damaged local chunk passes. The read of the archived object paces this one.
+func (p *pruner) compareLocalChunk(own *ledger.ChunkAttestation) error {
+	local := p.Chunks.FindAttestation(own.Name)
+	isAuthentic := local != nil
+	if !isAuthentic {
+		local = new(ledger.ChunkAttestation)
+		_, err := p.newChunkSource(own.Name, local, nil)(io.Discard)
+		isAuthentic = err == nil
+	}
+	if isAuthentic && getAttestedDigest(local) != getAttestedDigest(own) {
+		return fmt.Errorf("%w: this node's attestation of chunk %s does not match its local chunk", ErrDamaged, own.Name)
+	}
+	return nil
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.

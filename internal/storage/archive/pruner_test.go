@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -113,4 +114,24 @@ func TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory(t *testing
 	remaining, err := stale.Chunks.ListDetachedDamagedFiles()
 	require.NoError(t, err)
 	require.Len(t, remaining, 1, "damaged files that remain beside another history")
+}
+
+func TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(8)
+	node := c.nodes[0]
+	first := node.Chunks.ListSealedChunks()[0]
+	require.NoError(t, node.runUntilIdle(node.archiveChunks))
+	node.inspectArchive()
+	// The same key signs other content under the same name, as in another history.
+	c.flipByte(c.getChunkPath(first), 1000)
+	content := chunkstore.NewAttestationWriter()
+	_, err := content.Write(c.readFile(c.getChunkPath(first)))
+	require.NoError(t, err)
+	attestationPath := c.getObjectPath(node.archive.getAttestationName(attestationKey{first.LastVersion, 1}))
+	require.NoError(t, os.WriteFile(attestationPath, node.options.Signer.SignAttestation(content.BuildAttestation(first)), 0o600))
+
+	require.NoError(t, node.runUntilIdle(node.pruner.pruneChunks))
+	require.Equal(t, first.FirstVersion, node.Chunks.GetFirstLocalVersion(), "first local version beside other attested content")
+	node.requireAlarm("does not match its local chunk")
 }
