@@ -206,6 +206,9 @@ var unknownAdditionPattern = regexp.MustCompile(`^writes\[[0-9]+\]: unknown fiel
 // envelopeErrorPattern matches a rejection of the request line or the headers, which a proxy can alter in one attempt only.
 var envelopeErrorPattern = regexp.MustCompile(`^(the request (line|target)|headers?|trailer|((unknown|duplicate) )?query parameters?) `)
 
+// syntaxErrorPattern matches a rejection of a body that is not JSON. The client encodes every write itself, so that body was altered in transit.
+var syntaxErrorPattern = regexp.MustCompile(`^[^ ]+: (is empty or not JSON|malformed JSON|unexpected data after|is UTF-16)`)
+
 // convertToError keeps OutcomeRefused only for a verdict that every attempt of the request would get.
 func (b *failureBody) convertToError() *Error {
 	var failure *Error
@@ -221,7 +224,7 @@ func (b *failureBody) convertToError() *Error {
 		return failure
 	}
 	outcome := b.Outcome
-	if outcome == OutcomeRefused && envelopeErrorPattern.MatchString(b.Error.Message) {
+	if outcome == OutcomeRefused && (envelopeErrorPattern.MatchString(b.Error.Message) || syntaxErrorPattern.MatchString(b.Error.Message)) {
 		outcome = OutcomeNotSubmitted
 	}
 	return &Error{

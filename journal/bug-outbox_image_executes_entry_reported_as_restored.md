@@ -12,6 +12,6 @@ Case: `outbox_image_executes_entry_reported_as_restored`. Found by a model teste
 
 **Rejected design.** The client could use up the ID with a request that is always refused. That needs the right to read, and an outbox that crashed afterwards would conflict with its own request.
 
-**Cost.** Under `--insecure`, an outbox batch in a restored ledger now takes two commits. An outbox whose client is upgraded between the result `ledger_restored` and its acknowledgement stops with `outbox_copied`.
+**Cost.** Under `--insecure`, an outbox batch in a restored ledger now takes two commits. The fix also caused a [stall after a client upgrade](bug-upgraded_outbox_conflicts_with_own_claim.md), which is fixed.
 
 **Remainder.** Earlier clients and nodes make no such claim, and a [further restore](bug-outbox_image_executes_restored_entry_after_second_restore.md) drops it.

@@ -7,3 +7,5 @@ Case: `outbox_image_executes_restored_entry_after_second_restore`. Open. Found b
 **Cause.** Only a claim records that result. A claim is a refused request, so it is not in the ledger, and a restore drops it.
 
 **Attempt.** The claim stops the image within one ledger. To outlast a restore it would have to be a ledger record, which is a format change and was not tried. Stopping every entry that was appended before a restore would block outboxes that were never copied.
+
+**Related, from reading the code.** An entry that was appended without a known ledger ID is also unprotected once its claim is gone, after [`ledger_restored`](bug-outbox_image_executes_restored_entry_after_claim_expiry.md) or a [commit under a discarded tag](bug-outbox_image_repeats_entry_with_discarded_batch_tag.md).

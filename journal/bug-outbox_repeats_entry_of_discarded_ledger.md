@@ -12,4 +12,4 @@ Case: `outbox_repeats_entry_of_discarded_ledger`. Found by a model tester.
 
 **Cost.** None.
 
-**Not run.** The search still cannot find an outcome that is stored under a discarded ledger's tag. That needs an entry that was appended without a known ledger ID, a batch in the discarded ledger, `--keep-client-ids` and an image without that batch.
+**Remainder.** The search still cannot find an outcome that is stored under a discarded ledger's tag. A [claim](bug-outbox_image_repeats_entry_with_discarded_batch_tag.md) stops the image in that case.

@@ -177,6 +177,10 @@ func TestConformanceOfARetryWithRejectedHeaders(t *testing.T) {
 			{"invalid_request", "duplicate query parameter timeout", "unknown"},
 			{"invalid_request", "unknown query parameter trace", "unknown"},
 			{"invalid_request", "query parameter timeout: is 0", "unknown"},
+			{"invalid_request", "body: is empty or not JSON, expected a JSON object", "unknown"},
+			{"invalid_request", "body.writes[0].value: malformed JSON: unexpected EOF", "unknown"},
+			{"invalid_request", "body: unexpected data after the JSON object", "unknown"},
+			{"invalid_request", "body: is UTF-16, expected UTF-8", "unknown"},
 			{"too_large", "writes: the limit is 1000 conditions plus writes", "refused"},
 		} {
 			var writeCount atomic.Int64

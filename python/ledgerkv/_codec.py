@@ -43,6 +43,8 @@ MAX_ENCODED_BYTES = 32 << 20
 _UNKNOWN_ADDITION_PATTERN = re.compile(r'writes\[[0-9]+\]: unknown field "add"')
 # A rejection of the request line or the headers, which a proxy can alter in one attempt only.
 _ENVELOPE_ERROR_PATTERN = re.compile(r"(the request (line|target)|headers?|trailer|((unknown|duplicate) )?query parameters?) ")
+# A rejection of a body that is not JSON. The client encodes every write itself, so that body was altered in transit.
+_SYNTAX_ERROR_PATTERN = re.compile(r"[^ ]+: (is empty or not JSON|malformed JSON|unexpected data after|is UTF-16)")
 
 _TIME_PATTERN = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9:.]+(Z|[-+][0-9:]+)")
 
@@ -194,7 +196,7 @@ def decode_failure(body: JsonObject) -> LedgerError:
     failure = LedgerError(str(error["code"]), str(error["message"]), condition_index=error.get("condition_index"), write_index=error.get("write_index"))
     if body.get("outcome") in ("refused", "not_submitted", "unknown"):
         failure.outcome = body["outcome"]
-    if failure.outcome == "refused" and _ENVELOPE_ERROR_PATTERN.match(failure.message):
+    if failure.outcome == "refused" and (_ENVELOPE_ERROR_PATTERN.match(failure.message) or _SYNTAX_ERROR_PATTERN.match(failure.message)):
         failure.outcome = "not_submitted"
     if "read_at" in body:
         failure.read_at = decode_read_at(body)

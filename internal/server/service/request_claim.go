@@ -1,6 +1,8 @@
 package service
 
 import (
+	"slices"
+
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -10,20 +12,34 @@ const (
 	claimPrincipal = "(claim)"
 	// retiredClaimSuffix follows the principal's name in the claim of an entry whose batch precedes the restore.
 	retiredClaimSuffix = "(retired)"
+	// unclassifiedClaimSuffix marks a retired client ID without a batch tag, whose sender may or may not retry under the current tag.
+	unclassifiedClaimSuffix = "(unclassified)"
 	// claimGranted is the result of the first claim of an ID, and of each repetition by the same principal.
 	claimGranted = transaction.ConditionFailed
 )
 
+// getClaimSuffix returns the part of a claim's content that distinguishes copies of an outbox with one principal.
+func (s *Service) getClaimSuffix(matching RequestMatching, request *transaction.Request) string {
+	tag := string(clientTagSuffixPattern.Find(request.ClientID))
+	switch {
+	// This sender will report ledger_restored, so its claim must conflict with that of a copy which would execute the entry.
+	case matching.BatchTag != "" && !s.acceptsClient(request.Principal, []byte(matching.BatchTag)):
+		return retiredClaimSuffix
+	case matching.BatchTag == "" && !s.acceptsClient(request.Principal, request.ClientID):
+		return unclassifiedClaimSuffix
+	// listClientIDs omits the tag of a discarded ledger, so a copy with another tag would not find this outcome.
+	case s.keepsClientIDs() && !slices.Contains(s.clientTags, tag):
+		return tag
+	}
+	return ""
+}
+
 // newClaim returns a request that can only be refused, and so leaves no record. All principals share its ID, and its content
 // names one of them. The request table therefore grants the ID to the first, and answers any other with RequestConflict.
-func (s *Service) newClaim(matching RequestMatching, request *transaction.Request) transaction.Request {
-	principal, key := claimPrincipal, append([]byte(claimPrincipal), request.Principal...)
+func (s *Service) newClaim(request *transaction.Request, suffix string) transaction.Request {
+	principal, key := claimPrincipal, slices.Concat([]byte(claimPrincipal), request.Principal, []byte(suffix))
 	if s.isRestored() {
 		principal += ledger.GetClientTag(s.genesis.LedgerID)
-	}
-	// This sender will report ledger_restored, so its claim must conflict with that of a copy which would execute the entry.
-	if matching.BatchTag != "" && !s.acceptsClient(request.Principal, []byte(matching.BatchTag)) {
-		key = append(key, retiredClaimSuffix...)
 	}
 	return transaction.Request{
 		Principal: []byte(principal), ClientID: s.removeClientTag(request), Number: request.Number,
@@ -36,9 +52,18 @@ func (s *Service) acceptsClient(principal, clientID []byte) bool {
 	return !s.isRestored() || s.genesis.AcceptsClient(principal, clientID)
 }
 
-// usesClaims reports whether two copies of an outbox can differ in their principals, or in whether the ledger accepts their tags.
+func (s *Service) keepsClientIDs() bool {
+	return s.isRestored() && s.genesis.Parent.KeepsClientIDs
+}
+
+// usesClaims reports whether two copies of an outbox can differ in their principals, or in tags that the search cannot equate.
 func (s *Service) usesClaims(matching RequestMatching) bool {
-	return s.principals != nil || matching.BatchTag != "" && !s.acceptsClient(nil, nil)
+	return s.principals != nil || matching.BatchTag != "" && (s.keepsClientIDs() || !s.acceptsClient(nil, nil))
+}
+
+// precedesRestore reports whether request has the retired tag from the time of its append, while its batch has an accepted tag.
+func (s *Service) precedesRestore(matching RequestMatching, request *transaction.Request) bool {
+	return matching.BatchTag != "" && s.acceptsClient(request.Principal, []byte(matching.BatchTag)) && !s.acceptsClient(request.Principal, request.ClientID)
 }
 
 // claimRequests returns a result for each request. One that is not from an outbox needs no claim.
@@ -46,7 +71,7 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 	var claims []transaction.Request
 	for index := range requests {
 		if hasOutboxID(&requests[index]) {
-			claims = append(claims, s.newClaim(call.Matching, &requests[index]))
+			claims = append(claims, s.newClaim(&requests[index], s.getClaimSuffix(call.Matching, &requests[index])))
 		}
 	}
 	results, codes := make([]transaction.Result, len(claims)), make([]transaction.ResultCode, len(requests))
@@ -57,7 +82,32 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 			codes[index], results = results[0].Code, results[1:]
 		}
 	}
+	if s.isRestored() && slices.Contains(codes, transaction.RequestConflict) {
+		s.repeatUnclassifiedClaims(call, requests, codes)
+	}
 	return codes
+}
+
+// repeatUnclassifiedClaims replaces each RequestConflict in codes with the result of an unclassified claim.
+// The ID already has a claim, so that is granted only if it repeats one of the same principal.
+func (s *Service) repeatUnclassifiedClaims(call *Call, requests []transaction.Request, codes []transaction.ResultCode) {
+	var claims []transaction.Request
+	for index, code := range codes {
+		if code == transaction.RequestConflict {
+			claims = append(claims, s.newClaim(&requests[index], unclassifiedClaimSuffix))
+		}
+	}
+	results := make([]transaction.Result, len(claims))
+	s.submitPermitted(call, claims, results, false)
+	for index, code := range codes {
+		if code == transaction.RequestConflict {
+			// A claim that has expired since the first result still conflicted.
+			if results[0].Code != transaction.RequestExpired {
+				codes[index] = results[0].Code
+			}
+			results = results[1:]
+		}
+	}
 }
 
 // countPermittedRequests applies call.Matching. It returns how many of requests may be submitted, and the result of the next one.
@@ -71,7 +121,7 @@ func (s *Service) countPermittedRequests(call *Call, requests []transaction.Requ
 	}
 	// For the same reason, a first request that has a claim learns its holder before the others are claimed.
 	if count > 1 && hasOutboxID(&requests[0]) {
-		claim := s.newClaim(call.Matching, &requests[0])
+		claim := s.newClaim(&requests[0], "")
 		call.detachTask()
 		if states, err := s.ledger.GetRequestStates(call, []RequestKey{{claim.Principal, claim.ClientID, claim.Number}}); err != nil {
 			return 0, transaction.Unavailable
@@ -91,6 +141,9 @@ func (s *Service) countClaimedRequests(call *Call, requests []transaction.Reques
 		// The images of an earlier outbox share a client ID, so another principal's expired numbers include entries that nobody has sent.
 		if code == transaction.RequestExpired && !call.Matching.ClaimsIDs {
 			claims[index] = claimGranted
+		} else if code == transaction.RequestExpired && s.precedesRestore(call.Matching, &requests[index]) {
+			// The expired claim may be the only record that another copy has reported ledger_restored.
+			claims[index] = transaction.RequestConflict
 		}
 		switch claims[index] {
 		case claimGranted:

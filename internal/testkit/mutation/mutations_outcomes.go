@@ -36,11 +36,19 @@ func init() {
 	register("expired-claim-stops-earlier-outbox", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of an unsent entry",
 		"internal/server/service/request_claim.go", "&& !call.Matching.ClaimsIDs", "&& false")
 	register("rejected-header-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
-		"client/attempt.go", "outcome == OutcomeRefused && envelopeErrorPattern", "false && envelopeErrorPattern")
+		"client/attempt.go", "outcome == OutcomeRefused && (envelopeErrorPattern", "false && (envelopeErrorPattern")
 	register("discarded-ledger-tag-is-kept", "./tests", "TestConformanceOfOutboxEntryFromADiscardedLedger", "tag of a discarded ledger",
 		"internal/server/service/request_matching.go", "if hasOutboxID(request) {", "if false {")
 	register("retired-entry-has-ordinary-claim", "./tests", "TestConformanceOfOutboxImageAfterLedgerRestored", "image without the batch record",
-		"internal/server/service/request_claim.go", "key = append(key, retiredClaimSuffix...)", "")
+		"internal/server/service/request_claim.go", "return retiredClaimSuffix", `return ""`)
+	register("earlier-outbox-claim-is-classified", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
+		"internal/server/service/request_claim.go", "return unclassifiedClaimSuffix", `return ""`)
+	register("discarded-tag-has-ordinary-claim", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
+		"internal/server/service/request_claim.go", "s.keepsClientIDs() && !slices", "false && !slices")
+	register("expired-claim-permits-retired-entry", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
+		"internal/server/service/request_claim.go", "&& s.precedesRestore(call.Matching, &requests[index])", "&& false")
+	register("altered-body-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
+		"client/attempt.go", "|| syntaxErrorPattern.MatchString(b.Error.Message)", "")
 	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
 		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
 	register("stream-continues-after-copied-entry", "./tests", "TestConformanceOfTheOrderAfterACopiedEntry", "execution order of the entries",

@@ -1,0 +1,73 @@
+package service
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const currentTag, parentTag, discardedTag = "@cccccccc", "@aaaaaaaa", "@dddddddd"
+
+// mockClaimTable retains the first claim of one request ID, and has no outcome of any other request.
+type mockClaimTable struct {
+	Backend
+	claimKey  string
+	isExpired bool
+}
+
+func (m *mockClaimTable) GetItems(context.Context, [][]byte, int, Consistency) (transaction.Page, error) {
+	return transaction.Page{}, nil
+}
+
+func (m *mockClaimTable) SubmitRequests(_ context.Context, requests []transaction.Request, results []transaction.Result, _ bool) {
+	switch key := string(requests[0].Writes[0].Key); {
+	case m.isExpired:
+		results[0].Code = transaction.RequestExpired
+	case m.claimKey == "" || m.claimKey == key:
+		m.claimKey, results[0].Code = key, claimGranted
+	default:
+		results[0].Code = transaction.RequestConflict
+	}
+}
+
+type emptyRequestTable struct{ LedgerBackend }
+
+func (emptyRequestTable) GetRequestStates(_ context.Context, keys []RequestKey) ([]transaction.RequestState, error) {
+	return make([]transaction.RequestState, len(keys)), nil
+}
+
+func TestClaimsOfARestoredLedger(t *testing.T) {
+	// An empty batchTag stands for a client of release 0.2.0-dev.
+	type attempt struct {
+		principal, tag, batchTag string
+		isPermitted              bool
+	}
+	for name, test := range map[string]struct {
+		keepsClientIDs, isExpired bool
+		attempts                  []attempt
+	}{
+		"upgrade with a retired batch":  {attempts: []attempt{{"gate", parentTag, "", true}, {"gate", parentTag, parentTag, true}, {"other", parentTag, parentTag, false}}},
+		"earlier client with two tags":  {attempts: []attempt{{"gate", parentTag, "", true}, {"gate", currentTag, "", true}, {"gate", parentTag, currentTag, true}, {"other", currentTag, "", false}}},
+		"image of a retired batch":      {attempts: []attempt{{"gate", parentTag, parentTag, true}, {"gate", parentTag, currentTag, false}}},
+		"expired claim":                 {isExpired: true, attempts: []attempt{{"gate", parentTag, currentTag, false}, {"gate", parentTag, parentTag, true}, {"gate", currentTag, currentTag, true}}},
+		"batch of a discarded ledger":   {keepsClientIDs: true, attempts: []attempt{{"gate", discardedTag, discardedTag, true}, {"gate", currentTag, currentTag, false}, {"gate", discardedTag, currentTag, true}}},
+		"append in a discarded ledger":  {attempts: []attempt{{"gate", discardedTag, currentTag, true}, {"gate", currentTag, currentTag, true}}},
+		"batch of an ancestor, kept ID": {keepsClientIDs: true, attempts: []attempt{{"gate", parentTag, parentTag, true}, {"gate", currentTag, currentTag, true}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, _, call := startGateCall(t, OperationWrite)
+			genesis := &ledger.Genesis{LedgerID: currentTag[1:], Parent: &ledger.Parent{LedgerID: parentTag[1:], Genesis: &ledger.Genesis{}, KeepsClientIDs: test.keepsClientIDs}}
+			s := &Service{backend: &mockClaimTable{isExpired: test.isExpired}, ledger: emptyRequestTable{}, genesis: genesis, clientTags: listClientTags(genesis)}
+			for index, sent := range test.attempts {
+				call.Matching = RequestMatching{ClaimsIDs: sent.batchTag != "", BatchTag: sent.batchTag}
+				request := transaction.Request{Principal: []byte(sent.principal), ClientID: []byte("outbox.0" + sent.tag), Number: minEarlierOutboxRequestNumber}
+				count, _ := s.countClaimedRequests(call, []transaction.Request{request})
+				require.Equal(t, sent.isPermitted, count == 1, "permission of attempt %d", index)
+			}
+		})
+	}
+}
