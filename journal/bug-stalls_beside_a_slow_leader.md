@@ -2,9 +2,10 @@
 
 Case: `stalls_beside_a_slow_leader`. A model developer wrote it for the limit of [the check for saturated links](bug-leader_with_saturated_links_is_not_replaced.md).
 
-**How it shows.** The leader's links carried 150 kB/s each, and 100 clients wrote values of 20 kB with a timeout of 3 s. The leader stayed, and no write succeeded from 15 to 25 s after the links slowed down.
+**How it shows.** The leader's peer connections carried 200 kB/s each, and 100 clients wrote values of 20 kB with a timeout of 3 s. In one of three runs the leader stayed, and no write succeeded from 15 to 25 s after the links slowed down.
+In the others it was replaced, for a reason that was not established. With 150 kB/s shared by the connections of each link, the leader stayed in one of seven runs.
 
-**Cause.** A leader asks for an election only if its backlog drains at less than 64 KiB/s, and admission does not follow the rate of the links. No fix was attempted for links above that rate.
+**Probable cause.** A leader asks for an election only if its backlog drains at less than 64 KiB/s, and admission does not follow the rate of the links. No fix was attempted for links above that rate.
 Nothing shows that this caused the stalls between machines.
 
 ## Earlier runs
