@@ -6,4 +6,8 @@ Case: `earlier_node_removes_last_holder`. It was known as a limit of [the check 
 
 **Cause.** The node that receives the request verifies the copies, and that release does not read the archived ones. The leader does not repeat the check.
 
-**Fix.** None was attempted, because the case was written just before the release.
+**Failed attempt.** In a prototype, the leader held back each removal that an earlier release forwarded, ran `checkRemoval`, and sent a refusal if that failed. The case passed.
+But in the same cluster the removal of a node whose disk was deleted, which succeeds today, was then refused. The refusal advised `--disk-lost`, which the earlier node rejects as an unknown parameter. An upgraded node would have to receive that request.
+The forwarded request also carries no timeout for the read of a large archive, and the prototype did not tie its result to the membership that it had checked. That belongs in the leader's change coordinator, which was too risky to change just before the release, so the prototype was not kept.
+
+**What a fix needs.** That check in the coordinator, with a refusal that directs the operator to an upgraded node. It would cover only an upgraded leader: [under an earlier one](bug-earlier_replacement_discards_last_copy.md), no code of this release takes part in the decision.

@@ -7,4 +7,7 @@ With current nodes it stays a voter. Release 0.1.0 was not tried, nor was a clus
 
 **Cause.** That release removes the replaced node without reading the archived copies.
 
-**Fix.** None was attempted, because the case was written just before the release.
+**Why this release cannot fix it.** This follows from the code, and no change was tried. The leader alone plans the removal of a replaced node, once the replacement reports that it has its chunks. In the case both run the earlier release, and the holder is stopped.
+No peer message lets a follower refuse that step. The membership record commits like any other entry, and every later leader completes it.
+If the nodes of the earlier release are a majority, they need no upgraded node for it. Otherwise an upgraded follower could only withhold its acknowledgement or its signature, which stalls the cluster instead of cancelling the removal.
+Deposing every leader of an earlier release would avoid the decision only where an upgraded node can be elected first, so it is no guarantee either.
