@@ -12,4 +12,4 @@ Listing all of `ledger.damaged` was rejected: the original of a file that was re
 **Tests.** The case, `chunkstore/TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral` and `archive/TestDetachedDamagedFileIsKeptUnlessItsArchivedChunkIsIntact`. Mutation: `last-copy/omit-a-quarantined-open-chunk`.
 
 **Cost and limits.** Each process reads such a file into memory once. A rebuild or a removal waits while the archive cannot supply its records. Without an archive the link stays, and has no effect once the node has copied the chunk.
-Files that were quarantined before a skip by an earlier release are not linked. No command reads the link: the records must be extracted by hand.
+Files that were quarantined before a skip by an earlier release are [linked at the start](bug-wipes_discard_records_quarantined_by_earlier_release.md). No command reads the link: the records must be extracted by hand.

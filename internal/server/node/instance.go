@@ -122,6 +122,11 @@ func (n *Node) runReplica(ctx context.Context) error {
 	if err := n.directory.identity.RecordGenesis(); err != nil {
 		n.logger.Warn("only the peers will detect a change of trust.json", "error", err)
 	}
+	if n.archive != nil {
+		if err := current.replica.GetChunks().DetachOldDamagedFiles(); err != nil {
+			n.logger.Warn("could not link the files of ledger.damaged into ledger.detached, so the peers will not count their records", "error", err)
+		}
+	}
 	if n.repairs.checkStore() != nil {
 		current.replica.DistrustStore()
 	}

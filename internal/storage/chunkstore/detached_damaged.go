@@ -45,11 +45,22 @@ func (s *Store) listDamagedFiles(directorySuffix string) (files []DamagedFile, _
 }
 
 // detachDamagedFiles links the quarantined files of the chunks after the last sealed one and before version end.
-// An inaccessible file supplies no record, so it does not prevent the deferral.
 func (s *Store) detachDamagedFiles(end ledger.Version) error {
+	return s.linkDamagedFiles(s.GetLastSealedVersion()+1, end)
+}
+
+// DetachOldDamagedFiles links the quarantined files of the chunks before the first local one.
+// An earlier release deferred chunks without linking them, so they may have the last copies of their records.
+func (s *Store) DetachOldDamagedFiles() error {
+	return s.linkDamagedFiles(s.genesis.GetFirstAvailableVersion(), s.GetFirstLocalVersion())
+}
+
+// linkDamagedFiles links the quarantined files of the chunks from version first and before version end.
+// An inaccessible file supplies no record, so it causes no error.
+func (s *Store) linkDamagedFiles(first, end ledger.Version) error {
 	files, _ := s.listDamagedFiles(quarantineSuffix)
 	for _, file := range files {
-		if file.FirstVersion <= s.GetLastSealedVersion() || file.FirstVersion >= end {
+		if file.FirstVersion < first || file.FirstVersion >= end {
 			continue
 		}
 		path, err := s.createSiblingPath(detachedSuffix, file.fileName+quarantineSuffix)
@@ -67,7 +78,7 @@ func (s *Store) detachDamagedFiles(end ledger.Version) error {
 	return nil
 }
 
-// ListDetachedDamagedFiles returns the quarantined files that DeferChunksBefore has detached.
+// ListDetachedDamagedFiles returns the quarantined files that DeferChunksBefore or DetachOldDamagedFiles has detached.
 func (s *Store) ListDetachedDamagedFiles() ([]DamagedFile, error) {
 	return s.listDamagedFiles(detachedSuffix)
 }

@@ -324,3 +324,27 @@ func TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral(t *testing.T) {
 		}
 	}
 }
+
+func TestFileQuarantinedByAnEarlierReleaseIsListedIfItPrecedesTheLocalChunks(t *testing.T) {
+	f := newFixture(t, 2048, 400, 1)
+	store := f.openStore(t, f.copyFiles(t))
+	files := readFiles(t, store.fs, testDirectory)
+	prunedName, localName := f.sealed[1], f.sealed[3]
+	require.NoError(t, store.Prune(localName.FirstVersion))
+	for _, name := range []ledger.ChunkName{prunedName, localName} {
+		path, err := store.createSiblingPath(quarantineSuffix, name.String())
+		require.NoError(t, err)
+		require.NoError(t, durable.ReplaceFile(store.fs, path, files[name.String()]))
+	}
+	// Each start repeats the call.
+	for range 2 {
+		require.NoError(t, store.DetachOldDamagedFiles())
+		holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+		require.NoError(t, err)
+		require.Equal(t, []VersionRange{{First: prunedName.FirstVersion, Last: prunedName.LastVersion}}, holding.Detached, "versions of the old quarantined file")
+		linkedFiles, err := store.ListDetachedDamagedFiles()
+		require.NoError(t, err)
+		require.Len(t, linkedFiles, 1, "the original of a local chunk is linked")
+		require.Len(t, readFiles(t, store.fs, testDirectory+quarantineSuffix), 2, "files in ledger.damaged")
+	}
+}

@@ -95,6 +95,8 @@ func init() {
 		replaceText("storage/chunkstore/detached.go", "remainingBytes / minFrameBytes", "0 * remainingBytes"))
 	register("omit-a-quarantined-open-chunk", "./internal/storage/chunkstore", "TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral", "versions of the quarantined file",
 		replaceText("storage/chunkstore/deferred.go", "s.detachDamagedFiles(start.GetFirstVersion())", "s.detachDamagedFiles(0)"))
+	register("omit-a-file-quarantined-by-an-earlier-release", "./internal/storage/chunkstore", "TestFileQuarantinedByAnEarlierReleaseIsListedIfItPrecedesTheLocalChunks", "versions of the old quarantined file",
+		replaceText("storage/chunkstore/detached_damaged.go", "s.genesis.GetFirstAvailableVersion(), s.GetFirstLocalVersion())", "0, 0)"))
 	register("release-damaged-file-on-an-attestation", "./internal/storage/archive", "TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory", "remain beside another history",
 		replaceText("storage/archive/pruner.go", "_, err := reader.verifyArchivedChunk(ctx, file.FirstVersion, func(ledger.ChunkName) {}); err == nil",
 			"attestation, err := reader.archive.NewReader(ctx, p.getVerifier).getAttestation(file.FirstVersion); err == nil && p.archive.verifyChunk(ctx, attestation, p.throttle) == nil"))

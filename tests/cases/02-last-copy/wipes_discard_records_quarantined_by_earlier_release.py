@@ -3,7 +3,7 @@
 Input: five nodes with an archive. Nodes 4 and 5 run 0.2.0-dev, and are down while the others prune. They have the only intact copies of a write, in their open chunk
 and no longer in their WAL. One byte of that file's header is inverted before they start. After their upgrade, node 4 is wiped, and node 5 once node 4 is ready.
 Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
-Actual: 0.2.0-dev moves the file to ledger.damaged and skips to recent chunks, so no node lists it. No member has the write.
+Actual: 0.2.0-dev moved the file to ledger.damaged and skipped to recent chunks, so no node listed it. No member had the write.
 The case needs LEDGERKV_TEST_VERSION_2_BINARY. CASE_CONTROL=1 upgrades nodes 4 and 5 before they start with the damaged file."""
 import os
 import shutil
