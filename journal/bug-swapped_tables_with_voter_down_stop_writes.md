@@ -8,7 +8,7 @@ The status shows a copy without progress, and does not name the missing voter. A
 **Cause.** After a mismatch with the `MANIFEST`, a catch-up rejects every file that a missing voter could still contradict. The node cannot tell an exchange from a forgery.
 
 **Fix.** After a mismatch, the engine hashes the tables again with two of them exchanged, for each pair whose key ranges fit. A match with the hash in the `MANIFEST` proves that no table was rewritten,
-so the node repairs the store like any other that does not open. A forgery beside a swap matches for no pair, and stays a mismatch.
+so the node repaired the store like any other that does not open. It now [restores the names](bug-swapped_tables_hide_forged_delta.md) instead. A forgery beside a swap matches for no pair, and stays a mismatch.
 
 **Tests.** The case, and `engine/TestSwappedTablesAreAManifestMismatchOnlyBesideAForgery`. Mutations: `local-fault/swap-hides-forged-table` and `local-fault/swap-counts-as-forgery`.
 

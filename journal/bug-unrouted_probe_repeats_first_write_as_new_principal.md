@@ -6,4 +6,8 @@ Case `unrouted_probe_repeats_first_write_as_new_principal`, which is open. A mod
 
 **Cause.** The client names its principal only in calls that start after a response with that header.
 
-**Why it is open.** A query for the name before every client's first write was tried for the earlier bug, and failed. A second probe with `GET /v1/transactions` would cover this proxy. It was not built, and would have to tolerate a proxy that closes or ignores that request.
+**Why it is open.** A query for the name before every client's first write was tried for the earlier bug, and failed.
+
+**Failed attempt.** The Python client sent a second probe, `GET /v1/transactions`, if it had no credential and the response to the first named no ledger. That probe got a quarter of the remaining time, and its failure was ignored, since a proxy may close or ignore it.
+The case then passed. With a proxy that answers every `GET` itself, the counter was still 2. `test_all_requests_share_one_deadline` also failed, because the probe has its own deadline.
+By the code, the probe does not help if an earlier release answers or the proxy removes the header. The change was discarded. It was not built for the Go client, and the conformance tests were not run.

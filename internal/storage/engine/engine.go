@@ -55,6 +55,8 @@ type Options struct {
 	// Open uses it to check the order of the tables if the manifest has no hash of them.
 	DecodeSequence func(value []byte) (sequence uint64, isValid bool)
 	SequenceKey    []byte
+	// RestoresTableNames makes Open rename two tables whose exchange gives the manifest's hash, instead of returning ErrDamaged.
+	RestoresTableNames bool
 	// CreatesPebble makes a new directory a Pebble database, which release 0.1.0 can open.
 	CreatesPebble bool
 	// Deterministic runs all work in the calling goroutine, without pacing.
@@ -104,6 +106,12 @@ func Open(options Options, directory string) (*Engine, error) {
 	e := newEngine(options, directory)
 	e.mutex.Lock()
 	err := e.recoverDirectory()
+	if swap, isSwap := errors.AsType[*swappedTablesError](err); isSwap && options.RestoresTableNames {
+		// recoverDirectory syncs the directory, and compares the hash again.
+		if err = e.restoreTableNames(swap); err == nil {
+			err = e.recoverDirectory()
+		}
+	}
 	if err == nil {
 		err = e.verifyUnhashedTables(&e.current.Load().layout)
 	}

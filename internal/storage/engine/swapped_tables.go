@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -13,9 +14,32 @@ const maxSwapCandidateCount = 4096
 // Two swapped tables are no manifest mismatch, since the hash then proves that no table was rewritten.
 func (e *Engine) describeHashMismatch(listed layout) error {
 	if first, second := listed.findSwappedTables(); first != nil {
-		return fmt.Errorf("%w: tables %s and %s have each other's name", ErrDamaged, first.path, second.path)
+		return &swappedTablesError{first.path, second.path}
 	}
 	return fmt.Errorf("%w: a table in %s %s", ErrDamaged, e.directory, manifestMismatchText)
+}
+
+// swappedTablesError names two tables whose exchange gives the manifest's hash.
+type swappedTablesError struct {
+	firstPath, secondPath string
+}
+
+func (e *swappedTablesError) Error() string {
+	return fmt.Sprintf("%v: tables %s and %s have each other's name", ErrDamaged, e.firstPath, e.secondPath)
+}
+
+func (e *swappedTablesError) Unwrap() error { return ErrDamaged }
+
+// restoreTableNames undoes swap. A crash or an error between the renames leaves a missing table, which is ordinary damage.
+func (e *Engine) restoreTableNames(swap *swappedTablesError) error {
+	fs, temporaryPath := e.options.FS, swap.firstPath+".tmp"
+	for _, paths := range [][2]string{{swap.firstPath, temporaryPath}, {swap.secondPath, swap.firstPath}, {temporaryPath, swap.secondPath}} {
+		if err := fs.Rename(paths[0], paths[1]); err != nil {
+			return errors.Join(swap, err)
+		}
+	}
+	e.options.Logger.Warn("restored the names of two swapped tables", "first_path", swap.firstPath, "second_path", swap.secondPath)
+	return nil
 }
 
 // findSwappedTables returns two tables whose exchange gives l.tablesHash, or nil. The tables must be open.

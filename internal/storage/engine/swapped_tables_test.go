@@ -42,3 +42,35 @@ func TestSwappedTablesAreAManifestMismatchOnlyBesideAForgery(t *testing.T) {
 		}
 	}
 }
+
+// A forgery beside the swap must stay a manifest mismatch.
+func TestOpenRestoresNamesOfSwappedTables(t *testing.T) {
+	forged := writeUniformTable(t, vfs.NewMem(), "/table", 9)
+	for _, isForged := range []bool{false, true} {
+		options := Options{FS: vfs.NewMem(), Deterministic: true, RestoresTableNames: true}
+		fs, e := options.FS, openTestEngine(t, options)
+		for seed := range byte(3) {
+			path := fmt.Sprintf("/table-%d", seed)
+			writeUniformTable(t, fs, path, seed)
+			require.NoError(t, e.Ingest(path))
+		}
+		require.NoError(t, e.Close())
+		if isForged {
+			overwriteFile(t, fs, e.getTablePath(3), forged, 0)
+		}
+		first, second := e.getTablePath(1), e.getTablePath(2)
+		require.NoError(t, errors.Join(fs.Rename(first, "/temporary"), fs.Rename(second, first), fs.Rename("/temporary", second)))
+
+		reopened, err := Open(options, "/store")
+		if isForged {
+			require.ErrorIs(t, err, ErrDamaged)
+			require.True(t, IsManifestMismatch(err.Error()), "error: %v", err)
+			continue
+		}
+		require.NoError(t, err)
+		require.NoError(t, reopened.Close())
+		// Without the option, Open succeeds only if each file has its original name.
+		options.RestoresTableNames = false
+		require.NoError(t, openTestEngine(t, options).Close())
+	}
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -17,7 +18,7 @@ type tableSample struct {
 }
 
 // verifyUnhashedTables compares the open tables with a layout that has no tablesHash: one of release 0.2.0-dev, or of Pebble.
-// Each file must cover its spans and fit the size of its run, and the sequence numbers within a tier must follow invariant 1.
+// Each file must cover its spans and fit the size of its run, and the sequence numbers must follow invariant 1.
 func (e *Engine) verifyUnhashedTables(listed *layout) error {
 	if listed.tablesHash != 0 {
 		return nil
@@ -31,7 +32,7 @@ func (e *Engine) verifyUnhashedTables(listed *layout) error {
 		}
 	}
 	for _, level := range listed.tiers {
-		// Tiers are not compared with each other, since a file keeps the rows that a compaction has consumed.
+		// Whole files are compared only within a tier, since a file keeps the rows that a compaction has consumed.
 		maxSequence := uint64(math.MaxUint64)
 		for _, current := range append([]run{level.incoming}, level.runs...) {
 			// Pebble's runs have no size.
@@ -46,6 +47,23 @@ func (e *Engine) verifyUnhashedTables(listed *layout) error {
 					maxSequence = sample.sequence
 				}
 			}
+		}
+	}
+	return e.verifySequenceAcrossTiers(listed, samples)
+}
+
+// verifySequenceAcrossTiers checks invariant 1 for Options.SequenceKey. It skips a span without that key, whose file may keep a row that a compaction has consumed.
+func (e *Engine) verifySequenceAcrossTiers(listed *layout, samples map[*table]*tableSample) error {
+	key, maxSequence := e.options.SequenceKey, uint64(math.MaxUint64)
+	for _, spans := range listed.listRuns() {
+		if spans = spans.skipBefore(key); len(spans) == 0 || bytes.Compare(key, spans[0].Start) < 0 {
+			continue
+		}
+		if sample := samples[spans[0].table]; sample.hasSequence {
+			if maxSequence < sample.sequence {
+				return fmt.Errorf("%w: table %s has sequence number %d, but a newer run has %d", ErrDamaged, spans[0].table.path, sample.sequence, maxSequence)
+			}
+			maxSequence = sample.sequence
 		}
 	}
 	return nil

@@ -68,6 +68,57 @@ func TestSwappedTablesWithoutHashAreDamage(t *testing.T) {
 	}
 }
 
+// The first ingest becomes the bottom run, and the second a run of the first tier.
+func TestSwappedTablesOfDifferentTiersWithoutHashAreDamage(t *testing.T) {
+	for _, createsPebble := range []bool{false, true} {
+		options := newSequenceOptions(createsPebble, "a")
+		fs, e := options.FS, openTestEngine(t, options)
+		for sequence := range byte(2) {
+			path := fmt.Sprintf("/table-%d", sequence)
+			writer, err := CreateSSTable(fs, path)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(writer.AddRow([]byte("a"), []byte{sequence}), writer.Close(), e.Ingest(path)))
+		}
+		listed := e.current.Load().layout
+		require.Len(t, listed.bottom, 1)
+		tables := listed.listTables()
+		require.NoError(t, e.Close())
+		removeTablesHash(t, options)
+		require.NoError(t, openTestEngine(t, options).Close())
+
+		first, second := tables[0].path, tables[1].path
+		require.NoError(t, errors.Join(fs.Rename(first, "/temporary"), fs.Rename(second, first), fs.Rename("/temporary", second)))
+		_, err := Open(options, "/store")
+		require.ErrorIs(t, err, ErrDamaged, "createsPebble=%t", createsPebble)
+		require.ErrorContains(t, err, "a newer run")
+		require.False(t, IsManifestMismatch(err.Error()))
+	}
+}
+
+// Only the comparison within a tier covers spans from which a compaction has consumed the sequence key.
+func TestSwappedTablesWithConsumedSequenceKeyAreDamage(t *testing.T) {
+	options := newSequenceOptions(false, "a")
+	fs, e := options.FS, openTestEngine(t, options)
+	for sequence := range byte(3) {
+		path := fmt.Sprintf("/table-%d", sequence)
+		writer, err := CreateSSTable(fs, path)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(writer.AddRow([]byte("a"), []byte{sequence}), writer.AddRow([]byte("b"), []byte{sequence}), writer.Close(), e.Ingest(path)))
+	}
+	require.NoError(t, e.Close())
+	stored, lastNumber, err := readManifest(fs, "/store")
+	require.NoError(t, err)
+	stored.tablesHash = 0
+	stored.tiers[0].removeRange(KeyRange{End: []byte("b")}, 0)
+	require.NoError(t, durable.ReplaceFile(fs, "/store/"+manifestName, encodeManifest(stored, lastNumber)))
+	require.NoError(t, openTestEngine(t, options).Close())
+
+	first, second := e.getTablePath(2), e.getTablePath(3)
+	require.NoError(t, errors.Join(fs.Rename(first, "/temporary"), fs.Rename(second, first), fs.Rename("/temporary", second)))
+	_, err = Open(options, "/store")
+	require.ErrorIs(t, err, ErrDamaged, "the sequence number rises within a tier")
+}
+
 func TestIntactTablesWithoutHashOpenAfterEveryIngest(t *testing.T) {
 	const keyCount = 2000
 	for seed := range uint64(4) {

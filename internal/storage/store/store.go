@@ -208,6 +208,8 @@ func (s *Store) recoverFiles() (err error) {
 	engineOptions, recovered := s.options.getEngineOptions(), make(chan struct{})
 	defer close(recovered)
 	engineOptions.TailGate = recovered
+	// A rebuild would trust deltas that the hash of the tables does not cover.
+	engineOptions.RestoresTableNames = true
 	if s.database, err = engine.Open(engineOptions, s.options.getPath(datadir.StoreDirectoryName)); err != nil {
 		return err
 	}
