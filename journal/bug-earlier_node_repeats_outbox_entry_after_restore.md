@@ -6,4 +6,9 @@ Case: `earlier_node_repeats_outbox_entry_after_restore`. Found by a model tester
 
 **Cause.** That release ignores `Ledger-Match-Tags`. It ends when all nodes are upgraded.
 
-**No fix was built.** The case has only a released node, so no change to the node can help, and a client that refuses such nodes would stop every outbox until the upgrade. A client could read the ledger's ancestors and try each of their tags first. After `--keep-client-ids` the first of those attempts would execute, so that covers only other restores. It changes the send protocol of both clients, and was not tried for lack of time before the release.
+**No change to the node can help,** because the case has only a released node. A client that refuses such nodes would stop every outbox until the upgrade.
+
+**Failed attempt.** A prototype of the Python client sent an entry without a ledger ID under the parent's tag first. The test supplied that tag, since `/v1/status` of 0.2.0-dev does not name the parent. The case then passed.
+But the prototype caused a new duplicate after `restore --keep-client-ids`: an unchanged client sent the entry under the new tag, and the image executed it again under the parent's. The counter was 2, and 1 without the prototype, so it was dropped.
+
+**Not tried.** A client that could verify that the ledger retires the parent's tag could limit the first attempt to such ledgers. That changes the send protocol of both clients.

@@ -6,4 +6,7 @@ Case: `reused_search_repeats_unclaimed_outbox_entry`. It was known as a limit of
 
 **Cause.** The earlier release makes no claim, and the current node reuses for about 10 s its list of the principals that have used the opening's IDs.
 
-**Fix.** None was attempted, because the case was written just before the release.
+**Failed attempt.** The node reused no result of a scan. The case then passed, but each entry waited for a scan of its own: one uncopied outbox took 16 s for a backlog of 160 entries, instead of 0.08 s. The change was dropped.
+
+**Not tried.** One scan per batch would be faster, but a retry would no longer find the result, so a scan that outlasts the request's timeout would stall the outbox permanently.
+A node with few principals could search all of them without a scan, which would leave the bug in large clusters. No search covers two copies that send simultaneously, since only a claim orders them.

@@ -47,6 +47,8 @@ type LedgerBackend interface {
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// ReadRelayedRecord is ReadRecord on the peer that relays this node's writes. The body is only as trusted as a relayed reply.
 	ReadRelayedRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
+	// GetRelayedRequestStates is GetRequestStates on that peer, after a linearizable wait. If the peer runs an earlier release, this node's table answers.
+	GetRelayedRequestStates(ctx context.Context, keys []RequestKey) ([]transaction.RequestState, error)
 	// SyncRelayedPrincipals copies every change of a principal that committed before the call from that peer.
 	SyncRelayedPrincipals(ctx context.Context) error
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.

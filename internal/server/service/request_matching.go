@@ -116,8 +116,12 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request, clai
 	}
 	call.detachTask()
 	// A relaying node cannot catch up, but must accept writes. It searches the outcomes that it has.
+	getStates := LedgerBackend.GetRequestStates
 	if _, err := s.backend.GetItems(call, nil, 0, Consistency{}); err != nil && !errors.Is(err, cluster.ErrRelayOnly) {
 		return 0, err
+	} else if err != nil && call.Matching.ClaimsIDs && s.keepsClientIDs() {
+		// This ledger accepts every tag, so a copy of the outbox may have used another one since the link to the leader failed.
+		getStates = LedgerBackend.GetRelayedRequestStates
 	}
 	var keys []RequestKey
 	endIndexes := make([]int, len(requests))
@@ -129,7 +133,7 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request, clai
 		}
 		endIndexes[index] = len(keys)
 	}
-	states, err := s.ledger.GetRequestStates(call, keys)
+	states, err := getStates(s.ledger, call, keys)
 	if err != nil {
 		return 0, err
 	}

@@ -39,6 +39,8 @@ func init() {
 		"client/attempt.go", "outcome == OutcomeRefused && (envelopeErrorPattern", "false && (envelopeErrorPattern")
 	register("discarded-ledger-tag-is-kept", "./tests", "TestConformanceOfOutboxEntryFromADiscardedLedger", "tag of a discarded ledger",
 		"internal/server/service/request_matching.go", "if hasOutboxID(request) {", "if false {")
+	register("relaying-node-searches-stale-tags", "./internal/server/service", "TestRelayingNodeSearchesTagsOnItsRelay", "client ID on a relaying node",
+		"internal/server/service/request_matching.go", "LedgerBackend.GetRelayedRequestStates", "LedgerBackend.GetRequestStates")
 	register("retired-entry-has-ordinary-claim", "./tests", "TestConformanceOfOutboxImageAfterLedgerRestored", "image without the batch record",
 		"internal/server/service/request_claim.go", "return retiredClaimSuffix", `return ""`)
 	register("earlier-outbox-claim-is-classified", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
