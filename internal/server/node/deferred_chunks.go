@@ -214,7 +214,13 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 	if time.Now().Before(c.surveyDueAt) && last >= c.firstHeldVersion && !hasCopyFailed {
 		return false
 	}
+	var readErr error
 	defer func(startedAt time.Time) {
+		if errors.Is(readErr, context.Canceled) {
+			// The survey is obsolete, so no chunk is copied before the next one.
+			c.surveyDueAt, c.firstHeldVersion = time.Time{}, last+1
+			return
+		}
 		c.surveyDueAt = time.Now().Add(max(surveyInterval, 4*time.Since(startedAt)))
 	}(time.Now())
 	check := c.newPeerCopyCheck()
@@ -223,8 +229,15 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 		return false
 	}
 	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()
-	return last < first || (!isRetained || hasCopyFailed) && check.VerifyArchive(ctx, chunkstore.VersionRange{First: first, Last: last}) == nil ||
-		hasCopyFailed && check.CheckArchivedCopies(ctx, last) == nil
+	if last < first {
+		return true
+	}
+	if !isRetained || hasCopyFailed {
+		if readErr = check.VerifyArchive(ctx, chunkstore.VersionRange{First: first, Last: last}); readErr == nil {
+			return true
+		}
+	}
+	return hasCopyFailed && check.CheckArchivedCopies(ctx, last) == nil
 }
 
 // reportMissingChunks starts the repair of the files that were gone at the start, which a scrub may reach only after days.

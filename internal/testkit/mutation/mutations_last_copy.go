@@ -11,7 +11,7 @@ func init() {
 		replaceText("storage/archive/deferred.go", "next <= versions.Last;", "false;"),
 		replaceText("storage/archive/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
 	register("skip-what-a-peer-holds", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes", "has skipped the damaged chunk",
-		replaceText("server/node/deferred_chunks.go", "return last < first ||", "return last < first+last ||"))
+		replaceText("server/node/deferred_chunks.go", "if last < first {", "if last < first+last {"))
 	register("ready-without-copies", processes, "TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies", "the next wipe would lose a chunk",
 		replaceText("server/node/deferred_chunks.go", "!current.hasConfirmedCopies.Load()", "false"))
 	register("remove-without-verification", processes, "TestRemovalVerifiesTheRemainingCopies", "the last intact copy was removed",
