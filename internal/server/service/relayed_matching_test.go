@@ -12,7 +12,7 @@ import (
 )
 
 // staleRequestTable is empty, while its relay has an outcome of each request with parentTag.
-type staleRequestTable struct{ emptyRequestTable }
+type staleRequestTable struct{ mockOutcomeTable }
 
 func (staleRequestTable) GetRelayedRequestStates(_ context.Context, keys []RequestKey) ([]transaction.RequestState, error) {
 	states := make([]transaction.RequestState, len(keys))

@@ -88,13 +88,17 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) []tr
 	return codes
 }
 
-// repeatUnclassifiedClaims replaces each RequestConflict in codes with the result of an unclassified claim.
+// repeatUnclassifiedClaims replaces each RequestConflict in codes with the result of an unclassified claim, or of an ordinary one if the first was unclassified.
 // The ID already has a claim, so that is granted only if it repeats one of the same principal.
 func (s *Service) repeatUnclassifiedClaims(call *Call, requests []transaction.Request, codes []transaction.ResultCode) {
 	var claims []transaction.Request
 	for index, code := range codes {
 		if code == transaction.RequestConflict {
-			claims = append(claims, s.newClaim(&requests[index], unclassifiedClaimSuffix))
+			suffix := unclassifiedClaimSuffix
+			if s.getClaimSuffix(call.Matching, &requests[index]) == suffix && s.lacksRetiredOutcome(call, &requests[index]) {
+				suffix = ""
+			}
+			claims = append(claims, s.newClaim(&requests[index], suffix))
 		}
 	}
 	results := make([]transaction.Result, len(claims))
@@ -108,6 +112,19 @@ func (s *Service) repeatUnclassifiedClaims(call *Call, requests []transaction.Re
 			results = results[1:]
 		}
 	}
+}
+
+// lacksRetiredOutcome reports whether request is known to have no outcome under a retired tag.
+// A client of release 0.2.0-dev would miss such an outcome, and execute the entry again under the current tag.
+func (s *Service) lacksRetiredOutcome(call *Call, request *transaction.Request) bool {
+	var keys []RequestKey
+	for _, clientID := range s.listClientIDs(RequestMatching{IncludesTags: true}, request) {
+		if !s.acceptsClient(request.Principal, clientID) {
+			keys = append(keys, RequestKey{request.Principal, clientID, request.Number})
+		}
+	}
+	states, err := s.ledger.GetRequestStates(call, keys)
+	return err == nil && findRecordedState(states) < 0
 }
 
 // countPermittedRequests applies call.Matching. It returns how many of requests may be submitted, and the result of the next one.

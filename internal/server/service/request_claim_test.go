@@ -34,10 +34,20 @@ func (m *mockClaimTable) SubmitRequests(_ context.Context, requests []transactio
 	}
 }
 
-type emptyRequestTable struct{ LedgerBackend }
+// mockOutcomeTable has an outcome only for decidedClientID.
+type mockOutcomeTable struct {
+	LedgerBackend
+	decidedClientID string
+}
 
-func (emptyRequestTable) GetRequestStates(_ context.Context, keys []RequestKey) ([]transaction.RequestState, error) {
-	return make([]transaction.RequestState, len(keys)), nil
+func (m mockOutcomeTable) GetRequestStates(_ context.Context, keys []RequestKey) ([]transaction.RequestState, error) {
+	states := make([]transaction.RequestState, len(keys))
+	for index, key := range keys {
+		if string(key.ClientID) == m.decidedClientID {
+			states[index] = transaction.RequestDecided
+		}
+	}
+	return states, nil
 }
 
 func TestClaimsOfARestoredLedger(t *testing.T) {
@@ -48,10 +58,14 @@ func TestClaimsOfARestoredLedger(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		keepsClientIDs, isExpired bool
+		decidedClientID           string
 		attempts                  []attempt
 	}{
 		"upgrade with a retired batch":  {attempts: []attempt{{"gate", parentTag, "", true}, {"gate", parentTag, parentTag, true}, {"other", parentTag, parentTag, false}}},
 		"earlier client with two tags":  {attempts: []attempt{{"gate", parentTag, "", true}, {"gate", currentTag, "", true}, {"gate", parentTag, currentTag, true}, {"other", currentTag, "", false}}},
+		"ordinary claim comes first":    {decidedClientID: "outbox.0" + currentTag, attempts: []attempt{{"gate", currentTag, "", true}, {"gate", parentTag, "", true}, {"other", parentTag, "", false}, {"gate", parentTag, parentTag, false}}},
+		"outcome under a retired tag":   {decidedClientID: "outbox.0" + parentTag, attempts: []attempt{{"gate", discardedTag, currentTag, true}, {"gate", discardedTag, "", false}, {"gate", parentTag, "", true}}},
+		"earlier image, retired batch":  {attempts: []attempt{{"gate", parentTag, parentTag, true}, {"gate", parentTag, "", false}}},
 		"image of a retired batch":      {attempts: []attempt{{"gate", parentTag, parentTag, true}, {"gate", parentTag, currentTag, false}}},
 		"expired claim":                 {isExpired: true, attempts: []attempt{{"gate", parentTag, currentTag, false}, {"gate", parentTag, parentTag, true}, {"gate", currentTag, currentTag, true}}},
 		"batch of a discarded ledger":   {keepsClientIDs: true, attempts: []attempt{{"gate", discardedTag, discardedTag, true}, {"gate", currentTag, currentTag, false}, {"gate", discardedTag, currentTag, true}}},
@@ -61,7 +75,7 @@ func TestClaimsOfARestoredLedger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, _, call := startGateCall(t, OperationWrite)
 			genesis := &ledger.Genesis{LedgerID: currentTag[1:], Parent: &ledger.Parent{LedgerID: parentTag[1:], Genesis: &ledger.Genesis{}, KeepsClientIDs: test.keepsClientIDs}}
-			s := &Service{backend: &mockClaimTable{isExpired: test.isExpired}, ledger: emptyRequestTable{}, genesis: genesis, clientTags: listClientTags(genesis)}
+			s := &Service{backend: &mockClaimTable{isExpired: test.isExpired}, ledger: mockOutcomeTable{decidedClientID: test.decidedClientID}, genesis: genesis, clientTags: listClientTags(genesis)}
 			for index, sent := range test.attempts {
 				call.Matching = RequestMatching{ClaimsIDs: sent.batchTag != "", BatchTag: sent.batchTag}
 				request := transaction.Request{Principal: []byte(sent.principal), ClientID: []byte("outbox.0" + sent.tag), Number: minEarlierOutboxRequestNumber}

@@ -45,6 +45,10 @@ func init() {
 		"internal/server/service/request_claim.go", "return retiredClaimSuffix", `return ""`)
 	register("earlier-outbox-claim-is-classified", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
 		"internal/server/service/request_claim.go", "return unclassifiedClaimSuffix", `return ""`)
+	register("unclassified-claim-conflicts-with-ordinary", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
+		"internal/server/service/request_claim.go", "== suffix &&", "== suffix && false &&")
+	register("earlier-outbox-misses-retired-outcome", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
+		"internal/server/service/request_claim.go", " && s.lacksRetiredOutcome(call, &requests[index])", "")
 	register("discarded-tag-has-ordinary-claim", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
 		"internal/server/service/request_claim.go", "s.keepsClientIDs() && !slices", "false && !slices")
 	register("expired-claim-permits-retired-entry", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
