@@ -12,5 +12,5 @@ Ordinary pruning had the same mistake, because another run can also replace the 
 **Tests.** The case and `archive/TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory`. For ordinary pruning, `archive/TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent`. Mutations: `last-copy/release-damaged-file-on-an-attestation` and `last-copy/prune-on-an-own-attestation-alone`.
 
 **Cost and limits.** The authentication may read later archived chunks, and the link stays while it fails.
-Before it prunes a chunk that is not among the last that it wrote, a node reads and authenticates it once more; the cost was not measured. A damaged local chunk is still pruned on the node's own attestation.
+Before it prunes a chunk that is not among the last that it wrote, a node reads and authenticates it once more; the cost was not measured. A chunk that it cannot read needed [a further fix](bug-read_error_prunes_beside_other_history.md).
 The repair of an unreadable inode accepts an attested chunk without a Merkle tree, since the replica may be closed.

@@ -104,26 +104,20 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
-	if err := p.compareLocalChunk(own); err != nil {
-		return nil, err
+	// This node's key may have signed own for another history. The read of the archived object paces the local read.
+	local := p.Chunks.FindAttestation(name)
+	if local == nil {
+		local = new(ledger.ChunkAttestation)
+		if _, err := p.newChunkSource(name, local, nil)(io.Discard); err != nil {
+			// Without an authentic local chunk, only the Merkle tree identifies the history of the object.
+			reader := &scrubber{session: p.session, throttle: p.throttle}
+			return own, reader.authenticateChunk(objectstore.WithDurableReads(ctx), own)
+		}
+	}
+	if getAttestedDigest(local) != getAttestedDigest(own) {
+		return nil, fmt.Errorf("%w: this node's attestation of chunk %s does not match its local chunk", ErrDamaged, name)
 	}
 	return own, p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)
-}
-
-// compareLocalChunk returns ErrDamaged if the local chunk is authentic and differs from own, which this node's key
-// may have signed for another history. A damaged local chunk passes. The read of the archived object paces this one.
-func (p *pruner) compareLocalChunk(own *ledger.ChunkAttestation) error {
-	local := p.Chunks.FindAttestation(own.Name)
-	isAuthentic := local != nil
-	if !isAuthentic {
-		local = new(ledger.ChunkAttestation)
-		_, err := p.newChunkSource(own.Name, local, nil)(io.Discard)
-		isAuthentic = err == nil
-	}
-	if isAuthentic && getAttestedDigest(local) != getAttestedDigest(own) {
-		return fmt.Errorf("%w: this node's attestation of chunk %s does not match its local chunk", ErrDamaged, own.Name)
-	}
-	return nil
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.

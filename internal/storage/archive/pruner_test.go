@@ -135,3 +135,32 @@ func TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent(t *testing.T) {
 	require.Equal(t, first.FirstVersion, node.Chunks.GetFirstLocalVersion(), "first local version beside other attested content")
 	node.requireAlarm("does not match its local chunk")
 }
+
+func TestDamagedChunkIsPrunedOnlyIfItsArchivedCopyIsAuthentic(t *testing.T) {
+	for _, hasOtherHistory := range []bool{false, true} {
+		c, other := newTestCluster(t, 4096, 600), newTestCluster(t, 4096, 600)
+		// Values of equal length give both histories the same chunk boundaries.
+		for value, history := range map[string]*testCluster{"a": c, "b": other} {
+			history.appendRecord(ledger.Record{Kind: ledger.KindTransaction, Writes: []ledger.Write{{Key: []byte("key"), Value: []byte(value)}}})
+			history.commitSigned(120)
+			require.NoError(t, history.nodes[0].Chunks.Sync())
+			history.commitSigned(1)
+			require.NoError(t, history.nodes[0].runUntilIdle(history.nodes[0].archiveChunks))
+		}
+		node := c.nodes[0]
+		node.inspectArchive()
+		first := node.Chunks.ListSealedChunks()[0]
+		if hasOtherHistory {
+			attestationName := node.archive.getAttestationName(attestationKey{first.LastVersion, 1})
+			require.NoError(t, os.WriteFile(c.getChunkPath(first), other.readFile(other.getChunkPath(first)), 0o600))
+			require.NoError(t, os.WriteFile(c.getObjectPath(attestationName), other.readFile(other.getObjectPath(attestationName)), 0o600))
+		}
+		node.destroyLocalChunk(first, true)
+
+		require.NoError(t, node.runUntilIdle(node.pruner.pruneChunks))
+		require.Equal(t, hasOtherHistory, node.Chunks.GetFirstLocalVersion() == first.FirstVersion, "retention of the damaged chunk")
+		if hasOtherHistory {
+			node.requireAlarm("Merkle tree")
+		}
+	}
+}

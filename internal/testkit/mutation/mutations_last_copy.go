@@ -101,7 +101,9 @@ func init() {
 		replaceText("storage/archive/pruner.go", "_, err := reader.verifyArchivedChunk(ctx, file.FirstVersion, func(ledger.ChunkName) {}); err == nil",
 			"attestation, err := reader.archive.NewReader(ctx, p.getVerifier).getAttestation(file.FirstVersion); err == nil && p.archive.verifyChunk(ctx, attestation, p.throttle) == nil"))
 	register("prune-on-an-own-attestation-alone", "./internal/storage/archive", "TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent", "beside other attested content",
-		replaceText("storage/archive/pruner.go", "p.compareLocalChunk(own)", "error(nil)"))
+		replaceText("storage/archive/pruner.go", "getAttestedDigest(local) != getAttestedDigest(own)", "false"))
+	register("prune-an-unreadable-chunk-on-an-attestation", "./internal/storage/archive", "TestDamagedChunkIsPrunedOnlyIfItsArchivedCopyIsAuthentic", "retention of the damaged chunk",
+		replaceText("storage/archive/pruner.go", "reader.authenticateChunk(objectstore.WithDurableReads(ctx), own)", "reader.archive.verifyChunk(ctx, own, p.throttle)"))
 	register("truncate-possibly-detached-range", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "end of the possibly detached range",
 		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached {", "range member.PossiblyDetached {\nheld.Last = min(held.Last, c.getFirstRequiredVersion())"))
 	register("skip-possibly-detached-chunk", catchup, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist: possibly detached",
