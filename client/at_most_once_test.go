@@ -16,6 +16,12 @@ func TestFirstWriteWaitsForTheLedgerID(t *testing.T) {
 	node := startMockNode(t, respondCommitted)
 	putKey(t, newMockClient(t, Options{}, node))
 	require.NotZero(t, node.probeCount.Load(), "count of requests for the ledger ID")
+
+	// Without a credential, only a transaction also probes to learn whether the cluster authenticates.
+	node = startMockNode(t, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
+	_, err := newMockClient(t, Options{}, node).RemoveMember(t.Context(), 2)
+	require.NoError(t, err)
+	require.NotZero(t, node.probeCount.Load(), "count of requests for the ledger ID before a change of members")
 }
 
 func TestNoEntryFollowsAnAdditionToRelease010(t *testing.T) {

@@ -63,6 +63,10 @@ func checkBaseline(ctx context.Context, moduleRoot, packagePath string, selected
 func runMutation(ctx context.Context, moduleRoot string, m mutation) result {
 	start := time.Now()
 	output, err := runTests(ctx, moduleRoot, m.getPatch(), m.packagePath, m.getRunPattern(), "-failfast")
+	if classifyRun(m, output, err) == verdictUnexpectedFailure {
+		// Subtests from a map run in random order, so another may have failed before the expected one ran.
+		output, err = runTests(ctx, moduleRoot, m.getPatch(), m.packagePath, m.getRunPattern())
+	}
 	outcome := result{verdict: classifyRun(m, output, err), output: output, duration: time.Since(start)}
 	if output == "" && err != nil {
 		outcome.output = err.Error()
