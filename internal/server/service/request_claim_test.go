@@ -85,3 +85,16 @@ func TestClaimsOfARestoredLedger(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierOutboxFindsItsOutcomeUnderAnotherTag(t *testing.T) {
+	for untaggedID, expectedTag := range map[string]string{"abcdefghijklmnop.0": parentTag, "gate.0": ""} {
+		_, _, call := startGateCall(t, OperationWrite)
+		genesis := &ledger.Genesis{LedgerID: currentTag[1:], Parent: &ledger.Parent{LedgerID: parentTag[1:], Genesis: &ledger.Genesis{}, KeepsClientIDs: true}}
+		s := &Service{backend: relayingBackend{}, ledger: staleRequestTable{}, genesis: genesis, clientTags: listClientTags(genesis)}
+		requests := []transaction.Request{{ClientID: []byte(untaggedID), Number: minEarlierOutboxRequestNumber}}
+		permittedCount, err := s.matchRequests(call, requests, nil)
+		require.NoError(t, err)
+		require.Equal(t, 1, permittedCount)
+		require.Equal(t, untaggedID+expectedTag, string(requests[0].ClientID), "client ID of a request without matching")
+	}
+}

@@ -110,8 +110,13 @@ func (s *Service) isRestored() bool {
 // a retry. It returns how many requests may be submitted: those before the first new one that another principal has run.
 // claims is nil, or has the result of each request's claim.
 func (s *Service) matchRequests(call *Call, requests []transaction.Request, claims []transaction.ResultCode) (permittedCount int, err error) {
-	checksPrincipals := call.Matching.IncludesPrincipals && s.principals != nil || claims != nil
-	if !checksPrincipals && (!call.Matching.IncludesTags || !s.isRestored()) {
+	matching := call.Matching
+	if s.keepsClientIDs() && matching == (RequestMatching{}) && needsClaims(matching, requests) {
+		// An outbox of release 0.2.0-dev starts with its oldest tag, which this ledger accepts although a later one may have run.
+		matching = RequestMatching{IncludesTags: true, ClaimsIDs: true}
+	}
+	checksPrincipals := matching.IncludesPrincipals && s.principals != nil || claims != nil
+	if !checksPrincipals && (!matching.IncludesTags || !s.isRestored()) {
 		return len(requests), nil
 	}
 	call.detachTask()
@@ -119,7 +124,7 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request, clai
 	getStates := LedgerBackend.GetRequestStates
 	if _, err := s.backend.GetItems(call, nil, 0, Consistency{}); err != nil && !errors.Is(err, cluster.ErrRelayOnly) {
 		return 0, err
-	} else if err != nil && call.Matching.ClaimsIDs && s.keepsClientIDs() {
+	} else if err != nil && matching.ClaimsIDs && s.keepsClientIDs() {
 		// This ledger accepts every tag, so a copy of the outbox may have used another one since the link to the leader failed.
 		getStates = LedgerBackend.GetRelayedRequestStates
 	}
@@ -127,7 +132,7 @@ func (s *Service) matchRequests(call *Call, requests []transaction.Request, clai
 	endIndexes := make([]int, len(requests))
 	for index := range requests {
 		if request := &requests[index]; request.Number != 0 {
-			for _, clientID := range s.listClientIDs(call.Matching, request) {
+			for _, clientID := range s.listClientIDs(matching, request) {
 				keys = append(keys, RequestKey{request.Principal, clientID, request.Number})
 			}
 		}

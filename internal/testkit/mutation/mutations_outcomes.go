@@ -41,6 +41,8 @@ func init() {
 		"internal/server/service/request_matching.go", "if hasOutboxID(request) {", "if false {")
 	register("relaying-node-searches-stale-tags", "./internal/server/service", "TestRelayingNodeSearchesTagsOnItsRelay", "client ID on a relaying node",
 		"internal/server/service/request_matching.go", "LedgerBackend.GetRelayedRequestStates", "LedgerBackend.GetRequestStates")
+	register("earlier-outbox-searches-one-tag", "./internal/server/service", "TestEarlierOutboxFindsItsOutcomeUnderAnotherTag", "client ID of a request without matching",
+		"internal/server/service/request_matching.go", "RequestMatching{IncludesTags: true, ClaimsIDs: true}", "RequestMatching{}")
 	register("retired-entry-has-ordinary-claim", "./tests", "TestConformanceOfOutboxImageAfterLedgerRestored", "image without the batch record",
 		"internal/server/service/request_claim.go", "return retiredClaimSuffix", `return ""`)
 	register("earlier-outbox-claim-is-classified", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
