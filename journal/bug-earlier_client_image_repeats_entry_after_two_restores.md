@@ -2,7 +2,7 @@
 
 Case: `earlier_client_image_repeats_entry_after_two_restores`. Found by a model tester. Nodes of 0.2.0-dev have it.
 
-**How it shows.** An addition is pending in an outbox and in its image. The original commits it after a restore. After a second restore, without `--keep-client-ids`, the image executes it again, and the counter is 2.
+**How it shows.** An addition is pending in an outbox and in its image. The original commits it after a restore. After a second restore, the image executes it again, and the counter is 2. With `--keep-client-ids` in either restore, it stays 1.
 
 **Cause.** The image has no batch record, so it tries only the tag of the append and the current tag. The outcome has the tag of the ledger in between, and that client sends no `Ledger-Match-Tags`.
 
