@@ -55,3 +55,13 @@ Commit 6982fb6a adds the followers' round-trip measurement and the later rules f
 | 3 | 2.25, 4.29, 262 | 2.50, 4.93, 281 | 2.88, 7.97, 297 | 2.86, 7.71, 304 |
 
 The median CPU time is 1% higher when calm, and 2% under kills. The median p99 lies within the old build's range in both. The disk receives 9% more bytes per handoff.
+
+Commit 4b761d74 is the product of release 0.2.0. All twelve runs passed their checks.
+
+| Round | 1ef112a, calm | 4b761d74, calm | 1ef112a, kills | 4b761d74, kills |
+|---|---|---|---|---|
+| 1 | 2.48, 5.70, 290 | 2.67, 6.05, 298 | 2.78, 8.32, 296 | 2.73, 7.93, 300 |
+| 2 | 2.37, 4.58, 273 | 2.45, 4.74, 286 | 3.20, 8.70, 321 | 2.58, 7.78, 295 |
+| 3 | 2.19, 4.32, 264 | 2.30, 4.45, 272 | 2.53, 6.43, 280 | 2.56, 6.91, 288 |
+
+The median CPU time is 5% higher when calm, and 1% lower under kills. The calm p99 was 3 to 6% higher in every pair, and both medians lie within the old build's range. The disk receives 10% more bytes per handoff when calm, and 11% more under kills.

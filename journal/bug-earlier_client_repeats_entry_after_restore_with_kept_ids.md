@@ -11,3 +11,4 @@ Case: `earlier_client_repeats_entry_after_restore_with_kept_ids`. Found by a mod
 **Test.** `service/TestEarlierOutboxFindsItsOutcomeUnderAnotherTag`, which failed before the fix, and the mutation `outcomes/earlier-outbox-searches-one-tag`.
 
 **Cost.** In such a ledger, each batch of an earlier outbox waits for a linearizable read, or for the relay.
+An image of such an outbox now stops with `outbox_copied` at its own unsent entry, if the other copy has sent over a thousand later entries under another tag. Without a restore it did so before.

@@ -21,6 +21,20 @@ It may be the same: while the pool filled, no table was freed, and in the last q
 Memory, descriptors and disk use stayed within their limits. The command still exited 1: from the second quarter to the last, the p50 rose from 5.6 to 9.7 ms (limit 9.4) and the p99 from 77 to 293 ms (limit 117).
 The p99 of single minutes fell from 291 ms in the first to 67 ms in the eighth, and was 553 ms in the ninth and 133 ms in the tenth. The pool is therefore not the whole cause. Disk and host waits were not sampled, and the logs were not kept.
 
+A second such run kept the latency limits, but one node's disk use rose from 3,556 to 4,935 MiB (limit 4,779). Total disk use rose until the seventh minute, so the second quarter of so short a run precedes its level.
+
+**For 20 minutes.** Commit 4b761d74 passed every check and limit: 35.6 million commits under 400 faults, at 29,694 a second. Disk use stayed between 21 and 27 GiB from the fifth minute on. This time the host was sampled each minute:
+
+| Minutes | CPU time that the host withheld | Mean wait of a disk write | p99 of single minutes |
+|---|---|---|---|
+| 1 to 3 | 1.6 to 6.3% | 0.22 to 0.41 ms | 60 to 71 ms |
+| 4 to 7 | 0.1 to 0.6% | 0.23 to 0.26 ms | 25 to 84 ms |
+| 8 to 13 | 6 to 27% | 0.36 to 1.11 ms | 268 to 4,620 ms |
+| 14 to 20 | 0.2 to 1.4% | 0.24 to 0.32 ms | 34 to 113 ms |
+
+The p99 thus followed the host, and not the age of the cluster. That is a correlation in one run, and it does not explain why the eighth minute was the worst; the longest gap between commits was 0.5 s.
+The disturbance also fell into the second quarter, and raised the limit of the p99 to 4.5 s, so that check says little. The last quarter's 57 ms lies within the range of minutes 4 to 7.
+
 **Tests.** `trash/TestExcessOfRemovedTablesDoesNotAccumulate`, `bench/TestArchiveEndIsFoundAndChunksOfBothLayoutsAreDiscarded`, and two mutations. The soak's limits are unchanged.
 
 **Cost.** A store whose bases are over a minute apart reuses fewer tables.

@@ -20,6 +20,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -92,7 +93,9 @@ func (c *storageCluster) waitUntilFlushed(nodes ...*localcluster.Node) {
 	c.t.Helper()
 	committed, err := c.WaitUntilConverged(c.ctx)
 	require.NoError(c.t, err)
-	name := snapshot.FormatManifestName(committed.Version - committed.Version%storageSnapshotInterval)
+	// A status reports the applied state, which can lag the acknowledged writes.
+	version := max(committed.Version, ledger.Version(c.writeCount))
+	name := snapshot.FormatManifestName(version - version%storageSnapshotInterval)
 	for _, node := range nodes {
 		waitUntil(c.ctx, c.t, name+" exists", func() bool {
 			_, err := os.Stat(filepath.Join(node.GetSnapshotDirectory(), name))
