@@ -18,9 +18,11 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 is that of release 0.2.0.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 is that of release 0.3.0.
+	ClusterVersion3 ClusterVersion = 3
 
 	// MaxClusterVersion is the highest that this build supports. It supports every lower one too.
-	MaxClusterVersion = ClusterVersion2
+	MaxClusterVersion = ClusterVersion3
 )
 
 // ErrInvalidUpgrade reports an upgrade record that is malformed or does not raise the cluster version.

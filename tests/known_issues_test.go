@@ -12,11 +12,8 @@ import (
 func TestKnownIssuesNameExactlyTheOpenCases(t *testing.T) {
 	content, err := os.ReadFile("cases/open_cases.txt")
 	require.NoError(t, err)
-	_, section, found := strings.Cut(readProse(t, "../README.md"), "\n## Known issues\n")
-	require.True(t, found)
-	section, _, _ = strings.Cut(section, "\n## ")
 	var names []string
-	for _, match := range regexp.MustCompile(`\(tests/cases/[^/)]+/(\w+)\.py\)`).FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile(`\(tests/cases/[^/)]+/(\w+)\.py\)`).FindAllStringSubmatch(readProse(t, "../KNOWN_ISSUES.md"), -1) {
 		names = append(names, match[1])
 	}
 	require.ElementsMatch(t, strings.Fields(string(content)), names)

@@ -38,6 +38,7 @@ var version1Parameters = parameters{
 var parametersByVersion = [ledger.MaxClusterVersion + 1]parameters{
 	ledger.ClusterVersion1: version1Parameters,
 	ledger.ClusterVersion2: getVersion2Parameters(),
+	ledger.ClusterVersion3: getVersion2Parameters(),
 }
 
 func getVersion2Parameters() parameters {

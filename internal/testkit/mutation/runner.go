@@ -36,7 +36,7 @@ type result struct {
 // runTests runs the tests of packagePath that match pattern, with patch applied.
 func runTests(ctx context.Context, moduleRoot string, patch overlay.Patch, packagePath, pattern string, flags ...string) (string, error) {
 	arguments := append([]string{"-count=1", "-vet=off", "-ldflags=-w", "-timeout=" + testTimeout.String(), "-run=" + pattern}, flags...)
-	output, err := patch.RunGo(ctx, moduleRoot, "test", append(arguments, packagePath)...)
+	output, err := patch.RunGo(ctx, moduleRoot, "test", append(arguments, "-tags=process", packagePath)...)
 	return string(output), err
 }
 
