@@ -36,6 +36,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			checkRelease(t, content)
