@@ -42,12 +42,7 @@ type attempt struct {
 }
 
 func (a *attempt) isFinal() bool {
-	return a.failure == nil || !a.failure.Code.isRetryable() && !isUnsupportedParameter(a.failure)
-}
-
-// isUnsupportedParameter reports whether the node is older than this client. During an upgrade, another node may accept the request.
-func isUnsupportedParameter(failure *Error) bool {
-	return failure.Code == ErrInvalidRequest && strings.HasPrefix(failure.Message, "unknown query parameter")
+	return a.failure == nil || !a.failure.Code.isRetryable()
 }
 
 // maybeSubmitted reports whether the completed attempt can have entered a log.

@@ -218,10 +218,9 @@ func (h *hedgedCall) recordLinkTimeout(failed *attempt) bool {
 }
 
 // recordUnsuitable reports whether every endpoint has now shown an untrusted
-// certificate, another ledger or an older API. No retry corrects that.
+// certificate or another ledger. No retry corrects that.
 func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
-	isUnsuitable := isForeign(failed.failure) || isUnsupportedParameter(failed.failure)
-	return h.unsuitable.recordFailure(failed.endpoint, failed.failure, isUnsuitable, h.client.balancer.listEndpoints())
+	return h.unsuitable.recordFailure(failed.endpoint, failed.failure, isForeign(failed.failure), h.client.balancer.listEndpoints())
 }
 
 // getMaxAttemptCount limits the attempts that one call has in flight.

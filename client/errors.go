@@ -65,6 +65,8 @@ const (
 	ErrLedgerRestored Code = "ledger_restored"
 	// ErrHistoryUnavailable is a read of records that the restore which created the ledger did not have.
 	ErrHistoryUnavailable Code = "history_unavailable"
+	// ErrTimeUncertain is a read by a time that lies within the error bound of a record's time.
+	ErrTimeUncertain Code = "time_uncertain"
 	// ErrWrongLedger is a node that serves another ledger than the client's.
 	ErrWrongLedger Code = "wrong_ledger"
 	// ErrRequestTimeout is a request that arrived too slowly.

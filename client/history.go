@@ -13,6 +13,8 @@ type Provenance struct {
 	TransactionID TransactionID
 	// Time is the leader's clock. It never decreases along the ledger.
 	Time time.Time
+	// TimeBound is the error bound of Time. It is 0 for a record from before cluster version 3.
+	TimeBound time.Duration
 	// Principal is empty in a cluster without authentication.
 	Principal string
 	// RequestID is zero if the request had none.
@@ -48,17 +50,18 @@ type HistoryPage struct {
 
 // provenanceBody is the JSON form of a Provenance.
 type provenanceBody struct {
-	TransactionID  TransactionID `json:"transaction_id"`
-	Time           time.Time     `json:"time"`
-	Principal      string        `json:"principal"`
-	ClientID       string        `json:"client_id"`
-	ClientIDBase64 []byte        `json:"client_id_base64"`
-	RequestNumber  uint64        `json:"request_number"`
+	TransactionID         TransactionID `json:"transaction_id"`
+	Time                  time.Time     `json:"time"`
+	TimeBoundMilliseconds int64         `json:"time_bound_ms"`
+	Principal             string        `json:"principal"`
+	ClientID              string        `json:"client_id"`
+	ClientIDBase64        []byte        `json:"client_id_base64"`
+	RequestNumber         uint64        `json:"request_number"`
 }
 
 func (b *provenanceBody) convertToProvenance() Provenance {
 	requestID := RequestID{ClientID: b.ClientID + string(b.ClientIDBase64), Number: b.RequestNumber}
-	return Provenance{TransactionID: b.TransactionID, Time: b.Time, Principal: b.Principal, RequestID: requestID}
+	return Provenance{TransactionID: b.TransactionID, Time: b.Time, TimeBound: time.Duration(b.TimeBoundMilliseconds) * time.Millisecond, Principal: b.Principal, RequestID: requestID}
 }
 
 // convertToWrite converts a write of a response, which has a value or is a delete.

@@ -25,7 +25,7 @@ type MemberList struct {
 	// HighestID is the highest ID that a member ever had. A new member takes the next one.
 	HighestID ledger.NodeID `json:"highest_id"`
 	LeaderID  ledger.NodeID `json:"leader_id"`
-	// ClusterVersion is the active one. Release 0.1.0 leaves it 0.
+	// ClusterVersion is the active one.
 	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 	// IsChanging is set until every learner is promoted and every replaced member removed.
 	IsChanging bool          `json:"changing"`
@@ -55,7 +55,7 @@ func (c *Client) RemoveMember(ctx context.Context, id ledger.NodeID) (MemberList
 }
 
 // RemoveMemberWithLostDisk is RemoveMember for an unreachable member whose disk is lost. It gives up
-// each chunk that only that member may have. A node of an earlier release fails the call with ErrInvalidRequest.
+// each chunk that only that member may have.
 func (c *Client) RemoveMemberWithLostDisk(ctx context.Context, id ledger.NodeID) (MemberList, error) {
 	return c.removeMember(ctx, id, url.Values{"disk_lost": {"true"}})
 }

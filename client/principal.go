@@ -111,24 +111,20 @@ func (c *Client) ListPrincipals(ctx context.Context) ([]Principal, error) {
 	byName := map[string]Principal{}
 	// Invariant: byName has the current record of each managed principal that has not changed after changedAfter.
 	var changedAfter TransactionID
-	var previous map[string]Principal
-	for supportsChanges := true; ; {
+	for {
 		first, isOneVersion, failure := c.mergePrincipalPages(ctx, changedAfter, byName)
 		switch {
-		case failure != nil && !changedAfter.IsZero() && isUnsupportedParameter(failure):
-			supportsChanges = false
 		case failure != nil:
 			return nil, failure
-		// If two successive lists are equal, no listed principal changed between them.
-		case isOneVersion && (changedAfter.IsZero() || len(byName) == first.ManagedCount),
-			changedAfter.IsZero() && maps.EqualFunc(previous, byName, func(a, b Principal) bool { return a.TransactionID == b.TransactionID }):
+		case !isOneVersion && first.ChangedAt.IsZero():
+			return nil, newError(ErrInvalidResponse, "the first page of principals has no changed_at")
+		case !isOneVersion:
+			changedAfter = first.ChangedAt
+		case changedAfter.IsZero() || len(byName) == first.ManagedCount:
 			return slices.SortedFunc(maps.Values(byName), func(a, b Principal) int { return strings.Compare(a.Name, b.Name) }), nil
-		case !isOneVersion && supportsChanges && !first.getLastChange().IsZero():
-			changedAfter = first.getLastChange()
-			continue
+		default: // byName has a principal that the caller no longer manages.
+			byName, changedAfter = map[string]Principal{}, TransactionID{}
 		}
-		// No node lists changes, or byName has a principal that the caller no longer manages.
-		previous, byName, changedAfter = byName, map[string]Principal{}, TransactionID{}
 	}
 }
 
@@ -137,17 +133,6 @@ type principalPage struct {
 	HasMore      bool          `json:"has_more"`
 	ChangedAt    TransactionID `json:"changed_at"`
 	ManagedCount int           `json:"managed_count"`
-}
-
-// getLastChange returns ChangedAt. Release 0.1.0 omits that, and the result is then the last change of Items, which is no later.
-func (p *principalPage) getLastChange() TransactionID {
-	lastChange := p.ChangedAt
-	for _, principal := range p.Items {
-		if p.ChangedAt.IsZero() && principal.TransactionID.Version > lastChange.Version {
-			lastChange = principal.TransactionID
-		}
-	}
-	return lastChange
 }
 
 // mergePrincipalPages adds every page to byName, and returns the first. A zero changedAfter selects all principals.

@@ -68,7 +68,6 @@ func TestListPrincipalsReturnsOneVersionAfterAChange(t *testing.T) {
 			{"changed_after=2.10&start_after=", `{"items":[{"name":"b"}],"changed_at":"2.12","managed_count":3}`},
 		},
 		"a principal is no longer managed": append([][2]string{{changesQuery, `{"items":[{"name":"d"}],"changed_at":"2.9","managed_count":2}`}}, repeatedPages...),
-		"earlier node":                     append([][2]string{{changesQuery, `{"error":{"code":"invalid_request","message":"unknown query parameter"}}`}}, repeatedPages...),
 	} {
 		principals, err := newScriptedClient(t, slices.Concat(mixedPages, exchanges)...).ListPrincipals(t.Context())
 		require.NoError(t, err, name)
@@ -76,24 +75,10 @@ func TestListPrincipalsReturnsOneVersionAfterAChange(t *testing.T) {
 	}
 }
 
-func TestListPrincipalsConfirmsPagesWithoutAVersion(t *testing.T) {
-	const changesQuery, a, b, c = "changed_after=2.7&start_after=", `{"name":"a","transaction_id":"2.8"}`, `{"name":"b","transaction_id":"2.7"}`, `{"name":"c","transaction_id":"2.9"}`
-	mixedPages := [][2]string{{"10000&start_after=", `{"items":[` + b + `],"has_more":true}`}, {"10000&start_after=b", `{"items":[` + c + `]}`}}
-	stablePages := [][2]string{{"10000&start_after=", `{"items":[` + a + `,` + b + `],"has_more":true}`}, mixedPages[1]}
-	for name, exchanges := range map[string][][2]string{
-		"one page":             {{"10000&start_after=", `{"items":[` + a + `,` + b + `,` + c + `]}`}},
-		"a node lists changes": slices.Concat(mixedPages, [][2]string{{changesQuery, `{"items":[` + a + `,` + c + `],"changed_at":"2.9","managed_count":3}`}}),
-		"no node lists changes": slices.Concat(mixedPages, [][2]string{{changesQuery, `{"error":{"code":"invalid_request","message":"unknown query parameter"}}`}},
-			[][2]string{{"10000&start_after=", `{"items":[{"name":"a","transaction_id":"2.6"},` + b + `],"has_more":true}`}, mixedPages[1]}, stablePages, stablePages),
-	} {
-		principals, err := newScriptedClient(t, exchanges...).ListPrincipals(t.Context())
-		require.NoError(t, err, name)
-		require.Equal(t, []Principal{
-			{Name: "a", TransactionID: TransactionID{Term: 2, Version: 8}},
-			{Name: "b", TransactionID: TransactionID{Term: 2, Version: 7}},
-			{Name: "c", TransactionID: TransactionID{Term: 2, Version: 9}},
-		}, principals, name)
-	}
+func TestListPrincipalsRefusesPagesWithoutAVersion(t *testing.T) {
+	pages := [][2]string{{"10000&start_after=", `{"items":[{"name":"b"}],"has_more":true}`}, {"10000&start_after=b", `{"items":[{"name":"c"}]}`}}
+	_, err := newScriptedClient(t, pages...).ListPrincipals(t.Context())
+	require.ErrorIs(t, err, ErrInvalidResponse)
 }
 
 func TestGetManyAsOfDividesKeysWhoseValuesAreTooLarge(t *testing.T) {
@@ -107,26 +92,4 @@ func TestGetManyAsOfDividesKeysWhoseValuesAreTooLarge(t *testing.T) {
 	for index, request := range node.getRequests() {
 		require.Contains(t, request, expected[index])
 	}
-}
-
-func TestReadAsOfSkipsNodesThatLackTheParameter(t *testing.T) {
-	refuseAsOf := func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(http.StatusBadRequest)
-		fmt.Fprint(writer, `{"error":{"code":"invalid_request","message":"unknown query parameter \"as_of\""}}`)
-	}
-	first, second := startMockNode(t, refuseAsOf), startMockNode(t, refuseAsOf)
-	upgraded := startMockNode(t, func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(writer, `{"items":[{"key":"a"}],"read_at":"2.7"}`)
-	})
-	options := ScanOptions{AsOf: TransactionID{Term: 2, Version: 7}}
-
-	page, err := newMockClient(t, Options{}, first, second, upgraded).Scan(t.Context(), options)
-	require.NoError(t, err)
-	require.Len(t, page.Items, 1)
-	page, err = newMockClient(t, Options{}, first, second, upgraded).GetManyAsOf(t.Context(), []string{"a"}, options.AsOf)
-	require.NoError(t, err)
-	require.Len(t, page.Items, 1)
-	_, err = newMockClient(t, Options{}, first, second).Scan(t.Context(), options)
-	require.ErrorIs(t, err, ErrInvalidRequest)
-	require.NotErrorIs(t, err, ErrTimeout)
 }

@@ -55,7 +55,6 @@ type NodeStatus struct {
 	ClusterName   string        `json:"cluster_name"`
 	LedgerID      string        `json:"ledger_id"`
 	// BuildVersion is the node's release, which supports up to MaxClusterVersion.
-	// Release 0.1.0 leaves these five fields empty; its cluster version is 1.
 	BuildVersion      string                `json:"build_version,omitempty"`
 	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
 	ClusterVersion    ledger.ClusterVersion `json:"cluster_version"`

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // startTwoAddressEndpoint returns the configuration for a name whose first address leads to first, and whose second to second.
@@ -70,5 +72,22 @@ func TestConformanceOfANameWhoseAddressClosesAReusedConnection(t *testing.T) {
 		}, func(http.ResponseWriter, *http.Request) { t.Error("the client left a healthy address") })
 		configuration.AttemptTimeoutSeconds = 3600
 		startDriver(ctx, t, program, configuration).runCommand(newCommit(newPutEntry("first", nil), newPutEntry("second", nil)))
+	})
+}
+
+func TestConformanceOfAnAbsoluteHostName(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		startTerminal := func(host string) *driverProcess {
+			endpoint := strings.Replace(cluster.Nodes[0].Endpoint, "127.0.0.1", host, 1)
+			return startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory, Endpoints: []string{endpoint}, HostAddresses: []string{"127.0.0.1"}})
+		}
+		for _, host := range []string{"localhost.", "LocalHost."} {
+			d := startTerminal(host)
+			expected := d.putValue(host, nil)
+			require.Equal(t, []conformance.Message{expected}, d.runCommand(conformance.Command{Operation: conformance.Watch, Key: host, Position: "1.1", Number: 1}))
+		}
+		_, completion := startTerminal("other.invalid.").tryCommand(newCommit(newPutEntry("key", nil)))
+		require.Contains(t, completion.Error, "certificate", "error for a name that the certificate lacks")
 	})
 }

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 
 from ._http import Connection
+from ._signal_safety import CleanupLock
 
 MIN_PENALTY_SECONDS = 2.0
 MAX_PENALTY_SECONDS = 16.0
@@ -35,6 +36,8 @@ class Endpoint:
             raise ValueError(f"endpoint {url!r:.128} is not of the form http://HOST:PORT or https://HOST:PORT")
         self.scheme: str = match[1]
         self.host: str = match[2] or match[3]
+        # An absolute name keeps its dot for the resolver. TLS and certificates use the name without it.
+        self.server_name = self.host.removesuffix(".")
         self.port = int(match[4] or (443 if self.scheme == "https" else 80))
         self.address = f"{self.host if match[2] else f'[{self.host}]'}:{self.port}"
         self.url = f"{self.scheme}://{self.address}"
@@ -80,7 +83,7 @@ class Balancer:
             raise ValueError(f"preferred_endpoint {preferred_url!r:.128} is not in endpoints")
         # The list is replaced, and never modified.
         self.endpoints = sorted(by_url.values(), key=lambda endpoint: (endpoint is not self._preferred, random.random()))
-        self._lock = threading.Lock()
+        self._lock = CleanupLock()
         self._idle: list[tuple[Endpoint, Connection, float]] = []  # most recently used last
         self._is_closed = False
         self._spare_timer: threading.Timer | None = None
@@ -94,19 +97,19 @@ class Balancer:
         return min(candidates, key=lambda endpoint: (attempt_counts.get(endpoint, 0), endpoint.is_draining, max(endpoint.penalized_until, now), endpoint.attempt_count))
 
     def count_attempts(self, endpoint: Endpoint, change: int) -> None:
-        with self._lock:
+        with self._lock.hold_lock():
             endpoint.attempt_count += change
 
     def start_draining(self, endpoint: Endpoint) -> bool:
         """Reports False if endpoint already has an attempt that no call awaits."""
-        with self._lock:
+        with self._lock.hold_lock():
             was_draining, endpoint.is_draining = endpoint.is_draining, True
             return not was_draining
 
     def penalize_endpoint(self, endpoint: Endpoint) -> None:
         """Makes endpoint a last choice for an interval, which doubles if it fails again soon afterwards."""
         now = time.monotonic()
-        with self._lock:
+        with self._lock.hold_lock():
             if now > endpoint.penalized_until + MIN_PENALTY_SECONDS:
                 endpoint.failure_count = 0
             if now >= endpoint.penalized_until:
@@ -123,7 +126,7 @@ class Balancer:
         self.endpoints = ordered
 
     def take_connection(self, endpoint: Endpoint) -> Connection | None:
-        with self._lock:
+        with self._lock.hold_lock():
             for index in reversed(range(len(self._idle))):
                 if self._idle[index][0] is endpoint:
                     connection = self._idle.pop(index)[1]
@@ -133,11 +136,11 @@ class Balancer:
         return None
 
     def has_connection(self, endpoint: Endpoint, min_used_time: float) -> bool:
-        with self._lock:
+        with self._lock.hold_lock():
             return any(owner is endpoint and used_time > min_used_time for owner, _, used_time in self._idle)
 
     def put_connection(self, endpoint: Endpoint, connection: Connection) -> None:
-        with self._lock:
+        with self._lock.hold_lock():
             self._idle.append((endpoint, connection, time.monotonic()))
             self._close_spare_connections()
 
@@ -161,14 +164,16 @@ class Balancer:
             self._spare_timer.start()
 
     def _handle_spare_timer(self) -> None:
-        with self._lock:
+        with self._lock.hold_lock():
             self._spare_timer = None
             self._close_spare_connections()
 
     def close_connections(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            if self._spare_timer:
-                self._spare_timer.cancel()
-            while self._idle:
-                self._idle.pop()[1].socket.close()
+        self._lock.run_cleanup(self._close_all_connections)
+
+    def _close_all_connections(self) -> None:
+        self._is_closed = True
+        if self._spare_timer:
+            self._spare_timer.cancel()
+        while self._idle:
+            self._idle.pop()[1].socket.close()

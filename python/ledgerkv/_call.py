@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import threading
 import time
 from collections import Counter, defaultdict, deque
 
@@ -12,6 +11,7 @@ from ._background import CLOSE_POLL_SECONDS, drain_attempt, maintain_standby
 from ._balancer import Endpoint, compute_backoff
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_unsuitable
 from ._hedging import MIN_LINK_LIMIT_BYTES, select_slow_link_hedge_delay
+from ._signal_safety import Flag
 from ._transport import Request, Transport
 
 # Reaches a live node while two of five are paused.
@@ -59,7 +59,7 @@ class UnsuitableEndpoints:
 class Call:
     """Coordinates the attempts on the caller's thread."""
 
-    def __init__(self, transport: Transport, request: Request, deadline: float, canceled: threading.Event | None = None) -> None:
+    def __init__(self, transport: Transport, request: Request, deadline: float, canceled: Flag | None = None) -> None:
         self._transport = transport
         self._request = request
         self._deadline = deadline

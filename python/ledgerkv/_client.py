@@ -118,7 +118,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Makes calls in progress, and later ones, fail with the code closed."""
+        """Makes calls in progress, and later ones, fail with the code closed. A signal handler may call it."""
         self._transport.close_transport()
 
     def get_endpoints(self) -> list[str]:

@@ -6,7 +6,7 @@ import base64
 import json
 import re
 from collections.abc import Callable, Collection
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from typing import Any, TypeAlias, TypeVar
 
 from ._errors import LedgerError
@@ -229,4 +229,5 @@ def decode_event(body: JsonObject) -> Event:
         client_id = body.get("client_id") or base64.b64decode(body.get("client_id_base64", "")).decode(errors="surrogateescape")
         request_id = RequestId(client_id, body["request_number"])
     time = datetime.fromisoformat(body["time"].replace("Z", "+00:00"))
-    return Event(decode_transaction_id(body), time, body.get("principal", ""), request_id, [_decode_committed_write(write) for write in body["writes"]])
+    time_bound = timedelta(milliseconds=body["time_bound_ms"]) if "time_bound_ms" in body else None
+    return Event(decode_transaction_id(body), time, body.get("principal", ""), request_id, [_decode_committed_write(write) for write in body["writes"]], time_bound)

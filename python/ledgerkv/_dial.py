@@ -54,7 +54,7 @@ def _connect_address(endpoint: Endpoint, address: _AddressInfo, tls_context: ssl
             raise OSError(error_number, os.strerror(error_number))
         if tls_context:
             session_context, session = endpoint.tls_session or (None, None)
-            link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.host, do_handshake_on_connect=False, session=session if session_context is tls_context else None)
+            link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.server_name, do_handshake_on_connect=False, session=session if session_context is tls_context else None)
             yield from retry_until_ready(secured, secured.do_handshake, selectors.EVENT_READ)
             return Connection(link, _check_member_certificate(secured, endpoint), _check_expiry(secured, endpoint))
         return Connection(link)

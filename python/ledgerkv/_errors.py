@@ -45,13 +45,12 @@ class UnknownOutcomeError(LedgerError):
 
 
 def is_unsuitable(failure: LedgerError) -> bool:
-    """Reports whether the endpoint belongs to another cluster, or is older than this client."""
-    is_older = failure.code == "invalid_request" and failure.message.startswith("unknown query parameter")
-    return is_older or failure.code in ("wrong_ledger", "untrusted_certificate")
+    """Reports whether the endpoint belongs to another cluster."""
+    return failure.code in ("wrong_ledger", "untrusted_certificate")
 
 
 def is_retryable(failure: LedgerError) -> bool:
-    return failure.code in _RETRYABLE_CODES or is_unsuitable(failure)
+    return failure.code in _RETRYABLE_CODES
 
 
 def decide_outcome(failure: LedgerError, may_be_submitted: bool) -> Outcome:

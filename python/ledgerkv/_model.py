@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Literal, TypeAlias
 
 _TRANSACTION_ID_PATTERN = re.compile(r"([0-9]{1,20})\.([0-9]{1,20})")
@@ -141,6 +141,8 @@ class Event:
     principal: str
     request_id: RequestId | None
     writes: list[Put | Delete]
+    time_bound: timedelta | None = None
+    """The error bound of time. A record from before cluster version 3 has none."""
 
 
 @dataclass(frozen=True)

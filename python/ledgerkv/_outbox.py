@@ -21,6 +21,7 @@ from ._model import CommitResult, RequestId, Transaction, TransactionId
 from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
 from ._outbox_log import OutboxLog
 from ._request_ids import generate_client_id, get_ledger_tag
+from ._signal_safety import CleanupLock, Flag
 from ._writes import EncodedWrite, commit_in_order, format_principal_header
 
 MAX_REFERENCE_BYTES = 1 << 10
@@ -109,9 +110,9 @@ class Outbox:
         self._transport = client._transport
         # It is new at each opening, because a disk image cannot tell that it is a copy.
         self._client_id = generate_client_id(client._name)
-        self._closed = threading.Event()
-        self._appended = threading.Event()
-        self._log_lock = threading.Lock()
+        self._closed = Flag()
+        self._appended = Flag()
+        self._log_lock = CleanupLock()
         self._log = OutboxLog(Path(name).absolute())
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
@@ -127,11 +128,10 @@ class Outbox:
         self.close()
 
     def close(self) -> None:
-        """Interrupts the sender and releases the directory. The pending entries remain on disk."""
+        """Interrupts the sender and releases the directory. The pending entries remain on disk. A signal handler may call it."""
         self._closed.set()
         self._appended.set()
-        with self._log_lock:
-            self._log.close_files()
+        self._log_lock.run_cleanup(self._log.close_files)
 
     def append_transaction(self, transaction: Transaction, reference: str = "") -> int:
         """Returns the sequence number of the entry once it is on disk."""
@@ -141,7 +141,7 @@ class Outbox:
         """Returns the last sequence number, after one sync. A crash during the call may keep any prefix. An invalid entry appends none."""
         self._transport.check_usable()
         records = [_encode_entry(entry) for entry in entries]
-        with self._log_lock:
+        with self._log_lock.hold_lock():
             identity, ledger_id = self._log.last_identity, self._transport.ledger_id
             ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
@@ -152,7 +152,7 @@ class Outbox:
             return self._log.last_sequence
 
     def get_status(self) -> OutboxStatus:
-        with self._log_lock:
+        with self._log_lock.hold_lock():
             return OutboxStatus(self._log.last_sequence, self._log.last_reference, self._log.last_sequence - self._log.acknowledged_sequence, self._last_failure)
 
     def flush_entries(self, handle_result: Callable[[OutboxResult], object]) -> None:
@@ -194,7 +194,7 @@ class Outbox:
             entries = self._read_pending_entries()
             if not entries or entries[0]["sequence"] != sequence:
                 raise ValueError(f"sequence={sequence} is not the oldest pending entry")
-            with self._log_lock:
+            with self._log_lock.hold_lock():
                 self._log.append_records([{"type": "abandonment", "sequence": sequence}], is_durable=True)
             self._deliver_result(_create_abandoned_result(entries[0]), handle_result)
 
@@ -203,7 +203,7 @@ class Outbox:
 
     def _read_pending_entries(self) -> list[JsonObject]:
         self._transport.check_usable()
-        with self._log_lock:
+        with self._log_lock.hold_lock():
             return self._log.read_pending_entries()
 
     def _send_entries(self, handle_result: Callable[[OutboxResult], object]) -> LedgerError | None:
@@ -226,7 +226,7 @@ class Outbox:
     def _deliver_result(self, result: OutboxResult, handle_result: Callable[[OutboxResult], object]) -> None:
         """Needs no sync: the next batch record precedes any request that replaces this outcome in the cluster."""
         handle_result(result)
-        with self._log_lock:
+        with self._log_lock.hold_lock():
             self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
 
     def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
@@ -288,7 +288,7 @@ class Outbox:
             self._backlog_sequence = self.get_status().last_sequence
         if self._transport.ledger_id is None:
             raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
-        with self._log_lock:
+        with self._log_lock.hold_lock():
             batch = self._log.batch
             if batch is None or entries[0]["sequence"] > batch["last_sequence"]:
                 batch = {

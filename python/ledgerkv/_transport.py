@@ -17,6 +17,7 @@ from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
 from ._errors import LedgerError, is_retryable
 from ._hedging import HedgePolicy, LatencyClass
 from ._http import Connection, ResponseHead
+from ._signal_safety import Flag
 from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
 
 
@@ -96,7 +97,7 @@ class Transport:
         self.attempt_timeout = attempt_timeout
         self.hedging = HedgePolicy(min_hedge_delay)
         self.clock = ClusterClock()
-        self.closed = threading.Event()
+        self.closed = Flag()
         self.last_call_time = 0.0
         self.next_standby_check: float | None = None
         self._authorization = f"Authorization: Bearer {check_string('token', credentials.token)}\r\n" if credentials.token else ""

@@ -5,7 +5,6 @@ from __future__ import annotations
 import dataclasses
 import itertools
 import re
-import threading
 import time
 from collections.abc import Iterator, Sequence
 
@@ -16,6 +15,7 @@ from ._codec import JsonObject, decode_json, decode_write_result, encode_json
 from ._errors import LedgerError, create_timeout_error, decide_outcome, is_retryable, is_unsuitable
 from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
+from ._signal_safety import Flag
 from ._transport import PRINCIPAL_QUERIES, PROBE_REQUEST, STREAM_PATH, Request, Transport
 
 # From this size, transfer time dominates latency.
@@ -48,7 +48,7 @@ def format_principal_header(name: str | None) -> str:
     return f"Ledger-Principal: {name}\r\n" if name else ""
 
 
-def _execute_write(transport: Transport, call: Call, deadline: float, canceled: threading.Event | None) -> Attempt:
+def _execute_write(transport: Transport, call: Call, deadline: float, canceled: Flag | None) -> Attempt:
     """Fixes the ledger before the first attempt, since a request ID executes once in each ledger."""
     probe_cluster(transport, deadline, canceled)
     try:
@@ -92,13 +92,13 @@ def _bind_principal(transport: Transport, deadline: float) -> None:
             last_failure = failure
 
 
-def probe_cluster(transport: Transport, deadline: float, canceled: threading.Event | None = None, needs_date: bool = False) -> None:
+def probe_cluster(transport: Transport, deadline: float, canceled: Flag | None = None, needs_date: bool = False) -> None:
     """Sends a request if no response has yet named the ledger or, with needs_date, the cluster's time."""
     if transport.ledger_id is None and not transport.has_asked_for_ledger_id or needs_date and transport.clock.needs_measurement():
         _send_probe(transport, deadline, canceled)
 
 
-def _send_probe(transport: Transport, deadline: float, canceled: threading.Event | None = None) -> None:
+def _send_probe(transport: Transport, deadline: float, canceled: Flag | None = None) -> None:
     try:
         Call(transport, PROBE_REQUEST, deadline, canceled).execute_request()
     except LedgerError as failure:
@@ -114,7 +114,7 @@ def _select_ordered_prefix(transport: Transport, writes: Sequence[EncodedWrite])
     return writes[: next((index + 1 for index, write in enumerate(writes) if write.has_addition and not transport.supports_additions), None)]
 
 
-def _send_request(transport: Transport, write: EncodedWrite, header_lines: str, deadline: float, canceled: threading.Event | None = None) -> CommitResult | LedgerError:
+def _send_request(transport: Transport, write: EncodedWrite, header_lines: str, deadline: float, canceled: Flag | None = None) -> CommitResult | LedgerError:
     call = Call(transport, _create_request("/v1/transactions", write.body, "application/json", header_lines), deadline, canceled)
     try:
         return write.decode_result(_execute_write(transport, call, deadline, canceled).body)
@@ -135,7 +135,7 @@ def commit_request(transport: Transport, write: EncodedWrite, deadline: float) -
     return _send_request(transport, write, format_principal_header(transport.principal_name), deadline)
 
 
-def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
+def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: Flag, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     """Yields a result for each of writes, or raises LedgerError. The caller stops at the first result that is not final."""
     for write, result in zip(writes, _stream_writes(transport, writes, deadline, canceled, header_lines)):
         if write.has_addition and (isinstance(result, CommitResult) or result.outcome == "refused" and result.code not in ("invalid_request", "too_large")):
@@ -149,7 +149,7 @@ def _record_call_failure(transport: Transport, size_bytes: int, failure: LedgerE
         transport.hedging.link.record_timeout()
 
 
-def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: threading.Event, header_lines: str) -> Iterator[CommitResult | LedgerError]:
+def _stream_writes(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: Flag, header_lines: str) -> Iterator[CommitResult | LedgerError]:
     """Each result, and the first division of a batch, renews the time until deadline."""
     max_line_count, retry_count, timeout = len(writes), 0, deadline - time.monotonic()
     has_renewed_deadline = False
