@@ -716,12 +716,13 @@ paths:
       parameters:
         - name: Ledger-Max-Cluster-Version
           in: header
-          description: The highest cluster version whose tables the caller reads. A cluster at a higher one offers no snapshot.
+          description: The highest cluster version that the caller reads. A cluster at a higher one refuses the request.
           schema: {type: integer, minimum: 1, maximum: 255, default: 1}
         - name: Ledger-Snapshot
           in: header
+          required: true
           description: Which retained snapshot point the plan offers. `any` is the newest, or else the newest flush point.
-          schema: {type: string, enum: [newest, oldest, any], default: newest}
+          schema: {type: string, enum: [newest, oldest, any]}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":

@@ -21,7 +21,9 @@ const (
 	// ClusterVersion3 is that of release 0.3.0.
 	ClusterVersion3 ClusterVersion = 3
 
-	// MaxClusterVersion is the highest that this build supports. It supports every lower one too.
+	// MinServedClusterVersion is the lowest at which this build joins a running cluster. It still reads the data of lower ones.
+	MinServedClusterVersion = ClusterVersion2
+	// MaxClusterVersion is the highest that this build supports.
 	MaxClusterVersion = ClusterVersion3
 )
 

@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // makeUnreadable makes reads of path fail with EIO, because no process has memory at address 0.
@@ -172,7 +173,8 @@ func TestBackupEndsAtItsTimeoutWhileItsStagingStalls(t *testing.T) {
 	for range 2 {
 		request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, c.target.Endpoint+"/v1/backup?timeout=2s", nil)
 		require.NoError(t, err)
-		request.Header.Set("Ledger-Max-Cluster-Version", "2")
+		request.Header.Set("Ledger-Max-Cluster-Version", fmt.Sprint(ledger.MaxClusterVersion))
+		request.Header.Set("Ledger-Snapshot", "newest")
 		response, err := httpClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())

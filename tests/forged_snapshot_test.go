@@ -96,20 +96,3 @@ func TestRecoverNeverUsesASurvivorsAlteredStore(t *testing.T) {
 	child, _ := startChildCluster(ctx, t, c.Cluster, 1, "recover", c.target.DataDirectory)
 	c.requireCommittedID(child.Nodes[0], id)
 }
-
-func TestUpgradeSignsSnapshotsOnceAMajorityCan(t *testing.T) {
-	t.Parallel()
-	ctx, c, id := startForgeableCluster(t, localcluster.Options{Binary: getOldBinary(t)})
-	unsigned, signed := t.TempDir(), t.TempDir()
-	runCommand(ctx, t, listBackupArguments(c.Cluster, unsigned)...)
-	forgeBackup(t, unsigned, id, false)
-	replayed := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, c.Cluster, "restore", unsigned)...)
-	require.Zero(t, replayed.SnapshotVersion)
-	require.Contains(t, runFailingCommand(ctx, t, 1, listBackupArguments(c.Cluster, signed, "--skip-history")...), "needs a majority that runs this release")
-
-	replaceBinaries(ctx, t, c.Cluster, binaryPath, c.Nodes[:2]...)
-	runCommand(ctx, t, listBackupArguments(c.Cluster, signed, "--skip-history")...)
-	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, c.Cluster, "restore", signed)...)
-	require.NotZero(t, restored.SnapshotVersion)
-	require.Equal(t, replayed.Parent.StateDigest, restored.Parent.StateDigest)
-}

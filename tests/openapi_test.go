@@ -207,7 +207,7 @@ func checkMemberOperations(c apiChecker) {
 	c.checkCall(apiCall{request: "GET /v1/rejoin"})
 	c.checkCall(apiCall{request: "PUT /v1/rejoin", body: `{"no_disk_restored": true}`})
 	c.checkCall(apiCall{request: "PUT /v1/rejoin", body: `{}`, status: 400, code: "invalid_request", violatesSchema: true})
-	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 2}`})
+	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: fmt.Sprintf(`{"cluster_version": %d}`, ledger.MaxClusterVersion)})
 	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 1}`, status: 409, code: "change_refused"})
 	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 99}`, status: 409, code: "change_refused"})
 	c.checkCall(apiCall{request: "PUT /v1/cluster-version", body: `{"cluster_version": 258}`, status: 400, code: "invalid_request", violatesSchema: true})
@@ -228,14 +228,18 @@ func checkLedgerOperations(c apiChecker, id ledger.TransactionID) {
 }
 
 func checkBackupOperations(c apiChecker) {
+	newBackupHeaders := func(selection string) map[string]string {
+		return map[string]string{"Ledger-Max-Cluster-Version": fmt.Sprint(ledger.MaxClusterVersion), "Ledger-Snapshot": selection}
+	}
 	var plan archive.BackupPlan
 	waitUntil(c.ctx, c.t, "a backup plan has a snapshot", func() bool {
-		require.NoError(c.t, json.Unmarshal([]byte(c.checkCall(apiCall{request: "GET /v1/backup", headers: map[string]string{"Ledger-Max-Cluster-Version": "2"}}).body), &plan))
+		require.NoError(c.t, json.Unmarshal([]byte(c.checkCall(apiCall{request: "GET /v1/backup", headers: newBackupHeaders("newest")}).body), &plan))
 		return len(plan.Snapshot.Files) > 0
 	})
 	c.checkCall(apiCall{request: "GET /v1/backup/files/" + plan.GetFileID(0) + "?offset=0"})
 	c.checkCall(apiCall{request: "GET /v1/backup", headers: map[string]string{"Ledger-Max-Cluster-Version": "0"}, status: 400, code: "invalid_request", violatesSchema: true})
-	c.checkCall(apiCall{request: "GET /v1/backup", headers: map[string]string{"Ledger-Snapshot": "oldest"}})
+	c.checkCall(apiCall{request: "GET /v1/backup", headers: newBackupHeaders("oldest")})
+	c.checkCall(apiCall{request: "GET /v1/backup", headers: map[string]string{"Ledger-Max-Cluster-Version": "2", "Ledger-Snapshot": "newest"}, status: 400, code: "invalid_request"})
 	c.checkCall(apiCall{request: "GET /v1/backup/files/absent", status: 404, code: "not_found"})
 	c.checkCall(apiCall{request: fmt.Sprintf("GET /v1/backup/statements/%d.%d", plan.Snapshot.NodeID, plan.Snapshot.Manifest.LogIndex)})
 	c.checkCall(apiCall{request: "GET /v1/backup/statements/1", status: 400, code: "invalid_request", violatesSchema: true})

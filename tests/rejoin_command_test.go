@@ -115,16 +115,16 @@ func TestRejoinRefusesEmptyAndRestoredDisks(t *testing.T) {
 func TestUpgradeInProgressSurvivesSiteReboot(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	local := startCluster(ctx, t, localcluster.Options{Binary: getOldBinary(t)})
+	local := startCluster(ctx, t, localcluster.Options{Binary: getPreviousBinary(t)})
 	replaceBinaries(ctx, t, local, binaryPath, local.Nodes[:3]...)
 	putValue(ctx, t, local.Nodes[0], "key")
 	rebootSite(ctx, t, local, local.Nodes[:4])
-	require.Contains(t, runRejoin(ctx, t, local, 0, confirmFlag, "--endpoints", local.Nodes[0].Endpoint), "release 0.1.0 accepts no confirmation")
+	runRejoin(ctx, t, local, 0, confirmFlag, "--endpoints", local.Nodes[0].Endpoint)
 	require.NoError(t, local.WaitUntilReady(ctx))
 
-	// With a node down, these restarts need release 0.1.0 to accept the sync markers.
+	// With a node down, these restarts need the previous release to accept the sync markers.
 	forEachNode(t, local.Nodes[:3], (*localcluster.Node).Kill, func(node *localcluster.Node) error {
-		node.SetBinary(getOldBinary(t))
+		node.SetBinary(getPreviousBinary(t))
 		return node.Start()
 	})
 	require.NoError(t, local.WaitUntilReady(ctx))

@@ -60,15 +60,15 @@ func TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints(t *t
 	require.GreaterOrEqual(t, restored.Parent.TransactionID.Version, last)
 	require.NotZero(t, restored.SnapshotVersion)
 
-	// The command of commit 1ef112a sends no Ledger-Snapshot, and cannot copy a flush point.
+	// The command of release 0.2.0-dev sends no Ledger-Snapshot, and cannot copy a flush point.
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, child.Nodes[0].Endpoint+"/v1/backup", nil)
 	require.NoError(t, err)
-	request.Header.Set("Ledger-Max-Cluster-Version", "2")
+	request.Header.Set("Ledger-Max-Cluster-Version", fmt.Sprint(ledger.MaxClusterVersion))
 	clientOptions := child.GetClientOptions()
 	response, err := clientOptions.NewHTTPClient(1).Do(request)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "the caller cannot use this plan")
+	require.Equal(t, http.StatusBadRequest, response.StatusCode, "the caller cannot use this plan")
 }
 
 func TestExtractRefusesAGap(t *testing.T) {

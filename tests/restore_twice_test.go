@@ -4,9 +4,7 @@ package tests
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,22 +32,4 @@ func TestSecondRestoreWithoutASnapshotNeedsConsent(t *testing.T) {
 	require.Contains(t, refusal, "parent ledger "+getStatus(ctx, t, parent.Nodes[0]).LedgerID)
 	grandchild, _ := startChildCluster(ctx, t, child, 1, "restore", location, "--forget-parent")
 	requireValue(ctx, t, grandchild.Nodes, "key")
-}
-
-// Its records lack the parent's transaction IDs, and release 0.1.0 cannot copy a snapshot of cluster version 2.
-func TestOldBackupJobOfARestoredLedgerFailsAfterTheFinalizeStep(t *testing.T) {
-	t.Parallel()
-	oldBinary := getOldBinary(t)
-	ctx, location := newContext(t), t.TempDir()
-	parent := startCluster(ctx, t, localcluster.Options{Binary: oldBinary, NodeCount: 1})
-	putValue(ctx, t, parent.Nodes[0], "key")
-	runCommand(ctx, t, listBackupArguments(parent, location)...)
-	child := startCluster(ctx, t, localcluster.Options{Binary: oldBinary, NodeCount: 1, CreateCommand: []string{"restore", location, "--trust", parent.TrustPath}})
-	replaceBinaries(ctx, t, child, binaryPath, child.Nodes...)
-	runCommand(ctx, t, "upgrade", "finalize", "--endpoints", child.Nodes[0].Endpoint)
-	waitUntil(ctx, t, "the job is refused for its release", func() bool {
-		output, err := exec.CommandContext(ctx, oldBinary, listBackupArguments(child, location, "--timeout=1s")...).CombinedOutput()
-		require.Error(t, err, "%s", output)
-		return strings.Contains(string(output), "upgrade the backup command")
-	})
 }

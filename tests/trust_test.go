@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func readFileContent(t *testing.T, path string) []byte {
@@ -30,7 +31,7 @@ func readFileContent(t *testing.T, path string) []byte {
 func TestUpgradeIsNotFinalizedWhileAClientAuthorityCanIssueMembers(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, Binary: getOldBinary(t)})
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, Binary: getPreviousBinary(t)})
 	authority, _, _ := writeAuthority(t, "terminals")
 	path := filepath.Join(config.GetNodeDirectory(c.GetConfigDirectory(), 1), pki.AuthorityFileName)
 	original := readFileContent(t, path)
@@ -39,7 +40,7 @@ func TestUpgradeIsNotFinalizedWhileAClientAuthorityCanIssueMembers(t *testing.T)
 	require.Regexp(t, "CN=terminals.*client-ca.crt", runUpgradeCommand(ctx, t, c, 1, "finalize", "--dry-run"))
 	admin, err := client.LoadCredentials(c.AdminDirectory)
 	require.NoError(t, err)
-	_, err = connectToCluster(t, admin).FinalizeUpgrade(ctx, 2)
+	_, err = connectToCluster(t, admin).FinalizeUpgrade(ctx, ledger.MaxClusterVersion)
 	require.ErrorContains(t, err, "client-ca.crt")
 
 	require.NoError(t, os.WriteFile(path, original, 0o600))

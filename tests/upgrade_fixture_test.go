@@ -27,33 +27,42 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-var (
-	// getOldBinary returns the executable of release 0.1.0.
-	getOldBinary = newReleaseGetter("0.1.0", "LEDGERKV_TEST_OLD_BINARY")
-	// getVersion2Binary returns the executable of the first release with cluster version 2.
-	getVersion2Binary = newReleaseGetter("0.2.0-dev", "LEDGERKV_TEST_VERSION_2_BINARY")
+// The release from which a cluster upgrades node by node, and its highest cluster version.
+const (
+	previousRelease        = "0.2.0"
+	previousClusterVersion = ledger.ClusterVersion2
 )
 
-// newReleaseGetter returns a function that returns the executable in the environment variable, or builds release once.
-func newReleaseGetter(release, variable string) func(*testing.T) string {
-	buildRelease := sync.OnceValues(func() (string, error) {
-		path := filepath.Join(filepath.Dir(binaryPath), "ledgerkv-"+release)
-		if output, err := exec.Command("../scripts/build-previous-release", path, release).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("%w: %s", err, output)
-		}
-		return path, nil
-	})
-	return func(t *testing.T) string {
-		t.Helper()
-		if path := os.Getenv(variable); path != "" {
-			return path
-		}
-		path, err := buildRelease()
-		if err != nil {
-			t.Skipf("needs release %s, from %s or built from the git history: %v", release, variable, err)
-		}
+var buildPreviousRelease = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(filepath.Dir(binaryPath), "ledgerkv-"+previousRelease)
+	if output, err := exec.Command("../scripts/build-previous-release", path).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, output)
+	}
+	return path, nil
+})
+
+// getPreviousBinary returns the executable of previousRelease. It builds it once, unless the environment names one.
+func getPreviousBinary(t *testing.T) string {
+	t.Helper()
+	const variable = "LEDGERKV_TEST_PREVIOUS_BINARY"
+	if path := os.Getenv(variable); path != "" {
 		return path
 	}
+	path, err := buildPreviousRelease()
+	if err != nil {
+		t.Skipf("needs release %s, from %s or built from the git history: %v", previousRelease, variable, err)
+	}
+	return path
+}
+
+// getOldBinary returns the executable of release 0.1.0.
+func getOldBinary(t *testing.T) string {
+	t.Helper()
+	path := os.Getenv("LEDGERKV_TEST_OLD_BINARY")
+	if path == "" {
+		t.Skip("needs release 0.1.0 in LEDGERKV_TEST_OLD_BINARY")
+	}
+	return path
 }
 
 // replaceBinaries restarts nodes with binary, one at a time.
@@ -148,10 +157,10 @@ func readDirectoryFiles(t *testing.T, directory string) map[string]string {
 func requireOldBinaryRefusesDirectory(ctx context.Context, t *testing.T, node *localcluster.Node) {
 	t.Helper()
 	expected := readDirectoryFiles(t, node.DataDirectory)
-	output, err := node.RunUntilExit(ctx, getOldBinary(t))
+	output, err := node.RunUntilExit(ctx, getPreviousBinary(t))
 	require.ErrorContains(t, err, "exit status 1")
 	require.Contains(t, string(output), "use a newer ledgerkv")
-	require.True(t, maps.Equal(expected, readDirectoryFiles(t, node.DataDirectory)), "release 0.1.0 changed the data directory")
+	require.True(t, maps.Equal(expected, readDirectoryFiles(t, node.DataDirectory)), "the previous release changed the data directory")
 }
 
 func readNodeLog(t *testing.T, node *localcluster.Node) string {

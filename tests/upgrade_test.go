@@ -32,28 +32,33 @@ const incompatibilityMessages = "dropped a message|damage|rebuilt|not serving"
 
 func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 	t.Parallel()
-	oldBinary := getOldBinary(t)
+	oldBinary := getPreviousBinary(t)
 	ctx := newContext(t)
 	c := startCluster(ctx, t, localcluster.Options{
 		Binary: oldBinary, NodeCount: 3, UseTLS: true, ChunkSizeBytes: 4 << 10, SnapshotInterval: 40, Archive: config.ArchiveOptions{Location: t.TempDir()},
 	})
 	stopCounters := startCounters(ctx, t, c)
-	replaceBinaries(ctx, t, c, binaryPath, c.Nodes[:2]...)
+	replaceBinaries(ctx, t, c, binaryPath, c.Nodes[0])
+	runEachAsLeader(ctx, t, c)
+	requireArchiveProgress(ctx, t, c)
+	// This build recovers the unfinished files of the previous release.
+	c.Nodes[1].SetBinary(binaryPath)
+	require.NoError(t, errors.Join(c.Nodes[1].Kill(), c.Nodes[1].Start(), c.WaitUntilReady(ctx)))
 	runEachAsLeader(ctx, t, c)
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "status"), "An upgrade is in progress")
-	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize"), "node 3 runs ledgerkv 0.1.0")
+	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize"), "node 3 runs ledgerkv "+previousRelease)
 	options := c.GetClientOptions()
 	options.Endpoints, options.Timeout = options.Endpoints[:1], testTimeout
 	_, err := connectToCluster(t, options).FinalizeUpgrade(ctx, ledger.MaxClusterVersion)
-	require.ErrorContains(t, err, "node 3 runs ledgerkv 0.1.0")
+	require.ErrorContains(t, err, "node 3 runs ledgerkv "+previousRelease)
 	_, err = connectToCluster(t, options).Add(ctx, "sum", client.Addition{Delta: 1})
-	require.ErrorIs(t, err, client.ErrUpgradeRequired)
+	require.NoError(t, err)
 	_, err = connectToCluster(t, options).FindTransactionID(ctx, time.Now().Add(100*time.Millisecond))
 	require.NoError(t, err)
 
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes[2])
 	runEachAsLeader(ctx, t, c)
-	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "status"), "The cluster version is 1. A finalize step is pending")
+	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "status"), "The cluster version is 2. A finalize step is pending")
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "finalize", "--dry-run"), "ready")
 	clerk := filepath.Join(t.TempDir(), "clerk")
 	runCommand(ctx, t, "principal", "add", "clerk", "--grant", "read,write", "--output-dir", clerk, "--credentials", c.AdminDirectory)
@@ -68,7 +73,7 @@ func TestUpgradeUnderLoadCanGoBackUntilFinalized(t *testing.T) {
 	require.Contains(t, runUpgradeCommand(ctx, t, c, 0, "finalize"), "unchanged")
 	_, err = connectToCluster(t, options).Add(ctx, "sum", client.Addition{Delta: 1})
 	require.NoError(t, err)
-	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize", "--cluster-version", "1"), "cannot go back")
+	require.Contains(t, runUpgradeCommand(ctx, t, c, 1, "finalize", "--cluster-version", "2"), "cannot go back")
 	requireArchiveProgress(ctx, t, c)
 	stopCounters()
 	waitUntilFilesAreEqual(ctx, t, c)
@@ -95,7 +100,7 @@ func TestUpgradeCopiesStateBetweenBuilds(t *testing.T) {
 	for name, isTargetOld := range map[string]bool{"from new to old": true, "from old to new": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startStorageClusterWithOptions(t, localcluster.Options{Binary: getOldBinary(t)})
+			c := startStorageClusterWithOptions(t, localcluster.Options{Binary: getPreviousBinary(t)})
 			upgraded := c.Nodes[2:]
 			if isTargetOld {
 				upgraded = c.Nodes[:2]
@@ -132,7 +137,7 @@ func TestUpgradeCopiesStateBetweenBuilds(t *testing.T) {
 
 func TestUpgradeSurvivesCrashes(t *testing.T) {
 	t.Parallel()
-	oldBinary := getOldBinary(t)
+	oldBinary := getPreviousBinary(t)
 	for name, killsAll := range map[string]bool{"of the leader": false, "of all nodes": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -163,7 +168,7 @@ func TestUpgradeSurvivesCrashes(t *testing.T) {
 				waitUntil(ctx, t, "nodes have raised their minimum cluster version", func() bool {
 					crashed = slices.DeleteFunc(slices.Clone(c.Nodes), func(node *localcluster.Node) bool {
 						content, _ := os.ReadFile(filepath.Join(node.DataDirectory, "identity.json"))
-						return bytes.Contains(content, []byte(`"format_version":1,`))
+						return bytes.Contains(content, fmt.Appendf(nil, `"format_version":%d,`, previousClusterVersion))
 					})
 					return len(crashed) >= raisedCount
 				})
@@ -191,7 +196,7 @@ func TestUpgradeSurvivesCrashes(t *testing.T) {
 
 func TestUpgradedClusterRefusesOldNodes(t *testing.T) {
 	t.Parallel()
-	oldBinary := getOldBinary(t)
+	oldBinary := getPreviousBinary(t)
 	c := startStorageClusterWithOptions(t, localcluster.Options{Binary: oldBinary})
 	c.writeKeys(2 * storageSnapshotInterval)
 	c.stopTarget()
@@ -208,7 +213,7 @@ func TestUpgradedClusterRefusesOldNodes(t *testing.T) {
 	requireRefusalUntilUpgraded := func(node *localcluster.Node) {
 		node.SetBinary(oldBinary)
 		require.NoError(t, node.Start())
-		expected := fmt.Sprintf("node %d supports cluster version 1 at most, and the cluster requires version %d", node.ID, ledger.MaxClusterVersion)
+		expected := fmt.Sprintf("node %d supports cluster version %d at most, and the cluster requires version %d", node.ID, previousClusterVersion, ledger.MaxClusterVersion)
 		waitUntil(c.ctx, t, "the old node logs its refusal", func() bool { return strings.Contains(readNodeLog(t, node), expected) })
 		require.False(t, getStatus(c.ctx, t, node).Ready)
 		replaceBinaries(c.ctx, t, c.Cluster, binaryPath, node)
@@ -225,7 +230,7 @@ func TestUpgradedClusterRefusesOldNodes(t *testing.T) {
 
 func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	t.Parallel()
-	oldBinary := getOldBinary(t)
+	oldBinary := getPreviousBinary(t)
 	ctx, archive, oldBackup, backup := newContext(t), t.TempDir(), t.TempDir(), t.TempDir()
 	c := startCluster(ctx, t, localcluster.Options{Binary: oldBinary, NodeCount: 1, ChunkSizeBytes: 2 << 10, SnapshotInterval: 10, Archive: config.ArchiveOptions{Location: archive}})
 	pair, node := verifierPair{t: t, interpreter: findPython(t), trustPath: c.TrustPath}, c.Nodes[0]
@@ -255,24 +260,25 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	runClient(oldBinary, "backup", backup)
 
 	replaceBinaries(ctx, t, c, binaryPath, node)
-	// Until the finalize step, the jobs of release 0.1.0 work with a new server.
+	// Until the finalize step, the jobs of the previous release work with a new server.
 	runClient(oldBinary, "put", "cli", "value")
 	runClient(oldBinary, "backup", backup)
 	runClient(oldBinary, "checkpoint", "--trust", c.TrustPath, "--checkpoint", kept)
 	runClient(oldBinary, "status")
 	inventory := pair.writeFile([]byte("name,endpoints\nrotterdam," + node.Endpoint))
-	require.Contains(t, runCommand(ctx, t, "fleet", "status", inventory, "--timeout", "1m"), "1, upgrade finalize pending")
+	require.Contains(t, runCommand(ctx, t, "fleet", "status", inventory, "--timeout", "1m"), "2, upgrade finalize pending")
 	require.Regexp(t, `rotterdam +finalized`, runCommand(ctx, t, "fleet", "finalize", inventory, "--timeout", "1m"))
 	newID := writeKeys("new/")
 	writeKeys("newer/")
 	before := readTree(t, backup)
-	require.Contains(t, runFailingCommand(ctx, t, 1, listBackupArguments(c, backup)...), "--upgrade-location")
-	require.Equal(t, before, readTree(t, backup), "release 0.1.0 needs the location unchanged")
-	runClient(binaryPath, "backup", backup, "--upgrade-location")
+	output, err := exec.CommandContext(ctx, oldBinary, listBackupArguments(c, backup)...).CombinedOutput()
+	require.Error(t, err, "a backup job of the previous release")
+	require.Contains(t, string(output), "upgrade the backup command")
+	require.Equal(t, before, readTree(t, backup), "the refused job changed its location")
 	runClient(binaryPath, "backup", backup)
-	// A backup job that was left at release 0.1.0 reports success, so its result must restore too.
-	lateBackup := t.TempDir()
-	runClient(oldBinary, "backup", lateBackup)
+	// The previous release still restores the versions before the finalize step.
+	output, err = exec.CommandContext(ctx, oldBinary, listDryRunArguments(t, c, "restore", backup, "--to", fmt.Sprint(oldID.Version))...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	for _, receipt := range [][]byte{oldReceipt, runClient(binaryPath, "receipt", "get", oldID.String()), runClient(binaryPath, "receipt", "get", newID.String())} {
 		runCommand(ctx, t, "receipt", "verify", pair.writeFile(receipt), "--trust", c.TrustPath)
 		require.True(t, pair.runPython("receipt", pair.writeFile(receipt)).OK)
@@ -284,7 +290,7 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 
 	pair.checkInvalidUpgradeRecords(node.GetLedgerDirectory())
 
-	for source, minKeyCount := range map[string]int{oldBackup: keyCount, archive: 2 * keyCount, backup: 3 * keyCount, lateBackup: 3 * keyCount} {
+	for source, minKeyCount := range map[string]int{oldBackup: keyCount, archive: 2 * keyCount, backup: 3 * keyCount} {
 		runCommand(ctx, t, "audit", "verify", "--archive", source, "--trust", c.TrustPath, "--allow-unsigned")
 		restored, err := localcluster.StartCluster(ctx, localcluster.Options{
 			Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, CreateCommand: []string{"restore", source, "--trust", c.TrustPath},
@@ -309,9 +315,9 @@ func (p verifierPair) checkInvalidUpgradeRecords(directory string) {
 		last := ledger.Record{Kind: ledger.KindUpgrade, ID: records[index].ID, Time: records[index].Time, Payload: []byte(payload)}
 		return p.verifyLedger(fmt.Sprintf("payload %q", payload), writeLedger(p.t, genesis, append(slices.Clip(records[:index]), last)), "--allow-unsigned").OK
 	}
-	const validPayload = "\x02\x05admin"
+	validPayload := string(records[upgradeIndex].Payload)
 	require.True(p.t, isValid(upgradeIndex, validPayload))
-	for _, payload := range []string{"", "\x01\x00", "\x63\x00", "\x02", validPayload + "x"} {
+	for _, payload := range []string{"", "\x01\x00", "\x02\x00", "\x63\x00", "\x03", validPayload + "x"} {
 		require.False(p.t, isValid(upgradeIndex, payload), "payload %q", payload)
 	}
 	require.False(p.t, isValid(findTransaction(upgradeIndex), validPayload))
@@ -320,7 +326,7 @@ func (p verifierPair) checkInvalidUpgradeRecords(directory string) {
 
 func TestUpgradeBenchmarkGivesClientNoError(t *testing.T) {
 	t.Parallel()
-	oldBinary := getOldBinary(t)
+	oldBinary := getPreviousBinary(t)
 	ctx := newContext(t)
 	// A loaded machine needs a longer window for all steps.
 	for seconds := 4; ; seconds *= 2 {

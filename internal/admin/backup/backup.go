@@ -32,8 +32,6 @@ type Options struct {
 	OutageTimeout time.Duration
 	// SkipHistory omits the chunks before the snapshot.
 	SkipHistory bool
-	// UpgradeLocation continues a location that release 0.1.0 may need with objects that it cannot read.
-	UpgradeLocation bool
 	// KeptSnapshotCount is 0 to keep all snapshots, or at least 2.
 	KeptSnapshotCount int
 	// ScrubBytes is how much of the older history is read again, at least.
@@ -109,9 +107,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := c.copySnapshotFromAnyNode(ctx); err != nil {
 		return nil, err
 	}
-	if c.plan.ClusterVersion >= ledger.ClusterVersion2 {
-		c.destination.EnableChunkRanges(c.plan.Genesis.ChunkSizeBytes)
-	}
+	c.destination.EnableChunkRanges(c.plan.Genesis.ChunkSizeBytes)
 	check, err := c.copyLedger(ctx)
 	if err == nil {
 		err = check.checkRestorePath(ctx)

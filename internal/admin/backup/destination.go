@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -53,55 +52,6 @@ func (c *copier) openDestination(ctx context.Context, isGenesisTrusted bool) err
 		return fmt.Errorf("%w; the cluster has lost records, or was deployed again: keep this location, which restores them, and back up to a new one", err)
 	}
 	return err
-}
-
-// upgradeDestination precedes the first object of cluster version 2. Release 0.1.0 fails at any such object, also if it restores an earlier version.
-func (c *copier) upgradeDestination(ctx context.Context) error {
-	if c.plan.ClusterVersion < ledger.ClusterVersion2 || c.plan.Genesis.GetClusterVersion() >= ledger.ClusterVersion2 {
-		return nil
-	}
-	if isUpgraded, err := c.destination.IsUpgraded(ctx); err != nil || isUpgraded {
-		return err
-	}
-	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation {
-		if isContinued, err := c.hasRunAfterUpgrade(ctx); err != nil {
-			return err
-		} else if !isContinued {
-			return errors.New("the cluster is at cluster version 2, and this run would keep release 0.1.0 from restoring or continuing the backups in the location; " +
-				"back up to a new location, or give that up with --upgrade-location")
-		}
-	}
-	return c.destination.MarkUpgraded(ctx)
-}
-
-// hasRunAfterUpgrade recognizes a location that an earlier build continued after the finalize step, without a marker. Release 0.1.0
-// writes neither a snapshot of cluster version 2, nor a run record that covers the upgrade record. A damaged object shows nothing.
-func (c *copier) hasRunAfterUpgrade(ctx context.Context) (isFound bool, _ error) {
-	stored, err := listStoredLedger(ctx, c.options.Bucket, c.plan.Genesis)
-	if err != nil {
-		return false, err
-	}
-	for _, version := range slices.Backward(stored.snapshotVersions) {
-		clusterVersion, err := stored.archive.ReadSnapshotClusterVersion(ctx, version, c.plan.Genesis)
-		if clusterVersion >= ledger.ClusterVersion2 || err != nil && !isChunkLost(err) {
-			return err == nil, err
-		} else if err == nil {
-			break
-		}
-	}
-	for first := stored.findStart(stored.completedVersion); first != 0 && !isFound; first = stored.findStart(first - 1) {
-		header, err := stored.findHeader(ctx, first)
-		if err == nil {
-			_, err = stored.readChunk(ctx, &header, stored.completedVersion, func(frame []byte, _ *ledger.ChunkHeader) error {
-				isFound = isFound || getRecordKind(frame) == ledger.KindUpgrade
-				return nil
-			})
-		}
-		if err != nil && !isChunkLost(err) {
-			return false, err
-		}
-	}
-	return isFound, nil
 }
 
 func (c *copier) listDestination(ctx context.Context) (err error) {

@@ -26,8 +26,8 @@ const (
 
 // fileDownloader reads the files of one lease. It is safe for concurrent use.
 //
-// A node of release 0.1.0 relays no page. Through a load balancer, only serial
-// requests are sure to reach the lease's holder in turn, and to keep its connection.
+// A node that is cut off from the lease's holder relays no page. Through a load balancer, only serial
+// requests are sure to reach that holder in turn, and to keep its connection.
 type fileDownloader struct {
 	source *clusterSource
 	// A serial request holds all requestSlots.

@@ -133,6 +133,7 @@ func (l *testLedger) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	switch version := ledger.Version(number); request.URL.Path {
 	case "/v1/backup":
 		plan := archive.NewBackupPlan(l.genesis, "lease")
+		plan.ClusterVersion = l.genesis.GetClusterVersion()
 		plan.RequiredVersion, plan.LastVersion, plan.ChunkHeader = l.getLastVersion()-1, l.getLastVersion(), (&ledger.ChunkHeader{}).AppendEncoding(nil, l.genesis)
 		_ = json.NewEncoder(writer).Encode(plan)
 	case "/v1/backup/records":

@@ -118,43 +118,6 @@ func TestRestoreOutlastsTheBackupsThatDeleteItsTail(t *testing.T) {
 	require.EqualValues(t, 140, result.SignedVersion)
 }
 
-func TestLocationWithARunAfterTheUpgradeNeedsNoConsent(t *testing.T) {
-	before := newTestLedger(t).extendLedger(5, 'a')
-	after := before.extendLedger(1, 'a')
-	after.appendRecord(ledger.Record{Kind: ledger.KindUpgrade, Payload: []byte(`{"cluster_version":2}`)})
-	after = after.extendLedger(8, 'b')
-	for description, testCase := range map[string]struct {
-		source                 *testLedger
-		hasRunRecord, expected bool
-	}{
-		"a run before the upgrade": {before, true, false},
-		"a run after the upgrade":  {after, true, true},
-		"a job of release 0.1.0":   {after, false, false},
-	} {
-		location := newTestLocation(testCase.source)
-		if !testCase.hasRunRecord {
-			require.NoError(t, os.Remove(location.listPaths("runs/*")[0]))
-		}
-		c := &copier{options: Options{Bucket: openTestBucket(t, location.directory)}, plan: archive.NewBackupPlan(location.genesis, "lease")}
-		c.destination.Archive = archive.New(c.options.Bucket, location.genesis.LedgerID)
-		require.NoError(t, c.listDestination(t.Context()))
-		requireExpected := func() {
-			actual, err := c.hasRunAfterUpgrade(t.Context())
-			require.NoError(t, err)
-			require.Equal(t, testCase.expected, actual, description)
-		}
-		requireExpected()
-
-		// A later run stores the upgrade record and more, and is interrupted before its run record.
-		earlierRunCount := len(location.listPaths("runs/*"))
-		_, err := after.extendLedger(1, 'c').runBackup(c.options.Bucket)
-		require.NoError(t, err)
-		require.NoError(t, os.Remove(location.listPaths("runs/*")[earlierRunCount]))
-		require.NoError(t, c.listDestination(t.Context()))
-		requireExpected()
-	}
-}
-
 func TestLaterRunsWithoutHistoryHideNoLostChunk(t *testing.T) {
 	for description, testCase := range map[string]struct {
 		isDeleted, isRunRecordKept bool

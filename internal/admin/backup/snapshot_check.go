@@ -82,11 +82,11 @@ func (c *copier) checkCurrentSnapshot(ctx context.Context, stored archive.Snapsh
 	if stored, err = c.destination.SelectStatement(ctx, stored, c.verifier); err != nil {
 		return err
 	}
-	if _, err := stored.OpenStatement(c.verifier); err == nil || !c.needsStatement() {
+	if _, err := stored.OpenStatement(c.verifier); err == nil {
 		return c.checkSnapshotState(ctx, stored)
 	}
 	if stored.Statement, err = c.source.requestStatement(ctx, c.plan.Snapshot, c.verifier); err != nil {
-		return c.explainMissingStatement(fmt.Errorf("have the voters sign the stored snapshot of version %d: %w", stored.GetVersion(), err))
+		return fmt.Errorf("have the voters sign the stored snapshot of version %d: %w", stored.GetVersion(), err)
 	}
 	if err := c.checkSnapshotState(ctx, stored); err != nil {
 		return err

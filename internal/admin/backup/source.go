@@ -47,7 +47,7 @@ type clusterSource struct {
 	httpClient *http.Client
 	// ledgerID keeps out the nodes of other ledgers. It is empty until an option or a plan names it.
 	ledgerID string
-	// snapshotSelection applies to the next plans. Earlier releases ignore it.
+	// snapshotSelection applies to the next plans.
 	snapshotSelection archive.SnapshotSelection
 	// endpoints starts with the node in use.
 	endpoints     []string

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	parameterOffset = "offset"
-	// headerMaxClusterVersion is no query parameter, because release 0.1.0 refuses unknown ones.
+	parameterOffset         = "offset"
 	headerMaxClusterVersion = "Ledger-Max-Cluster-Version"
 	headerSnapshot          = "Ledger-Snapshot"
 )

@@ -21,6 +21,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -89,12 +90,8 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 	position := committed.GetPosition()
 	plan.LastVersion, plan.Chain, plan.ClusterVersion = position.LastID.Version, position.Chain, position.ClusterVersion
 	if plan.ClusterVersion > maxClusterVersion {
-		if plan.NeedsSnapshot() {
-			return nil, fmt.Errorf("%w: a backup of this restored ledger needs a snapshot of cluster version %d, and the caller reads only version %d; upgrade the backup command",
-				cluster.ErrUnavailable, plan.ClusterVersion, maxClusterVersion)
-		}
-		// The caller cannot read the tables. Without a snapshot it copies every record, which a restore replays.
-		signedVersion = 0
+		// The caller would add records to its location that its own release cannot restore.
+		return nil, fmt.Errorf("%w: the cluster version is %d, and the caller reads at most %d", service.ErrOutdatedBackupCommand, plan.ClusterVersion, maxClusterVersion)
 	}
 	staging := archive.Staging{
 		FS: s.node.fileSystem, DataDirectory: s.node.options.DataDirectory, Genesis: plan.Genesis, NodeID: s.node.config.NodeID,
@@ -113,7 +110,7 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 	}
 	if err := s.stagings.Run(ctx, func(*blocking.Call) error {
 		hasLinks = true
-		err := s.stagePlan(stagingContext, current, staging, plan, signedVersion, maxClusterVersion, selection)
+		err := s.stagePlan(stagingContext, current, staging, plan, signedVersion, selection)
 		if err != nil {
 			removeLinks()
 		}
@@ -127,10 +124,10 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 
 // stagePlan links the newest snapshot through signedVersion, and adds it and its chunk header to plan.
 func (s *backupService) stagePlan(ctx context.Context, current *instance, staging archive.Staging, plan *archive.BackupPlan,
-	signedVersion ledger.Version, maxClusterVersion ledger.ClusterVersion, selection archive.SnapshotSelection,
+	signedVersion ledger.Version, selection archive.SnapshotSelection,
 ) (err error) {
-	// No record has the outcomes that a restore inherited. Release 0.1.0 cannot have the voters sign a flush point.
-	acceptsFlushPoint := (plan.Genesis.Parent != nil && selection != archive.SelectDefault || selection == archive.SelectAny) && maxClusterVersion >= ledger.ClusterVersion2
+	// No record has the outcomes that a restore inherited.
+	acceptsFlushPoint := plan.Genesis.Parent != nil || selection == archive.SelectAny
 	for isFlushPending := true; err == nil && isFlushPending; {
 		err = current.readStore(func(committed *store.Store) (err error) {
 			durableVersion, _, _ := committed.GetDurableRoot()
@@ -141,10 +138,6 @@ func (s *backupService) stagePlan(ctx context.Context, current *instance, stagin
 		if err == nil && isFlushPending && !timing.SleepContext(ctx, flushPollInterval) {
 			err = fmt.Errorf("%w while the node writes its first snapshot", cluster.ErrTimeout)
 		}
-	}
-	if err == nil && selection == archive.SelectDefault && maxClusterVersion >= ledger.ClusterVersion2 && plan.NeedsSnapshot() && plan.Snapshot.GetVersion() == 0 {
-		err = fmt.Errorf("%w: a backup of this restored ledger needs a snapshot, the node retains no snapshot point, and a caller without the header "+
-			"Ledger-Snapshot copies no flush point; upgrade the backup command", cluster.ErrUnavailable)
 	}
 	if err == nil {
 		err = s.node.ledger.readChunks(current, func(chunks *chunkstore.Store) error {

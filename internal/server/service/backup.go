@@ -15,10 +15,13 @@ import (
 // backupPageBytes bounds a response of a backup, unless it is one larger record.
 const backupPageBytes = 1 << 20
 
+// ErrOutdatedBackupCommand reports a caller that cannot read the formats of the active cluster version.
+var ErrOutdatedBackupCommand = errors.New("upgrade the backup command")
+
 // BackupBackend supplies a backup in pages, under the rules of Backend. The client sets the pace.
 type BackupBackend interface {
-	// PlanBackup waits until a checkpoint covers every acknowledged write, and retains a snapshot,
-	// unless the cluster version exceeds the caller's maxClusterVersion.
+	// PlanBackup waits until a checkpoint covers every acknowledged write, and retains a snapshot.
+	// It fails with ErrOutdatedBackupCommand if the cluster version exceeds the caller's maxClusterVersion.
 	PlanBackup(ctx context.Context, maxClusterVersion ledger.ClusterVersion, selection archive.SnapshotSelection) (*archive.BackupPlan, error)
 	// ReadBackupFile reads the file with an ID of BackupPlan.GetFileID. It fails
 	// with fs.ErrNotExist if the snapshot is no longer retained.
@@ -35,10 +38,14 @@ type BackupBackend interface {
 // PlanBackup retains a snapshot, and returns the files and versions that a backup must copy.
 func (s *Service) PlanBackup(call *Call, maxClusterVersion ledger.ClusterVersion, selectionText string) (*archive.BackupPlan, *Error) {
 	selection := archive.SnapshotSelection(selectionText)
-	if selection != archive.SelectDefault && selection != archive.SelectNewest && selection != archive.SelectOldest && selection != archive.SelectAny {
-		return nil, NewError(CodeInvalidRequest, "header Ledger-Snapshot is %.40q, expected newest, oldest or any", selection)
+	if selection != archive.SelectNewest && selection != archive.SelectOldest && selection != archive.SelectAny {
+		return nil, NewError(CodeInvalidRequest, "header Ledger-Snapshot is %.40q, expected newest, oldest or any; if `ledgerkv backup` sent this request, upgrade it", selection)
 	}
 	plan, err := s.backups.PlanBackup(call, maxClusterVersion, selection)
+	if errors.Is(err, ErrOutdatedBackupCommand) {
+		// Every release of the command stops at status 400, and retries after 409.
+		return nil, NewError(CodeInvalidRequest, "%v", err)
+	}
 	return plan, s.ConvertError(err)
 }
 

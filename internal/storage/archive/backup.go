@@ -37,8 +37,6 @@ type BackupPlan struct {
 type SnapshotSelection string
 
 const (
-	// SelectDefault is that of a caller without the header, which can copy a snapshot point and no flush point.
-	SelectDefault SnapshotSelection = ""
 	// SelectNewest and SelectOldest select among the retained snapshot points.
 	SelectNewest SnapshotSelection = "newest"
 	SelectOldest SnapshotSelection = "oldest"

@@ -33,18 +33,6 @@ func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, gene
 	return nil
 }
 
-// ReadSnapshotClusterVersion returns the cluster version in the files of the snapshot of version. It authenticates nothing.
-func (a *Archive) ReadSnapshotClusterVersion(ctx context.Context, version ledger.Version, genesis *ledger.Genesis) (clusterVersion ledger.ClusterVersion, _ error) {
-	stored, err := a.ReadSnapshot(ctx, version)
-	if err == nil {
-		err = a.readSnapshotState(ctx, stored, genesis, func(reader *store.StateReader) error {
-			clusterVersion = reader.GetClusterVersion()
-			return nil
-		})
-	}
-	return clusterVersion, err
-}
-
 func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle pacing.Throttle) (statement ledger.StateStatement, _ error) {
 	err := a.readSnapshotState(ctx, stored, genesis, func(reader *store.StateReader) (err error) {
 		statement, err = reader.ComputeStatement(func(bytes int) error {

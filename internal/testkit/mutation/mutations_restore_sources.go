@@ -121,17 +121,15 @@ func init() {
 	register("interrupted-run-is-damage", "admin/backup/restore_records.go", "return r.Version == 0 && !r.hasUnusableSnapshot", "return false && !r.hasUnusableSnapshot",
 		"./tests", stepTest, "no restore after")
 	register("later-handovers-count", "admin/backup/restore.go", "completed == 0 ||", "true ||", "./tests", stepTest, "no restore after")
-	register("unsigned-snapshot-withdrawn", "admin/backup/snapshot_check.go", "err == nil || !c.needsStatement() {", "err != nil {\n\t\treturn archive.ErrDamaged\n\t} else {",
+	register("unsigned-snapshot-withdrawn", "admin/backup/snapshot_check.go", "stored.OpenStatement(c.verifier); err == nil {", "stored.OpenStatement(c.verifier); err != nil {\n\t\treturn archive.ErrDamaged\n\t} else {",
 		"./tests", stepTest, "no restore after")
 	const startTest = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
 	register("no-flush-point", "server/node/backup.go", "== 0 && acceptsFlushPoint", "== 0 && false", "./tests", startTest, "no signed snapshot")
 	register("no-oldest-snapshot", "server/node/backup.go", "selection == archive.SelectOldest", "false", "./tests", startTest, "is not less than")
 	register("trust-file-limit", "server/config/config.go", "path, ledger.MaxTrustFileBytes", "path, maxFileBytes",
 		backupPackage, "TestTrustFileHoldsEveryChainThatFitsARecord", "exceeds the limit")
-	register("location-upgraded-silently", "admin/backup/destination.go", "!= 0 && !c.options.UpgradeLocation", "!= 0 && false",
-		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "Not equal")
-	register("old-job-without-snapshot", "server/node/backup.go", "if plan.NeedsSnapshot() {", "if false {",
-		"./tests", "TestOldBackupJobOfARestoredLedgerFailsAfterTheFinalizeStep", "An error is expected")
+	register("outdated-job-continues-location", "server/node/backup.go", "plan.ClusterVersion > maxClusterVersion", "false",
+		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "a backup job of the previous release")
 	register("addition-retry-conflicts", "server/service/addition.go", "case isLost && mayBeReplayed:", "case false:",
 		"./tests", "TestRetryOfAnAdditionWithoutItsRecordHasAnUnknownOutcome", "not_submitted")
 }

@@ -30,7 +30,7 @@ func init() {
 		backupPackage, "TestRecoverNeedsConsentToEndBeforeItsHistory", "An error is expected")
 	register("unsigned-snapshot-reported", "admin/backup/backup.go", "stored.OpenStatement(c.verifier); err == nil", "stored.OpenStatement(c.verifier); true || err == nil",
 		"./tests", restoredLedgerTest, "reported as restorable")
-	register("flush-point-for-any-caller", "server/node/backup.go", " && selection != archive.SelectDefault", "",
+	register("flush-point-for-any-caller", "server/service/backup.go", "if selection != archive.SelectNewest", `if selection != "" && selection != archive.SelectNewest`,
 		"./tests", restoredLedgerTest, "cannot use this plan")
 	register("extract-across-gap", "cli/audit_extract.go", "checkChunksAreConsecutive(names, versions); err != nil", "checkChunksAreConsecutive(names, versions); false",
 		"./tests", "TestExtractRefusesAGap", "Not equal")

@@ -6,7 +6,7 @@ func init() {
 	registerMutations(
 		newSimulationMutation("upgrade/cut-off-member-counts-as-up", "TestRefusedFinalizationLetsEveryNodeGoBack", "membership change refused",
 			replaceText("replication/replica/upgrade.go", "if !slices.Contains(caughtUpIDs, id) {", "if false && !slices.Contains(caughtUpIDs, id) {")),
-		newSimulationMutation("upgrade/record-precedes-minimum", "TestRepeatedFinalizationCommitsOneSignedRecord", "the minimum cluster version is 1",
+		newSimulationMutation("upgrade/record-precedes-minimum", "TestRepeatedFinalizationCommitsOneSignedRecord", "the minimum cluster version is 2",
 			replaceText("replication/replica/upgrade.go", "target := r.options.MinVersion.GetMinClusterVersion()", "target := r.options.Build.MaxClusterVersion")),
 		newSimulationMutation("upgrade/later-leader-refuses", "TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused", "a voter has not answered",
 			replaceText("replication/replica/member_requests.go", "refusal.Term != refused.firstTerm", "false")),

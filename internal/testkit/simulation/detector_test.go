@@ -10,7 +10,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestFaultsAreInvisibleToTerminals(t *testing.T) {
@@ -249,24 +248,5 @@ func TestIdleNodeThatIsCutOffAnswersWithinTheAttemptTimeout(t *testing.T) {
 		require.Equal(t, transaction.Unavailable, node.SubmitRequests(newHandoff(s.Cluster)).WaitForResult().Code)
 		isolation.Remove()
 	}
-	s.CheckInvariants()
-}
-
-// The simulator fails if a node of the first build is sent a message that release 0.1.0 does not know.
-func TestRelayAvoidsNodesOfTheFirstBuild(t *testing.T) {
-	t.Parallel()
-	s := startLeaderScript(t, Config{ClusterVersion: ledger.ClusterVersion1})
-	others := s.GetOtherNodes(s.leader, s.successor)
-	others[0].ReplaceBinary(true)
-	others[1].ReplaceBinary(true)
-	s.WaitUntilReady()
-	link := s.DropMessages(Across(s.leader), Across(s.successor))
-	s.successor.CommitRequests(newHandoff(s.Cluster))
-	link.Remove()
-
-	s.WaitUntilReady()
-	s.moveLeadership(others[0])
-	s.DropMessages(Across(others[0]), Across(s.successor))
-	require.Equal(t, transaction.QuorumLost, s.successor.SubmitRequests(newHandoff(s.Cluster)).WaitForResult().Code)
 	s.CheckInvariants()
 }

@@ -36,8 +36,8 @@ type Node struct {
 	degradation     Degradation
 	// wasWALCorrupted is never cleared, because a saved disk can return the damage.
 	wasWALCorrupted bool
-	// runsFirstBuild makes the node state the build of release 0.1.0. It still runs this build's code.
-	runsFirstBuild bool
+	// runsPreviousBuild makes the node state the build of the previous release. It still runs this build's code.
+	runsPreviousBuild bool
 	// staysIncomplete makes the node defer its old chunks even as a learner, as with an archive, and copy none of them.
 	staysIncomplete bool
 	// minVersion stands for the format version in identity.json, or is 0 for that of the genesis record.

@@ -91,7 +91,7 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		config.NodeCount, config.MaxMessageCount = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7), 3*maxSeedMessageCount
 	}
 	if tasks.upgrades {
-		config.ClusterVersion = ledger.ClusterVersion1
+		config.ClusterVersion = previousBuild.MaxClusterVersion
 	}
 	if tasks.expiresRows {
 		config.RequestLimits, clients.DatesClientIDs, clients.ClientCount = expiryRequestLimits, true, clients.ClientCount+3

@@ -20,40 +20,38 @@ const meanUpgradeStepInterval = 40 * time.Millisecond
 // finalization is the change that finalizes the upgrade to this build.
 var finalization = membership.Change{Kind: membership.FinalizeUpgrade, ClusterVersion: ledger.MaxClusterVersion}
 
+// previousBuild is the release from which the simulation upgrades.
+var previousBuild = cluster.Build{Release: "0.2.0", MaxClusterVersion: ledger.ClusterVersion2}
+
 func (n *Node) getBuild() cluster.Build {
-	if n.runsFirstBuild {
-		return cluster.FirstBuild
+	if n.runsPreviousBuild {
+		return previousBuild
 	}
 	return cluster.OwnBuild
 }
 
-// ReplaceBinary restarts a running node with the first build or with this one, unless it
+// ReplaceBinary restarts a running node with the previous build or with this one, unless it
 // has that build. It reports false, and changes nothing, if the binary refuses the data directory.
-func (n *Node) ReplaceBinary(runsFirstBuild bool) bool {
-	if runsFirstBuild && n.minVersion > cluster.FirstBuild.MaxClusterVersion {
+func (n *Node) ReplaceBinary(runsPreviousBuild bool) bool {
+	if runsPreviousBuild && n.minVersion > previousBuild.MaxClusterVersion {
 		n.cluster.recordEvent("old binary refuses the directory", n)
 		return false
 	}
-	if runsFirstBuild != n.runsFirstBuild && n.IsRunning() {
+	if runsPreviousBuild != n.runsPreviousBuild && n.IsRunning() {
 		n.cluster.recordEvent("binary replaced", n)
 		n.KillProcess()
 		defer n.StartProcess()
 	}
-	n.runsFirstBuild = runsFirstBuild
+	n.runsPreviousBuild = runsPreviousBuild
 	return true
 }
 
 // getPeerBuild counts a cut-off peer as connected, as a transport does until it notices.
-// A node of the first build knows no other build.
 func (p *process) getPeerBuild(id ledger.NodeID) cluster.Build {
-	switch peer := p.cluster.GetNode(id); {
-	case !peer.IsRunning():
-		return cluster.Build{}
-	case p.node.runsFirstBuild:
-		return cluster.FirstBuild
-	default:
+	if peer := p.cluster.GetNode(id); peer.IsRunning() {
 		return peer.getBuild()
 	}
+	return cluster.Build{}
 }
 
 // GetMinClusterVersion implements cluster.MinClusterVersion.
@@ -81,18 +79,18 @@ func (n *Node) checkBuildSupports(version ledger.ClusterVersion) {
 	n.check(n.getBuild().CheckSupport(n.ID, version))
 }
 
-// checkKindSupported requires that the first build is sent only what release 0.1.0 decodes. It
+// checkKindSupported requires that the previous build is sent only the kinds that it decodes. It
 // applies at the send: a binary that is replaced meanwhile drops an unknown kind.
 func (n *Node) checkKindSupported(kind cluster.MessageKind) {
-	if kind > cluster.ChangeRefusalMessage {
-		n.checkBuildSupports(ledger.ClusterVersion2)
+	if kind > cluster.LogEntriesMessage {
+		n.checkBuildSupports(ledger.ClusterVersion3)
 	}
 }
 
-// checkMessageSupported requires that no node receives an upgrade record while release 0.1.0 would open its directory.
+// checkMessageSupported requires that no node receives an upgrade record while the previous build would open its directory.
 func (n *Node) checkMessageSupported(message *Message) {
-	if n.process.GetMinClusterVersion() == ledger.ClusterVersion1 && WithUpgradeRecord()(message) {
-		n.check(fmt.Errorf("message %v holds an upgrade record, and the minimum cluster version is 1", message))
+	if minVersion := n.process.GetMinClusterVersion(); minVersion <= previousBuild.MaxClusterVersion && WithUpgradeRecord()(message) {
+		n.check(fmt.Errorf("message %v holds an upgrade record, and the minimum cluster version is %d", message, minVersion))
 	}
 }
 
@@ -112,8 +110,8 @@ func WithUpgradeRecord() Filter {
 func (f *faultSchedule) scheduleUpgradeStep(delay time.Duration) {
 	c := f.cluster
 	f.scheduleAction(delay, func() {
-		node, oldNodes := drawElement(c.random, c.Nodes...), c.selectNodes(func(node *Node) bool { return node.runsFirstBuild })
-		if len(oldNodes) > 0 && (node.runsFirstBuild || c.random.IntN(2) == 0) {
+		node, oldNodes := drawElement(c.random, c.Nodes...), c.selectNodes(func(node *Node) bool { return node.runsPreviousBuild })
+		if len(oldNodes) > 0 && (node.runsPreviousBuild || c.random.IntN(2) == 0) {
 			oldNodes[0].ReplaceBinary(false)
 		} else {
 			node.SubmitChange(finalization)

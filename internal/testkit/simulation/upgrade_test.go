@@ -11,8 +11,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func startVersion1Cluster(t *testing.T, snapshotInterval ledger.Version) (c *Cluster, leader *Node, followers []*Node) {
-	c = NewCluster(t, Config{ClusterVersion: ledger.ClusterVersion1, SnapshotInterval: snapshotInterval})
+func startPreviousVersionCluster(t *testing.T, snapshotInterval ledger.Version) (c *Cluster, leader *Node, followers []*Node) {
+	c = NewCluster(t, Config{ClusterVersion: previousBuild.MaxClusterVersion, SnapshotInterval: snapshotInterval})
 	leader = c.WaitUntilReady()
 	return c, leader, c.GetOtherNodes(leader)
 }
@@ -27,7 +27,7 @@ func waitUntilUpgraded(c *Cluster, nodes ...*Node) {
 func TestRepeatedFinalizationCommitsOneSignedRecord(t *testing.T) {
 	// With the shortest interval, a snapshot record follows the upgrade record in its batch.
 	for _, snapshotInterval := range []ledger.Version{3, 1000} {
-		c, leader, _ := startVersion1Cluster(t, snapshotInterval)
+		c, leader, _ := startPreviousVersionCluster(t, snapshotInterval)
 		var calls []*ChangeCall
 		for _, node := range c.Nodes {
 			calls = append(calls, node.SubmitChange(finalization))
@@ -50,17 +50,17 @@ func TestRefusedFinalizationLetsEveryNodeGoBack(t *testing.T) {
 		prepare  func(t *testing.T, c *Cluster, leader, follower *Node)
 		expected string
 	}{
-		"old follower": {func(_ *testing.T, _ *Cluster, _, follower *Node) { follower.ReplaceBinary(true) }, "runs ledgerkv 0.1.0"},
+		"old follower": {func(_ *testing.T, _ *Cluster, _, follower *Node) { follower.ReplaceBinary(true) }, "runs ledgerkv 0.2.0"},
 		"old leader": {func(_ *testing.T, c *Cluster, leader, _ *Node) {
-			leader.runsFirstBuild = true
+			leader.runsPreviousBuild = true
 			c.DropMessages(OfKind(cluster.ChangeRequestMessage))
-		}, "runs ledgerkv 0.1.0"},
+		}, "runs ledgerkv 0.2.0"},
 		"stopped follower": {func(_ *testing.T, _ *Cluster, _, follower *Node) { follower.KillProcess() }, "is down"},
 		"cut-off follower": {func(_ *testing.T, c *Cluster, _, follower *Node) { c.IsolateNodes(follower) }, "is down"},
 		"stopped learner":  {func(t *testing.T, c *Cluster, leader, _ *Node) { addLearner(t, c, leader) }, "node 6 is down"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, leader, followers := startVersion1Cluster(t, 0)
+			c, leader, followers := startPreviousVersionCluster(t, 0)
 			test.prepare(t, c, leader, followers[0])
 			c.RunFor(time.Second)
 			err := followers[1].ChangeMembers(finalization)
@@ -77,7 +77,7 @@ func TestRefusedFinalizationLetsEveryNodeGoBack(t *testing.T) {
 }
 
 func TestMemberThatGoesBackAfterTheCheckIsRefused(t *testing.T) {
-	c, leader, followers := startVersion1Cluster(t, 0)
+	c, leader, followers := startPreviousVersionCluster(t, 0)
 	late := followers[0]
 	call := leader.SubmitChange(finalization)
 	c.RunUntil("the leader has raised its minimum", func() bool { return leader.minVersion != 0 })
@@ -97,7 +97,7 @@ func TestMemberThatGoesBackAfterTheCheckIsRefused(t *testing.T) {
 }
 
 func TestNextLeaderCompletesAnInterruptedFinalization(t *testing.T) {
-	c, leader, followers := startVersion1Cluster(t, 0)
+	c, leader, followers := startPreviousVersionCluster(t, 0)
 	loss := c.DropMessages(WithUpgradeRecord())
 	call := followers[0].SubmitChange(finalization)
 	c.RunUntil("a follower has raised its minimum", func() bool { return followers[1].minVersion != 0 })
@@ -112,7 +112,7 @@ func TestNextLeaderCompletesAnInterruptedFinalization(t *testing.T) {
 }
 
 func TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused(t *testing.T) {
-	c, leader, followers := startVersion1Cluster(t, 0)
+	c, leader, followers := startPreviousVersionCluster(t, 0)
 	call := followers[0].SubmitChange(finalization)
 	c.RunUntil("the leader has raised its minimum", func() bool { return leader.minVersion != 0 })
 	leader.KillProcess()
@@ -125,7 +125,7 @@ func TestFinalizationThatOnlyAStoppedLeaderKnowsIsNotReportedAsRefused(t *testin
 }
 
 func TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown(t *testing.T) {
-	c, leader, followers := startVersion1Cluster(t, 0)
+	c, leader, followers := startPreviousVersionCluster(t, 0)
 	leader.SubmitChange(finalization)
 	c.RunUntil("the leader has raised its minimum", func() bool { return leader.minVersion != 0 })
 	leader.KillProcess()
@@ -136,5 +136,21 @@ func TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown(t *testing.T) {
 
 	leader.StartProcess()
 	waitUntilUpgraded(c, c.Nodes...)
+	c.CheckInvariants()
+}
+
+// The offline upgrade of a data directory raises its minimum, and leaves the upgrade record to the leader.
+func TestRaisedMinimumsTakeVersion1ToTheNewestWithoutARequest(t *testing.T) {
+	c := NewCluster(t, Config{ClusterVersion: ledger.ClusterVersion1, SnapshotInterval: 5})
+	commitWrites(c.WaitUntilReady(), 12)
+	for _, node := range c.Nodes {
+		node.KillProcess()
+		node.minVersion = ledger.MaxClusterVersion
+	}
+	for _, node := range c.Nodes {
+		node.StartProcess()
+	}
+	waitUntilUpgraded(c, c.Nodes...)
+	commitWrites(c.WaitUntilReady(), 12)
 	c.CheckInvariants()
 }

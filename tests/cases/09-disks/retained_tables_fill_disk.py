@@ -33,7 +33,7 @@ def check_writes():
                 # Otherwise a slow archive would fill the disk with chunks.
                 wait_until(lambda: len(os.listdir(data_directory / "ledger")) < 110, 30)
         if round_index % ROUNDS_PER_BACKUP == 1 and os.environ.get("CASE_CONTROL") != "1":
-            status, content = cluster.send_request(1, "GET", "/v1/backup", headers={"Ledger-Max-Cluster-Version": "2"})
+            status, content = cluster.send_request(1, "GET", "/v1/backup", headers={"Ledger-Max-Cluster-Version": "255", "Ledger-Snapshot": "newest"})
             require_setup(status == 200 or "disk is full;" in cluster.read_log(1), "status 200 for the start of a backup", f"{status} {content}")
     log = cluster.read_log(1)
     return "disk is full;" not in log, f"at least {min_free_bytes >> 20} MiB stay free, after {log.count('freeing retained files')} releases"
