@@ -23,6 +23,12 @@ type ImportMapping struct {
 	Encoding encoding.Encoding
 	// Columns names the columns of a CSV file that has no header.
 	Columns []string
+	// Separator is a comma, a semicolon, a tab or |. By default it is the only one that fits the file.
+	Separator rune
+	// HeaderLine is the line of a CSV file's header, from 1. By default it is the only one that fits the file.
+	HeaderLine int
+	// AcceptedKeys are keys of rows, although they equal the key column's name or suggest a row of totals.
+	AcceptedKeys []string
 	// KeyColumn defaults to "key". Column names match in any case.
 	KeyColumn string
 	// ValueColumn selects the value; the other columns are then ignored.
@@ -35,14 +41,14 @@ type ImportMapping struct {
 	OnSkippedLine func(line int, text string) `json:"-"`
 }
 
-// Validate refuses an unknown Format, and ValueColumn together with RowAsJSON.
+// Validate refuses an unknown Format or Separator, and fields that contradict each other.
 func (m ImportMapping) Validate() error {
 	return m.convertToOptions().Validate()
 }
 
 func (m ImportMapping) convertToOptions() importfile.Options {
 	return importfile.Options{
-		Format: importfile.Format(m.Format), Encoding: m.Encoding, Columns: m.Columns,
+		Format: importfile.Format(m.Format), Encoding: m.Encoding, Columns: m.Columns, Separator: m.Separator, HeaderLine: m.HeaderLine, AcceptedKeys: m.AcceptedKeys,
 		KeyColumn: m.KeyColumn, ValueColumn: m.ValueColumn, RowAsJSON: m.RowAsJSON, TrimSpace: m.TrimSpace, OnSkippedLine: m.OnSkippedLine,
 	}
 }

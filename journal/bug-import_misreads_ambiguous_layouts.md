@@ -1,4 +1,4 @@
-# An import misreads ambiguous CSV layouts (open)
+# An import misreads ambiguous CSV layouts
 
 **Found by** a model tester, who compared 63 small files with `--dry-run`. Release 0.2.0-dev gives wrong keys for those that the tester reported too.
 Three of the four are now refused: two with [decimal commas](bug-import_takes_decimal_comma_for_separator.md), and a [renamed header among numbers](bug-import_stores_renamed_header.md).
@@ -15,7 +15,7 @@ The table has the remaining one in its second row, and variants of the other thr
 
 **Cause.** The import infers the separator and the header, and each file is also a valid table under the wrong inference.
 
-**Why it is open.** [Earlier attempts](bug-import_takes_title_for_header.md) show that no rule is exact: a stricter one [refused ordinary tables](bug-import_refuses_small_ordinary_table.md).
+**Why it stayed open in 0.2.0.** [Earlier attempts](bug-import_takes_title_for_header.md) show that no rule is exact: a stricter one [refused ordinary tables](bug-import_refuses_small_ordinary_table.md).
 Each remaining file has the form of a valid table, so a rule that refuses every second reading would refuse that table too.
 
 **Failed attempt.** For the second file, a similar key no longer showed that the first row is data if no other row had the name. That refused the file, but also
@@ -24,6 +24,6 @@ Each remaining file has the form of a valid table, so a rule that refuses every 
 **Comparison.** 5,000 generated valid tables, many with the key column's name as a value, gave the same exit status and rows with `--dry-run` before and after the two fixes.
 Commit 90217f96 imports the same number, 4,710. The earlier refusal of a second header rejects 164 that 0.2.0-dev imports.
 
-**Remedy.** Check the keys with `--dry-run`. Remove titles and second headers, and select the separator with a first line such as `sep=;`.
+**Fix.** A file that two layouts fit is now refused with the flags for each, also the valid tables above: see [183](183-import-layouts.md).
 
-**Test.** The case of this name, as an expected failure.
+**Test.** The case of this name, and `TestRandomLayoutIsReadOrRefused`.

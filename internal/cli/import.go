@@ -44,6 +44,12 @@ make the exit status 1. It is 3 if only an earlier run knows whether rows were r
 	set.StringVar(&mapping.ValueColumn, "value-column", "", "`name` of the column or JSON field to store; the others are ignored")
 	set.BoolVar(&mapping.RowAsJSON, "row-as-json", false, "store the whole row as a JSON object")
 	set.StringSliceVar(&mapping.Columns, "columns", nil, "comma-separated column `names` of a CSV file without a header")
+	set.Func("separator", "`character` between the cells of a CSV file: , ; | or tab (default: the only one that fits)", func(text string) (err error) {
+		mapping.Separator, err = parseSeparator(text)
+		return err
+	})
+	set.IntVar(&mapping.HeaderLine, "header-line", 0, "line `number` of a CSV file's header; the lines above it are skipped (default: the only one that fits)")
+	set.StringArrayVar(&mapping.AcceptedKeys, "accept-key", nil, "import the row with this `key`, although it looks like a header or a total; may be repeated")
 	set.BoolVar(&mapping.TrimSpace, "trim-space", false, "remove the white space around each cell")
 	set.StringVar((*string)(&mapping.Format), "format", "", "csv or json (default: json if the file starts with { or [)")
 	set.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` to prepend to every key")
@@ -83,6 +89,16 @@ make the exit status 1. It is 3 if only an earlier run knows whether rows were r
 		})
 	}
 	return command
+}
+
+func parseSeparator(text string) (rune, error) {
+	if text == "tab" || text == `\t` {
+		return '\t', nil
+	}
+	if characters := []rune(text); len(characters) == 1 {
+		return characters[0], nil
+	}
+	return 0, errors.New("expected a comma, a semicolon, | or tab")
 }
 
 func printImportRows(input io.Reader, options client.ImportOptions, printer *resultPrinter) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,9 @@ func newTxnCommand() *cobra.Command {
 		Short: "Execute transactions from JSON",
 		Long: `Execute the transactions in FILE or on standard input, in the JSON form of
 POST /v1/transactions. Several transactions (JSON Lines) are pipelined and
-executed in order, with one result line each. A refusal does not stop the later
-ones, but makes the exit status 1. Malformed input stops at that transaction.`,
+executed in order. Each is sent when it has been read, and its result line is
+printed at once. A refusal does not stop the later ones, but makes the exit
+status 1. Malformed input stops at that transaction.`,
 		Example: `  ledgerkv txn handoffs.jsonl
   echo '{"conditions": [{"key": "container/MSCU1234566", "value": "held by A"}],
          "writes": [{"key": "container/MSCU1234566", "value": "held by B"},
@@ -43,47 +45,40 @@ ones, but makes the exit status 1. Malformed input stops at that transaction.`,
 	return command
 }
 
+// executeTransactions sends each transaction as soon as it is decoded, and prints each result
+// as soon as it is known, because the input may be a pipe whose writer waits for that result.
 func executeTransactions(ctx context.Context, connection *client.Client, decoder *client.TransactionDecoder, printer *resultPrinter) error {
-	first, err := decoder.DecodeTransaction()
-	if errors.Is(err, io.EOF) {
-		return errors.New("the input holds no transaction")
-	}
-	if err != nil {
-		return err
-	}
-	second, err := decoder.DecodeTransaction()
-	if errors.Is(err, io.EOF) {
-		return printer.printCommit(connection.Commit(ctx, first))
-	}
-	if err != nil {
-		return fmt.Errorf("%w; no transaction was sent", err)
-	}
-
 	var resultCount, failureCount int
+	var lastFailure *client.Error
 	stream := connection.NewStream(ctx, func(result client.Result, err error) {
 		resultCount++
 		if failure, failed := errors.AsType[*client.Error](printer.printCommit(result, err)); failed {
-			failureCount++
+			failureCount, lastFailure = failureCount+1, failure
 			printer.printFailure(failure)
 		}
+		// The writer keeps its first error for finishOutput.
+		_ = printer.Flush()
 	})
-	err = errors.Join(stream.Send(first), stream.Send(second))
+	var err error
 	for err == nil {
 		var transaction client.Transaction
 		if transaction, err = decoder.DecodeTransaction(); err == nil {
 			err = stream.Send(transaction)
 		}
 	}
-	if closeErr := stream.Close(); closeErr != nil {
-		err = closeErr
-	}
+	err = cmp.Or(stream.Close(), err)
+	isComplete := errors.Is(err, io.EOF) && !errors.As(err, new(*client.Error))
 	summary := fmt.Sprintf("%d of %d transactions sent are confirmed as committed", resultCount-failureCount, resultCount)
 	switch {
-	case !errors.Is(err, io.EOF) || errors.As(err, new(*client.Error)):
+	case resultCount == 0 && isComplete:
+		return errors.New("the input holds no transaction")
+	case resultCount == 0:
+		return err
+	case !isComplete:
 		// Not wrapped: --json prints exactly one line per transaction.
 		return errors.New(escapeControlCharacters(err.Error(), "") + "; " + summary)
 	case failureCount > 0:
-		return errors.New(summary)
+		return errors.New(summary + "; the last failure is " + escapeControlCharacters(lastFailure.Error(), ""))
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(
 		return err
 	}
 	limiter := &rowLimiter{source: &lineEndReader{source: text}}
-	reader := newCSVReader(bufio.NewReaderSize(limiter, sampleBytes), layout.separator)
+	reader := newCSVReader(bufio.NewReaderSize(limiter, sampleBytes), layout.separator, options)
 	reader.ReuseRecord = true
 	var table rowConverter
 	if options.Columns != nil {
@@ -46,6 +46,9 @@ func readCSVRows(text io.Reader, sample []byte, options Options, handleRow func(
 		limiter.startRow()
 		cells, err := reader.Read()
 		if parseErr, isSyntax := errors.AsType[*csv.ParseError](err); isSyntax {
+			if !options.TrimSpace {
+				parseErr.Err = fmt.Errorf("%w; if white space surrounds a quoted cell, --trim-space removes it", parseErr.Err)
+			}
 			return newLineError(layout.skippedLines+parseErr.StartLine, parseErr.Err)
 		} else if errors.Is(err, io.EOF) {
 			return handleLastRow(table, handleRow)
@@ -90,7 +93,10 @@ func handleLastRow(table rowConverter, handleRow func(Row) error) error {
 	return handleRow(row)
 }
 
-func newCSVReader(text io.Reader, separator rune) *csv.Reader {
+func newCSVReader(text io.Reader, separator rune, options Options) *csv.Reader {
+	if options.TrimSpace {
+		text = &paddingReader{source: text, separator: separator, previous: '\n'}
+	}
 	reader := csv.NewReader(text)
 	reader.Comma, reader.FieldsPerRecord = separator, -1
 	return reader

@@ -20,14 +20,11 @@ type csvTable struct {
 	columns []string
 	object  []byte
 	// headerLine is 0 if the header is Options.Columns.
-	headerLine       int
-	headerCandidates headerCandidates
-	renamedHeader    renamedHeaderDetector
+	headerLine int
 }
 
 func newCSVTable(line int, header []string, options Options) (*csvTable, error) {
-	table := &csvTable{columns: trimColumns(header), headerLine: line, headerCandidates: headerCandidates{columns: make([]candidateColumn, len(header))}}
-	table.renamedHeader.numericCounts = make([]int, len(header))
+	table := &csvTable{columns: trimColumns(header), headerLine: line}
 	names := map[string]bool{}
 	for _, column := range header {
 		name := trimCell(column)
@@ -55,15 +52,24 @@ func trimColumns(header []string) (columns []string) {
 	return columns
 }
 
+// hasColumnCount allows empty cells after the last column, with which spreadsheets pad rows.
+func hasColumnCount(cells []string, columnCount int) bool {
+	return len(cells) >= columnCount && !hasContent(cells[columnCount:])
+}
+
 // fitCells returns one cell for each column.
 func fitCells(cells, columns []string) ([]string, error) {
-	if len(cells) < len(columns) || hasContent(cells[len(columns):]) {
+	if !hasColumnCount(cells, len(columns)) {
 		return nil, fmt.Errorf("the row has %d cells, expected %d: %s", len(cells), len(columns), formatColumns(cells))
 	}
-	if hasAllNames(cells, columns) && hasAllNames(columns, cells[:len(columns)]) {
+	if isRepeatedHeader(cells, columns) {
 		return nil, errors.New("the row repeats the header; remove it")
 	}
 	return cells[:len(columns)], nil
+}
+
+func isRepeatedHeader(cells, columns []string) bool {
+	return hasColumnCount(cells, len(columns)) && hasAllNames(cells, columns) && hasAllNames(columns, cells[:len(columns)])
 }
 
 // hasAllNames reports whether each of names is in cells, in any order.
@@ -73,25 +79,7 @@ func hasAllNames(cells, names []string) bool {
 	})
 }
 
-func (t *csvTable) recordHeaderCandidate(line int, cells []string) {
-	hasValueColumn := t.options.RowAsJSON || slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, t.options.ValueColumn) })
-	t.headerCandidates.addRow(line, cells[t.key], cells, func(cell string) bool { return hasValueColumn && isNamed(cell, t.options.getKeyColumn()) })
-	if !t.options.RowAsJSON {
-		t.renamedHeader.addRow(line, cells, t.columns, t.key)
-	}
-}
-
-func (t *csvTable) takeLastRow() (Row, error) {
-	if line := t.headerCandidates.findAmbiguousLine(); line != 0 {
-		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so either could be the header; "+
-			"if this line is, make it the first, and otherwise remove the header and the titles above it, and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
-	}
-	if line := t.renamedHeader.findAmbiguousLine(t.columns, t.key); line != 0 {
-		return Row{}, newLineError(line, fmt.Errorf("both this line and line %d, %s, name the column %q, so this could be a second header; "+
-			"if it is, import each table from its own file, and otherwise remove the header and the titles above it, and name the columns with --columns", t.headerLine, formatColumns(t.columns), t.options.getKeyColumn()))
-	}
-	return Row{}, nil
-}
+func (t *csvTable) takeLastRow() (Row, error) { return Row{}, nil }
 
 func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	cells, err := fitCells(cells, t.columns)
@@ -108,25 +96,47 @@ func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	if t.options.RowAsJSON {
 		row.Value = t.encodeObject(cells)
 	}
-	if t.headerLine != 0 && (t.options.RowAsJSON || t.options.ValueColumn != "") {
-		t.recordHeaderCandidate(line, cells)
-	}
-	return row, cmp.Or(err, t.checkKey(row.Key, cells))
+	return row, cmp.Or(err, t.checkKey(row, cells))
 }
 
 // checkKey refuses what is more often a spreadsheet's artefact than a key: the ledger cannot forget it.
-func (t *csvTable) checkKey(key string, cells []string) error {
-	isTotal := slices.ContainsFunc(totalLabels, func(label string) bool { return strings.EqualFold(label, key) })
-	switch {
+func (t *csvTable) checkKey(row Row, cells []string) error {
+	switch key := row.Key; {
 	case trimCell(key) != key:
 		return fmt.Errorf("key %.64q starts or ends with white space; --trim-space removes it", key)
 	case strings.ContainsFunc(key, unicode.IsControl):
 		return fmt.Errorf("key %.64q contains a control character; if that is intended, import the row from JSON", key)
-	// In a column named key, one word with a value is more likely a counter.
-	case isTotal && (slices.Contains(cells, "") || strings.Contains(key, " ") || !isNamed(t.options.getKeyColumn(), "key")):
-		return fmt.Errorf("key %q suggests a row of totals; remove it, or import it from JSON", key)
+	case slices.Contains(t.options.AcceptedKeys, key):
+	case t.headerLine != 0 && isNamed(key, t.columns[t.key]):
+		return fmt.Errorf("key %.64q is the name of its column, so this line could be a header. If it is a row, add --accept-key %.64[1]q. "+
+			"If the lines above it are titles, add --header-line %d. If it starts a second table, import each table from its own file", key, row.Line)
+	case t.isRowOfTotals(key, cells):
+		return fmt.Errorf("key %q suggests a row of totals; remove the row or, if it is data, add --accept-key %[1]q", key)
 	}
 	return nil
+}
+
+// isRowOfTotals reports whether key is one of totalLabels, and cells could summarize other rows.
+func (t *csvTable) isRowOfTotals(key string, cells []string) bool {
+	if !slices.ContainsFunc(totalLabels, func(label string) bool { return strings.EqualFold(label, key) }) {
+		return false
+	}
+	textCount := 0
+	for index, cell := range cells {
+		if index != t.key && trimCell(cell) != "" && !strings.ContainsFunc(cell, unicode.IsDigit) {
+			textCount++
+		}
+	}
+	switch {
+	case strings.Contains(key, " "):
+		return true
+	case textCount > 0 && textCount == len(cells)-1:
+		return false // No cell holds a number or is left empty.
+	case strings.EqualFold(key, "sum") && textCount > 1:
+		return false // Lists of three-letter codes have this key, beside several names.
+	}
+	// In a column named key, one word with a value is more likely a counter.
+	return slices.Contains(cells, "") || !isNamed(t.options.getKeyColumn(), "key")
 }
 
 // encodeObject returns the named cells as JSON strings, in the file's order.

@@ -48,6 +48,12 @@ type Options struct {
 	Encoding encoding.Encoding
 	// Columns names the columns of a CSV file that has no header.
 	Columns []string
+	// Separator is a comma, a semicolon, a tab or |. By default it is the only one that fits the file.
+	Separator rune
+	// HeaderLine is the line of a CSV file's header, from 1. By default it is the only one that fits the file.
+	HeaderLine int
+	// AcceptedKeys are keys of rows, although they equal the key column's name or suggest a row of totals.
+	AcceptedKeys []string
 	// KeyColumn defaults to "key". Column names match in any case.
 	KeyColumn string
 	// ValueColumn selects the value; the other columns are then ignored.
@@ -84,6 +90,12 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--format is %q, expected %s or %s", o.Format, FormatCSV, FormatJSON)
 	case o.ValueColumn != "" && o.RowAsJSON:
 		return errors.New("--value-column and --row-as-json exclude each other")
+	case o.Separator != 0 && !strings.ContainsRune(separators, o.Separator):
+		return fmt.Errorf("--separator is %q, expected a comma, a semicolon, | or tab", o.Separator)
+	case o.HeaderLine < 0:
+		return fmt.Errorf("--header-line is %d, expected a line number from 1", o.HeaderLine)
+	case o.HeaderLine != 0 && o.Columns != nil:
+		return errors.New("--header-line and --columns exclude each other")
 	}
 	return nil
 }
@@ -136,8 +148,8 @@ func readRows(input io.Reader, options Options, handleRow func(Row) error) error
 	case bytes.HasPrefix(content, []byte("PK\x03\x04")):
 		return errors.New("the file is a zip archive or a spreadsheet workbook; save it as CSV")
 	case options.Format == FormatJSON, options.Format == "" && bytes.IndexAny(content, "{[") == 0:
-		if options.Columns != nil {
-			return errors.New("--columns applies to CSV, but the file is read as JSON")
+		if options.Columns != nil || options.Separator != 0 || options.HeaderLine != 0 || options.AcceptedKeys != nil {
+			return errors.New("each of --columns, --separator, --header-line and --accept-key applies to CSV, but the file is read as JSON")
 		}
 		return readJSONRows(text, bytes.HasPrefix(content, []byte("[")), options, handleRow)
 	default:

@@ -205,12 +205,14 @@ func TestReorderedTableIsRefusedOrComplete(t *testing.T) {
 		var skippedText string
 		rows, _, err := formatRows(strings.NewReader(text.String()), Options{RowAsJSON: true, OnSkippedLine: func(_ int, line string) { skippedText += line }})
 		if err != nil {
-			// A table of one such row has the form of a title above an empty table.
-			hasSecondHeader := len(records) == 2 && slices.ContainsFunc(records[1], func(cell string) bool { return strings.TrimSpace(cell) == "key" })
-			if !hasSecondHeader || !strings.Contains(err.Error(), "either could be the header") {
-				require.NotEqual(t, header, records[0], "seed %d: %v", seed, err)
+			if !slices.Equal(header, records[0]) {
+				continue
 			}
-			continue
+			// Only a row that names the key column may keep an ordinary table from being read without a flag.
+			require.ErrorContains(t, err, "possible layouts", "seed %d", seed)
+			require.True(t, slices.ContainsFunc(slices.Concat(records[1:]...), func(cell string) bool { return strings.Contains(cell, "key") }), "seed %d: %v", seed, err)
+			rows, _, err = formatRows(strings.NewReader(text.String()), Options{RowAsJSON: true, Separator: writer.Comma, HeaderLine: 1})
+			require.NoError(t, err, "seed %d", seed)
 		}
 		var actualKeys []string
 		for _, cells := range records[:slices.IndexFunc(records, func(cells []string) bool { return cells[keyIndex] == "key" })] {
@@ -230,7 +232,7 @@ func TestTitleThatNamesTheKeyColumnIsRefused(t *testing.T) {
 	options := Options{KeyColumn: "container", RowAsJSON: true}
 	for _, title := range []string{"Sorted by,Container\n", "# Sorted by,Container\n\n", "Container,list\n"} {
 		_, _, err := formatRows(strings.NewReader(title+"Container,Owner\nA1,x\n"), options)
-		require.ErrorContains(t, err, "either could be the header", title)
+		require.ErrorContains(t, err, "--header-line", title)
 	}
 	options.Columns = []string{"type", "container"}
 	_, _, err := formatRows(strings.NewReader("Container,a\nPallet,b\n"), options)
@@ -254,7 +256,8 @@ func TestSecondPossibleHeaderIsRefusedWithBothLines(t *testing.T) {
 		{"Sorted by,Container,Owner\nContainer,Owner,Type\nA1,x,y\n", Options{KeyColumn: "container", ValueColumn: "owner"}},
 	} {
 		_, _, err := formatRows(strings.NewReader("\n"+test.text), test.options)
-		require.ErrorContains(t, err, `line 3: both this line and line 2, ["Sorted by" "Container"`, test.text)
+		require.ErrorContains(t, err, `--separator ',' --header-line 2   for the header ["Sorted by" "Container"`, test.text)
+		require.ErrorContains(t, err, `--separator ',' --header-line 3   for the header ["Container"`, test.text)
 	}
 }
 
@@ -263,7 +266,7 @@ func TestTitleOfOneCellDoesNotSelectTheSeparator(t *testing.T) {
 	for _, separator := range separators {
 		text := strings.ReplaceAll("Container\n\nType,Container\nReefer,APZU4812090\n", ",", string(separator))
 		_, _, err := formatRows(strings.NewReader(text), options)
-		require.ErrorContains(t, err, "line 3: the row has 2 cells, expected 1", text)
+		require.ErrorContains(t, err, "--separator "+formatSeparator(separator)+" --header-line 3", text)
 	}
 	rows, _, err := formatRows(strings.NewReader("Container\na;b\nc|d\n"), options)
 	require.NoError(t, err)
@@ -273,9 +276,9 @@ func TestTitleOfOneCellDoesNotSelectTheSeparator(t *testing.T) {
 func TestDecimalCommaIsNotTheSeparator(t *testing.T) {
 	options := Options{Columns: []string{"key", "value"}}
 	_, _, err := formatRows(strings.NewReader("a;24,5;\nb;18,2;\n"), options)
-	require.ErrorContains(t, err, "2 of the separators")
+	require.ErrorContains(t, err, "2 possible layouts")
 	_, _, err = formatRows(strings.NewReader("sep=;\na;24,5;x\n"), options)
-	require.ErrorContains(t, err, "0 of the separators")
+	require.ErrorContains(t, err, "none of the separators")
 	for _, text := range []string{"sep=;\r\na;24,5;\r\n", "sep=;\na;24,5\n", "a,\"24,5\",,\n"} {
 		rows, _, err := formatRows(strings.NewReader(text), options)
 		require.NoError(t, err, text)
@@ -286,7 +289,7 @@ func TestDecimalCommaIsNotTheSeparator(t *testing.T) {
 func TestHeaderInAnotherOrderIsRefused(t *testing.T) {
 	_, _, err := formatRows(strings.NewReader("key,value\na,ship\nValue,Key\nyard,b\n"), Options{})
 	require.ErrorContains(t, err, "line 3: the row repeats the header")
-	rows, _, err := formatRows(strings.NewReader("key,value\nvalue,value\nkey,key\n"), Options{})
+	rows, _, err := formatRows(strings.NewReader("key,value\nvalue,value\nkey,key\n"), Options{AcceptedKeys: []string{"key"}})
 	require.NoError(t, err)
 	require.Equal(t, []string{"value=value", "key=key"}, rows)
 }
@@ -327,9 +330,11 @@ func TestKeyColumnNameInOrdinaryRowsIsData(t *testing.T) {
 		{"id,address1,state\n" + customers.String() + "10,Pier,ID\n", Options{KeyColumn: "id", RowAsJSON: true}},
 		{"Container,Type\na,Container\nb,Pallet\nc,Container\nd,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
 		{"id,name,state\n1,Alice,ID\n", Options{KeyColumn: "id", ValueColumn: "name"}},
-		{"id,name,state\n1,Alice,ID\n2,Bob,WA\n", Options{KeyColumn: "id", RowAsJSON: true}},
+		{"id,name,state\n1,Alice,ID\n2,Bob,WA\n", Options{KeyColumn: "id", RowAsJSON: true, HeaderLine: 1}},
+		{"id,address1,state\n" + customers.String() + "10,Pier,ID\n" + customers.String(), Options{KeyColumn: "id", RowAsJSON: true}},
 		{"No,Container,Hazardous\n9,APZU4812090,No\n10,MSKU1234565,No\n", Options{KeyColumn: "no", RowAsJSON: true}},
 		{"Container,Type\nP1,Pallet\nAPZU4812090,Container\nMSKU1234565,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
+		{"Container,Type\nAPZU4812090,Container\nMSKU1234565,Container\nP1,Pallet\n", Options{KeyColumn: "container", RowAsJSON: true, HeaderLine: 1}},
 		{"key,value\na,key\n", Options{}},
 	} {
 		rows, _, err := formatRows(strings.NewReader(test.text), test.options)
@@ -379,7 +384,7 @@ func FuzzReadRows(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string, rowAsJSON bool) {
 		previousLine := 1
-		for row, err := range ReadRows(strings.NewReader(text), Options{RowAsJSON: rowAsJSON}) {
+		for row, err := range ReadRows(strings.NewReader(text), Options{RowAsJSON: rowAsJSON, TrimSpace: len(text)%2 == 0}) {
 			if err == nil {
 				require.True(t, row.Transaction != nil || (row.Key != "" && utf8.ValidString(row.Key)), "%+v", row)
 				require.GreaterOrEqual(t, row.Line, previousLine)
@@ -396,11 +401,11 @@ func TestTableWithOnlyDecimalCommasIsNotSplitAtThem(t *testing.T) {
 		options         Options
 		expectedMessage string
 	}{
-		{"Container,Hamburg\ncontainer;weight, t\nA;1,5\nB;2,5\n", rowAsJSON, "line 2: both this line"},
-		{"sep=;\nContainer,Hamburg\n\nweight, t;container\n1.200,5;A\n;\n-2,5 t;B\n", rowAsJSON, "line 4: both this line"},
-		{"Container,Hamburg\rweight, t\tcontainer\r1,5\tA\r", rowAsJSON, "line 2: both this line"},
-		{"a;x;1,5\nb;y;2,5\n", columns, `line 1: the separator ';' gives 3 cells`},
-		{"\n" + strings.Repeat("a;1,5;x\r\n", sampleBytes/8), columns, `line 2: the separator ';' gives 3 cells`},
+		{"Container,Hamburg\ncontainer;weight, t\nA;1,5\nB;2,5\n", rowAsJSON, "--separator ';' --header-line 2"},
+		{"sep=;\nContainer,Hamburg\n\nweight, t;container\n1.200,5;A\n;\n-2,5 t;B\n", rowAsJSON, "--separator ';' --header-line 4"},
+		{"Container,Hamburg\rweight, t\tcontainer\r1,5\tA\r", rowAsJSON, "--separator tab --header-line 2"},
+		{"a;x;1,5\nb;y;2,5\n", columns, "--separator ';'   and 3 names"},
+		{"\n" + strings.Repeat("a;1,5;x\r\n", sampleBytes/8), columns, "--separator ';'   and 3 names"},
 	} {
 		_, _, err := formatRows(strings.NewReader(test.text), test.options)
 		require.ErrorContains(t, err, test.expectedMessage, "%.80q", test.text)
@@ -408,17 +413,30 @@ func TestTableWithOnlyDecimalCommasIsNotSplitAtThem(t *testing.T) {
 		require.NoError(t, err, "%.80q", test.text)
 	}
 	for text, options := range map[string]Options{
-		"1,5;6;7\n2,8;9;10\n":                         columns,
-		"a;x;1,ship\nb;y;2,yard\n":                    columns,
-		"a;x;1,5\nb,6\n":                              columns,
-		"a|x|1,5\nb|y|2,5\n":                          columns,
-		"\"a;x;1\",5\n":                               columns,
-		"Container,Size\n1,20;container\n2,40;reefer": rowAsJSON,
-		"Container,Tags\nA,dry;container\nB,wet;box":  rowAsJSON,
-		"Container,Tags\nA,dry;container\n":           rowAsJSON,
-		"key,value\nkey;1,5\nother;2,5\n":             {},
+		"a;x;1,5\nb,6\n":                    columns,
+		"\"a;x;1\",5\n":                     columns,
+		"Container,Tags\nA,dry;container\n": rowAsJSON,
+		"key,value\nkey;1,5\nother;2,5\n":   {},
 	} {
 		_, _, err := formatRows(strings.NewReader(text), options)
+		require.NoError(t, err, text)
+	}
+}
+
+func TestTableWithTwoSeparatorsNeedsOne(t *testing.T) {
+	rowAsJSON, columns := Options{KeyColumn: "container", RowAsJSON: true}, Options{Columns: []string{"key", "value"}}
+	for text, options := range map[string]Options{
+		"1,5;6;7\n2,8;9;10\n":                         columns,
+		"a;x;1,ship\nb;y;2,yard\n":                    columns,
+		"a;x;Doe, Jo\n":                               columns,
+		"a|x|1,5\nb|y|2,5\n":                          columns,
+		"Container,Size\n1,20;container\n2,40;reefer": rowAsJSON,
+		"Container,Tags\nA,dry;container\nB,wet;box":  rowAsJSON,
+	} {
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.ErrorContains(t, err, "--separator ','", text)
+		options.Separator = ','
+		_, _, err = formatRows(strings.NewReader(text), options)
 		require.NoError(t, err, text)
 	}
 }
@@ -426,41 +444,117 @@ func TestTableWithOnlyDecimalCommasIsNotSplitAtThem(t *testing.T) {
 func TestDecimalCommaIsRecognizedInEachNumberFormat(t *testing.T) {
 	for _, number := range []string{"1 200,5", "1\u202f200,5", "1,5\u00a0%", "€ 1,50", "1,5E+03", ",5", "1,5kg", "1,5-", "(1,5)", "\u22121,5"} {
 		_, _, err := formatRows(strings.NewReader("a;x;2,5\nb;y;"+number+"\n"), Options{Columns: []string{"key", "value"}})
-		require.ErrorContains(t, err, "the separator ';' gives 3 cells", number)
+		require.ErrorContains(t, err, "--separator ';'   and 3 names", number)
 	}
 }
 
-// Options.Columns skips no title, so a remedy that left one in the file would store it as a row.
-func TestRemedyForSecondHeaderNamesTheTitles(t *testing.T) {
-	for table, options := range map[string]Options{
-		"name,length\nid,10\nname,unlimited\nowner,40\n": {KeyColumn: "name", ValueColumn: "length"},
-		"name,note\nid,x\nowner,name\n":                  {KeyColumn: "name", RowAsJSON: true},
-	} {
-		text := "Field lengths 2027,\n,\n" + table
-		_, _, err := formatRows(strings.NewReader(text), options)
-		require.ErrorContains(t, err, "remove the header and the titles above it", text)
-	}
-}
-
-func TestSecondHeaderWithRenamedValueColumnIsRefused(t *testing.T) {
+func TestKeyThatNamesItsColumnNeedsAFlag(t *testing.T) {
 	options := Options{KeyColumn: "name", ValueColumn: "status"}
 	for _, text := range []string{
 		"name,status\nA,1\nname,state\nB,2\n",
-		"name,status\nMSKU1,full\nName,State\nTGHU2,empty\nname,condition\nTGHU3,empty\n",
+		"name,status\nA,full\nname,state\nB,empty\n",
+		"name,status\nMSKU1,full\nname,State\nTGHU2,empty\nname,condition\nTGHU3,empty\n",
 		"name,status,owner\nA,full,x\nname,state,owner\nB,empty,y\n",
+		"name,status\nid,int64\nname,string\nage,int32\n",
+		"name,status\nid,1\nname,\nage,3\n",
 	} {
+		for _, title := range []string{"", "Field lengths 2027,\n,\n"} {
+			options.AcceptedKeys = nil
+			_, _, err := formatRows(strings.NewReader(title+strings.ReplaceAll(text, "\nname,", "\nName,")), options)
+			require.ErrorContains(t, err, `--accept-key "Name"`, text)
+			options.AcceptedKeys = []string{"name"}
+			rows, _, err := formatRows(strings.NewReader(title+text), options)
+			require.NoError(t, err, text)
+			require.Len(t, rows, strings.Count(text, "\n")-1)
+		}
+	}
+}
+
+func TestKeyThatIsALabelOfTotalsInAnOrdinaryRow(t *testing.T) {
+	options := Options{KeyColumn: "code", RowAsJSON: true}
+	for _, text := range []string{"Change,Country,Code,Name,Date\n,DE,SUM,Sumte,0901\n", "code,name\nSUM,Sumter\n", "code,sector\nTotal,energy\n"} {
 		_, _, err := formatRows(strings.NewReader(text), options)
-		require.ErrorContains(t, err, "line 3: both this line and line 1", text)
-	}
-	for text, options := range map[string]Options{
-		"name,status\nid,int64\nname,string\nage,int32\n": options,
-		"name,status\nid,1\nname,2\nage,3\n":              options,
-		"name,status\nid,1\nname,\nage,3\n":               options,
-		"name,status\nid,1\nname,x\n":                     options,
-		"key,value\nport,80\nkey,secret\nttl,30\n":        {ValueColumn: "value"},
-	} {
-		rows, _, err := formatRows(strings.NewReader(text), options)
 		require.NoError(t, err, text)
-		require.Len(t, rows, strings.Count(text, "\n")-1)
 	}
+	for _, key := range []string{"Total", "SUM"} {
+		text := "country,code,weight\nFR," + key + ",24\n"
+		_, _, err := formatRows(strings.NewReader(text), options)
+		require.ErrorContains(t, err, fmt.Sprintf("--accept-key %q", key))
+		_, _, err = formatRows(strings.NewReader(text), Options{KeyColumn: "code", RowAsJSON: true, AcceptedKeys: []string{key}})
+		require.NoError(t, err)
+	}
+}
+
+func TestTrimSpaceRemovesPaddingAroundQuotedCells(t *testing.T) {
+	paddings := []string{"", " ", "   ", "\t"}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		separator := string(separators[random.IntN(len(separators))])
+		formatCell := func(cell string) string {
+			if strings.ContainsAny(cell, "\"\n"+separators) || random.IntN(2) == 0 {
+				cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+			}
+			return strings.ReplaceAll(paddings[random.IntN(4)], separator, "") + cell + strings.ReplaceAll(paddings[random.IntN(4)], separator, "")
+		}
+		text, expected := ` "key" `+separator+` "value" `+"\r\n", []string{}
+		for index, value := range []string{"", "a b", `a" "b`, "a, \"b\" ;\n c"} {
+			text += formatCell(fmt.Sprint(index)) + separator + formatCell(value) + "\r\n"
+			expected = append(expected, fmt.Sprint(index, "=", value))
+		}
+		actual, _, err := formatRows(iotest.OneByteReader(strings.NewReader(text)), Options{TrimSpace: true})
+		require.NoError(t, err, "seed %d: %q", seed, text)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+	_, _, err := formatRows(strings.NewReader("key,value\na, \"b\" \"c\"\n"), Options{TrimSpace: true})
+	require.ErrorIs(t, err, csv.ErrQuote)
+	_, _, err = formatRows(strings.NewReader("key,value\na, \"b\"\n"), Options{})
+	require.ErrorContains(t, err, "--trim-space")
+}
+
+// The titles and cells are chosen to look like headers and to contain other separators.
+func TestRandomLayoutIsReadOrRefused(t *testing.T) {
+	words := []string{"Container", "Sorted by", "Hamburg", "2026", "Doe, Jo", "1,5", "a;b", "Type"}
+	acceptedCount := 0
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		columnCount, titleCount := 2+random.IntN(2), random.IntN(2)
+		keyIndex, separator := random.IntN(columnCount), rune(separators[random.IntN(3)])
+		var text bytes.Buffer
+		writeRecord := func(separator rune, cellCount int, key string) {
+			cells := make([]string, cellCount)
+			for index, wordIndex := range random.Perm(len(words) - 1)[:cellCount] {
+				if cells[index] = words[wordIndex]; key == "container" {
+					cells[index] = words[wordIndex+1]
+				}
+			}
+			if key != "" {
+				cells[keyIndex] = key
+			}
+			writer := csv.NewWriter(&text)
+			writer.Comma = separator
+			require.NoError(t, writer.WriteAll([][]string{cells}))
+		}
+		for range titleCount {
+			writeRecord(rune(separators[random.IntN(3)]), 1+random.IntN(3), "")
+		}
+		writeRecord(separator, columnCount, "container")
+		expectedKeys := []string{"A", "B1", "C"}[:1+random.IntN(3)]
+		for _, key := range expectedKeys {
+			writeRecord(separator, columnCount, key)
+		}
+		for _, options := range []Options{{}, {Separator: separator, HeaderLine: titleCount + 1}} {
+			options.KeyColumn, options.RowAsJSON = "container", true
+			rows, _, err := formatRows(strings.NewReader(text.String()), options)
+			if err != nil {
+				require.Zero(t, options.HeaderLine, "seed %d: %q: %v", seed, &text, err)
+				continue
+			}
+			acceptedCount++
+			for index := range rows {
+				rows[index], _, _ = strings.Cut(rows[index], "=")
+			}
+			require.Equal(t, expectedKeys, rows, "keys of seed %d: %q", seed, &text)
+		}
+	}
+	require.Greater(t, acceptedCount, 4500)
 }

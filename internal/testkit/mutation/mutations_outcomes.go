@@ -115,16 +115,14 @@ func init() {
 		"internal/base/importfile/csv_layout.go", "(!isTitle ||", "(!isTitle && false ||")
 	register("multiline-row-is-a-title", "./internal/base/importfile", "TestReorderedTableIsRefusedOrComplete", "keys of seed",
 		"internal/base/importfile/csv_layout.go", "{record, lineCells}", "{record[:0], lineCells}")
-	register("title-is-the-header", "./internal/base/importfile", "TestTitleThatNamesTheKeyColumnIsRefused", "An error is expected",
-		"internal/base/importfile/csv_table.go", "t.recordHeaderCandidate(line, cells)", "")
+	register("first-layout-is-guessed", "./internal/base/importfile", "TestRandomLayoutIsReadOrRefused", "keys of seed",
+		"internal/base/importfile/csv_layout.go", "; len(others) > 0 {", "; len(others) < 0 {")
 	register("header-with-digit-is-a-row", "./internal/base/importfile", "TestSecondPossibleHeaderIsRefusedWithBothLines", "An error is expected",
-		"internal/base/importfile/csv_header_candidates.go", "len(h.digitKeys) > maxTitleCount", "len(h.digitKeys) > 0")
-	register("title-selects-the-separator", "./internal/base/importfile", "TestTitleOfOneCellDoesNotSelectTheSeparator", "An error is expected",
-		"internal/base/importfile/csv_layout.go", "len(matches) > 1 && options.Columns == nil", "false")
+		"internal/base/importfile/csv_ambiguity.go", "headerIndex <= maxTitleCount &&", "false &&")
 	register("decimal-comma-is-the-separator", "./internal/base/importfile", "TestTableWithOnlyDecimalCommasIsNotSplitAtThem", "An error is expected",
-		"internal/base/importfile/csv_layout.go", "layout.separator == ',' && declaredSeparator != ','", "false")
-	register("renamed-header-is-a-row", "./internal/base/importfile", "TestSecondHeaderWithRenamedValueColumnIsRefused", "An error is expected",
-		"internal/base/importfile/csv_table.go", "t.renamedHeader.addRow(line, cells, t.columns, t.key)", "")
+		"internal/base/importfile/csv_ambiguity.go", "separator != first.separator && hasEqualCellCounts(records)", "false")
+	register("renamed-header-is-a-row", "./internal/base/importfile", "TestKeyThatNamesItsColumnNeedsAFlag", "An error is expected",
+		"internal/base/importfile/csv_table.go", "t.headerLine != 0 && isNamed(key,", "false && isNamed(key,")
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
 	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",

@@ -1,5 +1,5 @@
 """Input: a spreadsheet's CSV file with a padded title, in which one key is the key column's name. If the import
-refuses it, the case follows the message: it removes the header, and the title only if the message names it, and passes --columns.
+refuses it, the case follows the message: it adds the --accept-key flag that the message prints.
 Expected: exactly the table's keys are stored, as with commit 90217f96 from the unedited file.
 Actual: the first import fails, and the second exits with status 0 and stores the title as a key.
 CASE_CONTROL=1 omits the title."""
@@ -20,9 +20,8 @@ def check_imports():
         result = cluster.run_client(*arguments, input_text=title + HEADER + ROWS, check=False)
         if result.returncode != 0:
             message = result.stderr.splitlines()[-1]
-            require_setup("--columns" in message, "a message that names --columns", message)
-            content = ROWS if "title" in message or "above" in message else title + ROWS
-            result = cluster.run_client(*arguments, "--columns", "name,length", input_text=content, check=False)
+            require_setup('--accept-key "name"' in message, "a message that names --accept-key", message)
+            result = cluster.run_client(*arguments, "--accept-key", "name", input_text=title + HEADER + ROWS, check=False)
         status, page = cluster.send_request(1, "GET", f"/v1/kv?prefix={prefix}")
         require_setup(status == 200, "a scan with status 200", page)
         stored_keys = [item["key"].removeprefix(prefix) for item in page["items"]]
