@@ -203,6 +203,6 @@ func checkFencing(t *testing.T, command string, useTLS bool) {
 	for cluster, expected := range map[*localcluster.Cluster][2]int{old: {6, 0}, child: {0, 6}} {
 		records := runCommand(ctx, t, "audit", "export", cluster.Nodes[0].GetLedgerDirectory())
 		require.Equal(t, expected, [2]int{strings.Count(records, "old-ledger"), strings.Count(records, "new-ledger")})
-		runCommand(ctx, t, "audit", "compare", "--archive", archive.Location, "--trust", cluster.TrustPath, cluster.Nodes[0].GetLedgerDirectory())
+		runCommand(ctx, t, "audit", "compare", "--allow-missing-attestations", "--archive", archive.Location, "--trust", cluster.TrustPath, cluster.Nodes[0].GetLedgerDirectory())
 	}
 }

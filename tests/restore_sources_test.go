@@ -105,7 +105,7 @@ func TestRestoreSharesNoChunkThatALaterMemberAttested(t *testing.T) {
 	require.NoError(t, os.Rename(path, strings.TrimSuffix(path, "1")+"2"))
 	options.CreateCommand = []string{"restore", location, "--to", fmt.Sprint(kept), "--trust", parent.TrustPath}
 	child := startCluster(ctx, t, options)
-	runCommand(ctx, t, "audit", "compare", child.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", child.TrustPath)
+	runCommand(ctx, t, "audit", "compare", "--allow-missing-attestations", child.Nodes[0].GetLedgerDirectory(), "--archive", archive.Location, "--trust", child.TrustPath)
 	requireCustody(ctx, t, child, expected)
 }
 

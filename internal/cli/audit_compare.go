@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,11 +17,16 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// attestationTimeout exceeds the time in which a running cluster attests an uploaded chunk.
+const attestationTimeout = 10 * time.Second
+
 type auditCompareFlags struct {
 	archive    *archiveFlags
 	trustPath  string
 	from       ledger.Version
 	outputJSON bool
+	// allowMissing accepts chunks that a voter has not attested.
+	allowMissing bool
 }
 
 // compareReport has a CompareResult if directories were given, and Attestations if an archive was.
@@ -29,6 +36,11 @@ type compareReport struct {
 	// SignedVersion is the last common version that a majority signed. It is nil if no signature was checked.
 	SignedVersion *ledger.Version            `json:"signed_version,omitempty"`
 	Attestations  *archive.AttestationReport `json:"attestations,omitempty"`
+	Error         *compareFailure            `json:"error,omitempty"`
+}
+
+type compareFailure struct {
+	Message string `json:"message"`
 }
 
 func newAuditCompareCommand() *cobra.Command {
@@ -39,12 +51,16 @@ func newAuditCompareCommand() *cobra.Command {
 		Long: `Check that replicas hold the same bytes, or name the first differing version.
 
 With --archive and --trust, any number of directories is compared with the archive,
-and each archived chunk with the signed attestation of every replica that held it.`,
+and each archived chunk with the signed attestation of every voter. The command
+names each range that a voter has not attested, and then exits with status 1.`,
 		Example: `  ledgerkv audit compare node-1/ledger node-2/ledger node-3/ledger
   ledgerkv audit compare --archive s3://ledgers/rotterdam --trust trust.json`,
 		Args: func(command *cobra.Command, directories []string) error {
 			if flags.archive.location != "" {
 				return requireDirectories(cobra.ArbitraryArgs)(command, directories)
+			}
+			if flags.allowMissing {
+				return errors.New("--allow-missing-attestations needs --archive")
 			}
 			return cmp.Or(flags.archive.checkNoLedgerID(), requireDirectories(cobra.MinimumNArgs(2))(command, directories))
 		},
@@ -56,16 +72,24 @@ and each archived chunk with the signed attestation of every replica that held i
 				return printAuditFailureJSON(stdout, err)
 			case err != nil:
 				return err
-			case flags.outputJSON:
-				return json.NewEncoder(stdout).Encode(report)
+			}
+			if !flags.allowMissing {
+				err = report.checkAllVotersAttested()
+			}
+			if err != nil {
+				report.OK, report.Error = false, &compareFailure{Message: err.Error()}
+			}
+			if flags.outputJSON {
+				return errors.Join(err, json.NewEncoder(stdout).Encode(report))
 			}
 			report.printText(stdout)
-			return nil
+			return err
 		},
 	}
 	flags.archive = addArchiveFlags(command)
 	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`; also checks the signatures, and is needed with --archive")
 	addVersionFlag(command, &flags.from, "from", "start at the chunk that holds this `version` (default: 1)")
+	command.Flags().BoolVar(&flags.allowMissing, "allow-missing-attestations", false, "list the chunks that a voter has not attested, but exit with status 0")
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -91,9 +115,12 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 			return report, err
 		}
 	}
+	archived.AttestationTimeout = attestationTimeout
 	// A backup has no attestation, and is compared with directories only.
 	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas) == 0 && len(directories) == 0 {
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
+	} else if err == nil && len(report.Attestations.Replicas) == 0 {
+		report.Attestations.Missing = nil
 	}
 	return report, err
 }
@@ -121,9 +148,25 @@ func newAuditSources(directories []string, archived audit.Archive) (sources []au
 	return sources
 }
 
+func (r compareReport) checkAllVotersAttested() error {
+	if r.Attestations == nil || len(r.Attestations.Missing) == 0 {
+		return nil
+	}
+	var nodeIDs []ledger.NodeID
+	for _, missing := range r.Attestations.Missing {
+		nodeIDs = append(nodeIDs, missing.NodeID)
+	}
+	return fmt.Errorf("the audit is incomplete: the voters %v have not attested every chunk, so their replicas are not compared; "+
+		"start them or, for a node that was rebuilt or removed, use --from or --allow-missing-attestations", slices.Compact(nodeIDs))
+}
+
 func (r compareReport) printText(stdout io.Writer) {
+	verdict := "ok"
+	if !r.OK {
+		verdict = "incomplete"
+	}
 	if r.CompareResult != nil {
-		fmt.Fprintf(stdout, "ok: %d replicas agree; all hold version %d\n", len(r.Replicas), r.CommonVersion)
+		fmt.Fprintf(stdout, "%s: %d replicas agree; all hold version %d\n", verdict, len(r.Replicas), r.CommonVersion)
 		for _, replica := range r.Replicas {
 			fmt.Fprintf(stdout, "%q ends at version %d\n", replica.Directory, replica.LastVersion)
 		}
@@ -134,10 +177,13 @@ func (r compareReport) printText(stdout io.Writer) {
 		}
 	}
 	if r.Attestations != nil {
-		fmt.Fprintf(stdout, "ok: the attestations of %d nodes match the archive; %d of its %d chunks have none\n",
-			len(r.Attestations.Replicas), r.Attestations.UnattestedCount, r.Attestations.ChunkCount)
+		fmt.Fprintf(stdout, "%s: the attestations of %d nodes match the archive; %d of its %d chunks have none\n",
+			verdict, len(r.Attestations.Replicas), r.Attestations.UnattestedCount, r.Attestations.ChunkCount)
 		for _, attested := range r.Attestations.Replicas {
 			fmt.Fprintf(stdout, "node %d attests %d chunks between versions %d and %d\n", attested.NodeID, attested.ChunkCount, attested.FirstVersion, attested.LastVersion)
+		}
+		for _, missing := range r.Attestations.Missing {
+			fmt.Fprintf(stdout, "voter %d has not attested the %d chunks from version %d to %d\n", missing.NodeID, missing.ChunkCount, missing.FirstVersion, missing.LastVersion)
 		}
 	}
 }

@@ -110,19 +110,20 @@ func isPossibleHeader(records []sampleRecord, headerIndex, keyIndex int, options
 // newAmbiguityError lists the flags that select each of layouts.
 func newAmbiguityError(layouts []csvLayout, options Options) error {
 	const maxShownLayouts = 5
-	message := fmt.Sprintf("the file has %d possible layouts, so add the flags of the right one:", len(layouts))
+	var message strings.Builder
+	fmt.Fprintf(&message, "the file has %d possible layouts, so add the flags of the right one:", len(layouts))
 	for _, layout := range layouts[:min(len(layouts), maxShownLayouts)] {
 		flags, cells := "--separator "+formatSeparator(layout.separator), formatColumns(layout.firstRecord)
 		switch {
 		case options.Columns == nil:
-			message += fmt.Sprintf("\n  %s --header-line %d   for the header %s", flags, layout.skippedLines+1, cells)
+			fmt.Fprintf(&message, "\n  %s --header-line %d   for the header %s", flags, layout.skippedLines+1, cells)
 		case isTableStart(layout.firstRecord, options):
-			message += fmt.Sprintf("\n  %s   for the first row %s", flags, cells)
+			fmt.Fprintf(&message, "\n  %s   for the first row %s", flags, cells)
 		default:
-			message += fmt.Sprintf("\n  %s   and %d names in --columns, for the first row %s", flags, len(layout.firstRecord), cells)
+			fmt.Fprintf(&message, "\n  %s   and %d names in --columns, for the first row %s", flags, len(layout.firstRecord), cells)
 		}
 	}
-	return errors.New(message)
+	return errors.New(message.String())
 }
 
 // formatSeparator returns separator as a shell argument.

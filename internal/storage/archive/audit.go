@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
@@ -27,6 +28,8 @@ const (
 type AuditSource struct {
 	// RejectsForeignFiles makes an object among the chunks that is no chunk a failed check. A restore ignores it.
 	RejectsForeignFiles bool
+	// AttestationTimeout is how long CompareAttestations waits for the voters to attest the newest chunks.
+	AttestationTimeout time.Duration
 	// Genesis, unless nil, replaces the archive's copy of trust.json.
 	Genesis *ledger.Genesis
 

@@ -16,7 +16,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// AttestedRange summarizes the attestations of one replica, all of which match the archived chunks.
+// AttestedRange describes ChunkCount archived chunks that one node has attested or, in AttestationReport.Missing, has not.
 type AttestedRange struct {
 	NodeID       ledger.NodeID  `json:"node_id"`
 	ChunkCount   int            `json:"chunk_count"`
@@ -30,6 +30,8 @@ type AttestationReport struct {
 	ChunkCount      int             `json:"chunk_count"`
 	UnattestedCount int             `json:"unattested_chunk_count"`
 	Replicas        []AttestedRange `json:"replicas"`
+	// Missing holds each run of chunks that a node has not attested, although it was a voter at their ends.
+	Missing []AttestedRange `json:"missing"`
 }
 
 // CompareAttestations checks the signature of every attestation from version
@@ -40,12 +42,9 @@ func (s *AuditSource) CompareAttestations(genesis *ledger.Genesis, from ledger.V
 	if err != nil {
 		return nil, err
 	}
-	comparison := attestationComparison{AuditSource: s, verifier: verifier, ranges: map[ledger.NodeID]*AttestedRange{}}
-	if err := comparison.compareChunks(from); err != nil {
-		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
-	}
-	if comparison.failure != nil {
-		return nil, comparison.failure
+	comparison := attestationComparison{AuditSource: s, verifier: verifier, ranges: map[ledger.NodeID]*AttestedRange{}, attesterIDs: map[ledger.Version][]ledger.NodeID{}}
+	if err := comparison.compareFrom(from); err != nil {
+		return nil, err
 	}
 	// Listed last, this holds every chunk that was compared, also while nodes add more.
 	names, err := s.ListChunks(from)
@@ -55,7 +54,16 @@ func (s *AuditSource) CompareAttestations(genesis *ledger.Genesis, from ledger.V
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
 	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() || name.LastVersion < from })
-	report := &AttestationReport{ChunkCount: len(names), UnattestedCount: len(names) - comparison.attestedCount, Replicas: []AttestedRange{}}
+	missing, err := comparison.waitForVoters(genesis, names)
+	if err != nil {
+		return nil, err
+	}
+	report := &AttestationReport{ChunkCount: len(names), Replicas: []AttestedRange{}, Missing: missing}
+	for _, name := range names {
+		if len(comparison.attesterIDs[name.LastVersion]) == 0 {
+			report.UnattestedCount++
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(comparison.ranges)) {
 		report.Replicas = append(report.Replicas, *comparison.ranges[id])
 	}
@@ -66,10 +74,22 @@ type attestationComparison struct {
 	*AuditSource
 	verifier *ledger.Verifier
 
-	mutex         sync.Mutex
-	attestedCount int
-	ranges        map[ledger.NodeID]*AttestedRange
-	failure       *audit.CheckError
+	mutex sync.Mutex
+	// attesterIDs holds the nodes whose attestations match, by the last version of the chunk.
+	attesterIDs map[ledger.Version][]ledger.NodeID
+	ranges      map[ledger.NodeID]*AttestedRange
+	failure     *audit.CheckError
+}
+
+// compareFrom checks the attestations from version from on that no earlier call has checked.
+func (c *attestationComparison) compareFrom(from ledger.Version) error {
+	if err := c.compareChunks(from); err != nil {
+		return fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+	}
+	if c.failure != nil {
+		return c.failure
+	}
+	return nil
 }
 
 func (c *attestationComparison) compareChunks(from ledger.Version) error {
@@ -85,7 +105,7 @@ func (c *attestationComparison) compareChunks(from ledger.Version) error {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		if key, isValid := c.archive.parseAttestationName(object.Name); isValid {
+		if key, isValid := c.archive.parseAttestationName(object.Name); isValid && !c.hasMatch(key) {
 			if len(keys) > 0 && keys[0].lastVersion != key.lastVersion {
 				submitKeys()
 			}
@@ -116,18 +136,22 @@ func (c *attestationComparison) compareChunk(ctx context.Context, keys []attesta
 		} else if err != nil {
 			return err
 		}
-		c.recordMatch(key.nodeID, attestation.Name, matched == nil)
+		c.recordMatch(key.nodeID, attestation.Name)
 		matched = attestation
 	}
 	return nil
 }
 
-func (c *attestationComparison) recordMatch(id ledger.NodeID, name ledger.ChunkName, isFirst bool) {
+func (c *attestationComparison) hasMatch(key attestationKey) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isFirst {
-		c.attestedCount++
-	}
+	return slices.Contains(c.attesterIDs[key.lastVersion], key.nodeID)
+}
+
+func (c *attestationComparison) recordMatch(id ledger.NodeID, name ledger.ChunkName) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.attesterIDs[name.LastVersion] = append(c.attesterIDs[name.LastVersion], id)
 	if c.ranges[id] == nil {
 		c.ranges[id] = &AttestedRange{NodeID: id, FirstVersion: name.FirstVersion}
 	}

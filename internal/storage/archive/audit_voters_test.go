@@ -1,0 +1,44 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestComparisonNamesEachRangeThatAVoterHasNotAttested(t *testing.T) {
+	c := newTestCluster(t, 4096, 600)
+	c.commitSnapshots(8)
+	sealed := c.nodes[0].Chunks.ListSealedChunks()
+	c.nodes[0].archiveAndPrune()
+	c.nodes[1].archiveAndPrune()
+	archive := c.nodes[0].archive
+	for _, index := range []int{1, 2, 4} {
+		require.NoError(t, os.Remove(filepath.Join(c.directory, archive.getAttestationName(attestationKey{sealed[index].LastVersion, 2}))))
+	}
+	newRange := func(id ledger.NodeID, first, last int) AttestedRange {
+		return AttestedRange{NodeID: id, ChunkCount: last - first + 1, FirstVersion: sealed[first].FirstVersion, LastVersion: sealed[last].LastVersion}
+	}
+	source := archive.NewAuditSource(t.Context(), c.directory)
+	report, err := source.CompareAttestations(c.genesis, 0)
+	require.NoError(t, err)
+	require.Equal(t, []AttestedRange{newRange(2, 1, 2), newRange(2, 4, 4), newRange(3, 0, len(sealed)-1)}, report.Missing)
+
+	// The comparison waits for node 3, which attests only after it has begun.
+	source.AttestationTimeout = time.Minute
+	attested := make(chan struct{})
+	time.AfterFunc(attestationPollInterval, func() {
+		defer close(attested)
+		c.nodes[2].archiveAndPrune()
+	})
+	report, err = source.CompareAttestations(c.genesis, sealed[5].FirstVersion)
+	<-attested
+	require.NoError(t, err)
+	require.Empty(t, report.Missing)
+	require.Equal(t, newRange(3, 5, len(sealed)-1), report.Replicas[2])
+}
