@@ -47,6 +47,7 @@ type benchFlags struct {
 	profileOnly *pflag.FlagSet
 	profile     string
 	production  bench.ProductionOptions
+	sites       siteFlags
 
 	connection *connectionFlags
 	// remote holds the endpoints and the credentials, without --local.
@@ -83,6 +84,10 @@ Each terminal has its own principal, and each handoff deletes the oldest event.
 It limits the nodes' page cache with cgroups. If that fails, or if the generator
 lags, the run is INVALID.
 
+With --sites, the nodes and terminals are in several sites, and all traffic
+between two sites shares one link with the conditions of --link. If the proxies
+that apply them lag, or if the generator does, the run is INVALID.
+
 With --dataset, the first run loads the containers and later runs reuse them.
 The generator's memory then follows the writes of a run, and not --keys. Each
 run ends by restoring the containers that it wrote, so runs must not overlap.
@@ -95,6 +100,7 @@ bench marks its figures INVALID and also exits with status 1.`,
   ledgerkv bench --local --profile production
   ledgerkv bench --local --fault leader-kill --report report.html
   ledgerkv bench --local --neighbour wide-transactions --neighbour maximal-transactions
+  ledgerkv bench --local --sites 2+2+1 --link rtt=10ms,mbit=250 --outage a
   ledgerkv bench --local --rate 0 --duration 20s
   ledgerkv bench --local --dataset large --keys 10000000 --fault follower-wipe
   ledgerkv bench --workload mixed --terminals 100 --rate 2000 --keys 10000 --duration 10s`,
@@ -167,14 +173,12 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	addArchiveSettingFlags(f.localOnly, &f.local.Cluster.Archive)
 	f.localOnly.StringVar(&f.chunkSize, "chunk-size", "", "chunk `size` of the local cluster (default: that of init)")
 	f.localOnly.Uint64Var(&local.Cluster.SnapshotInterval, "snapshot-interval", 0, "versions between snapshots of the local cluster (default: that of init)")
-	f.localOnly.DurationVar(&local.LinkDelay, "link-delay", 0, "one-way delay added between local nodes")
 	f.localOnly.Func("batch-interval", "minimum `duration` between small batches of each local node", func(text string) error {
 		_, err := time.ParseDuration(text)
 		local.Cluster.ServeArguments = append(local.Cluster.ServeArguments, "--batch-interval", text)
 		return err
 	})
 	f.localOnly.DurationVar(&local.Cluster.SyncDelay, "sync-delay", 0, "delay added to each sync of each local node")
-	f.localOnly.DurationVar(&local.LinkJitter, "link-jitter", 0, "random extra one-way delay between local nodes, at most")
 	f.localOnly.IntVar(&local.WatcherCount, "watchers", 0, "watchers beside the load: one of every key, the others of a two-letter container or event prefix each")
 	f.localOnly.IntVar(&local.HistoryRate, "history-rate", 0, "reads per second of the newest 100 entries of one of the 1,000 most popular containers")
 	f.localOnly.StringArrayVar(&local.Neighbours.Specifications, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+joinChoices(bench.ListNeighbours()))
@@ -183,12 +187,14 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.IntVar(&local.NodeCoreCount, "node-cores", 0, "pin each local node to this many cores of its own, and the generator to the others; needs taskset")
 	f.localOnly.IntVar(&local.Cluster.DescriptorLimit, "open-files", 0, "open-file limit of each local node (default: that of this process)")
 	f.localOnly.StringVar(&local.Cluster.MemoryBudget, "memory-budget", "", "memory_budget of each local node, as a `size` (default: that of init)")
+	f.localOnly.StringVar(&local.Cluster.WALRetention, "wal-retention", "", "wal_retention of each local node, as a `size` (default: that of init)")
+	f.sites.addFlags(f.localOnly)
 	flags.AddFlagSet(f.localOnly)
 }
 
 // completeOptions validates the flags and applies the defaults that depend on other flags.
 func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
-	if err := f.applyProfile(flags); err != nil {
+	if err := errors.Join(f.applyProfile(flags), f.sites.applyFlags(flags, &f.local)); err != nil {
 		return err
 	}
 	if f.options.Values == bench.ValuesJSON && flags.Changed("value-size") {
@@ -223,7 +229,7 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 		}
 	}
 	_, targetErr := f.newTarget(f.remote)
-	if err := errors.Join(f.options.Validate(), f.local.Validate(), targetErr); err != nil || f.isLocal {
+	if err := errors.Join(f.options.Validate(), f.local.Validate(), f.local.ValidateSites(f.options), targetErr); err != nil || f.isLocal {
 		return err
 	}
 	if f.local.Fault != bench.FaultNone && f.local.Fault != bench.FaultReconnectHalf {
@@ -256,7 +262,7 @@ func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err
 func (f *benchFlags) getProcessorCount() int {
 	const closedLoopRate, ratePerProcessor = 200_000, 20_000
 	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
-	hasHandshakeBursts := f.local.Cluster.UseTLS && (f.local.Fault != bench.FaultNone || f.local.Neighbours.HasConnectionBursts())
+	hasHandshakeBursts := f.local.Cluster.UseTLS && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || f.local.Neighbours.HasConnectionBursts())
 	if f.driver == "client" || hasHandshakeBursts || f.local.Production != nil || f.local.NeedsProxies() {
 		// Hedges, handshakes and scan pages arrive in bursts, and link proxies run in this process.
 		count *= 3
@@ -291,7 +297,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 }
 
 func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Command) (*bench.Result, error)) error {
-	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && (f.local.Fault != bench.FaultNone || len(f.local.Neighbours.Specifications) > 0) {
+	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || len(f.local.Neighbours.Specifications) > 0) {
 		defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 	}
 	host.LimitProcessors(f.getProcessorCount())
@@ -308,7 +314,7 @@ func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Comman
 	} else {
 		err = bench.WriteSummary(command.OutOrStdout(), result.GetSummary())
 	}
-	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth(), result.CheckOfferedRate(), result.CheckProfile())
+	return errors.Join(err, writeReport(f.reportPath, result.GetReport()), result.CheckGrowth(), result.CheckOfferedRate(), result.CheckProfile(), result.CheckSites())
 }
 
 func (f *benchFlags) runLocal(command *cobra.Command) (*bench.Result, error) {

@@ -29,7 +29,7 @@ func TestBenchRefusesBadFlags(t *testing.T) {
 		"--local --endpoints first":                    "none of the others",
 		"--endpoints first":                            "not of the form http://HOST:PORT",
 		"--fault leader-kill":                          "--fault leader-kill requires --local",
-		"--link-delay 1ms":                             "--link-delay requires --local",
+		"--sites 2+2+1":                                "--sites requires --local",
 	} {
 		var stdout, stderr strings.Builder
 		status := Run(strings.Fields("bench "+flags), nil, &stdout, &stderr)

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 )
 
 // LocalOptions describes a fresh local cluster and its faults.
@@ -28,8 +29,8 @@ type LocalOptions struct {
 	OldBinary string
 	// NodeCoreCount, unless 0, is the number of cores that each node has for itself.
 	NodeCoreCount int
-	// LinkDelay and LinkJitter apply to each direction of every peer link.
-	LinkDelay, LinkJitter time.Duration
+	// Sites is nil unless the nodes and terminals are in several sites.
+	Sites *SiteOptions
 	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
 	WatcherCount, HistoryRate int
 	Neighbours                NeighbourOptions
@@ -66,20 +67,18 @@ func (o LocalOptions) Validate() error {
 		CheckRange("fault-interval", o.FaultInterval, minFaultInterval, maxDuration),
 		CheckRange("watchers", o.WatcherCount, 0, maxWatcherCount),
 		CheckRange("history-rate", o.HistoryRate, 0, maxRate),
-		CheckRange("link-delay", o.LinkDelay, 0, time.Minute),
 		CheckRange("sync-delay", o.Cluster.SyncDelay, 0, time.Second),
-		CheckRange("link-jitter", o.LinkJitter, 0, time.Minute),
 	)
 }
 
 // NeedsProxies reports whether peer traffic passes through this process.
 func (o LocalOptions) NeedsProxies() bool {
-	return o.Fault.needsProxies() || o.LinkDelay > 0 || o.LinkJitter > 0
+	return o.Fault.needsProxies() || o.Sites != nil
 }
 
 // RunLocal is Run on a fresh cluster, followed by a check of the cluster's files.
 func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result, error) {
-	if err := errors.Join(options.Validate(), local.Validate()); err != nil {
+	if err := errors.Join(options.Validate(), local.Validate(), local.ValidateSites(options)); err != nil {
 		return nil, err
 	}
 	if local.NodeCoreCount > 0 {
@@ -96,7 +95,10 @@ func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result
 	if local.isSoak {
 		local.Cluster.Archive = config.ArchiveOptions{Location: filepath.Join(directory, "archive"), LocalRetention: "0"}
 	}
-	local.Cluster.UseProxies = local.NeedsProxies()
+	local.Cluster.UseProxies = local.Fault.needsProxies() || local.Sites != nil && local.Sites.cutsInsideSite()
+	if local.Sites != nil {
+		local.Cluster.Sites = sitenet.NewNetwork(local.Sites.Topology, options.Seed)
+	}
 	local.Cluster.InterceptsSyncs = local.Cluster.SyncDelay > 0 || nodeFaults[local.Fault] == localcluster.FaultSlowDisk
 	run := runOnFreshCluster
 	if local.Production != nil {
@@ -131,9 +133,6 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 			result = nil
 		}
 	}()
-	if cluster.Network != nil {
-		cluster.Network.GetAllLinks().SetDelay(local.LinkDelay, local.LinkJitter)
-	}
 	target, err := local.NewTarget(cluster.GetClientOptions())
 	if err != nil {
 		return nil, err
@@ -154,6 +153,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	}
 	if local.Production != nil {
 		return runProductionOnCluster(ctx, options, target, cluster, local)
+	}
+	if local.Sites != nil {
+		target.sites = newSiteRun(cluster, local)
 	}
 	if local.WatcherCount > 0 || local.HistoryRate > 0 {
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
@@ -207,8 +209,13 @@ func (o LocalOptions) describeCluster() string {
 	if o.Cluster.Archive.Location != "" {
 		description += ", archive"
 	}
-	if o.Cluster.UseProxies {
-		description += fmt.Sprintf(", proxied links with delay %s and jitter %s", o.LinkDelay, o.LinkJitter)
+	if o.Sites != nil {
+		description += ", " + o.Sites.describeSites()
+	} else if o.Cluster.UseProxies {
+		description += ", proxied links"
+	}
+	if o.Cluster.WALRetention != "" {
+		description += ", WAL retention " + o.Cluster.WALRetention
 	}
 	if o.NodeCoreCount > 0 {
 		description += fmt.Sprintf(", %d cores each", o.NodeCoreCount)

@@ -25,6 +25,8 @@ type Result struct {
 	Neighbours *NeighbourResult `json:"neighbours,omitempty"`
 	// Soak is nil unless RunSoak gave the result.
 	Soak *SoakResult `json:"soak,omitempty"`
+	// Sites is nil unless the nodes were in several sites.
+	Sites *SiteResult `json:"sites,omitempty"`
 	// Production is nil without the production profile.
 	Production *ProductionResult `json:"production,omitempty"`
 
@@ -133,6 +135,9 @@ func (r *Result) GetSummary() []SummaryRow {
 	if err := r.CheckProfile(); err != nil {
 		rows = slices.Insert(rows, 0, SummaryRow{"INVALID", err.Error()})
 	}
+	if err := r.CheckSites(); err != nil {
+		rows = slices.Insert(rows, 0, SummaryRow{"INVALID", err.Error()})
+	}
 	unit := "read"
 	if writes := r.Writes; writes != nil {
 		unit = "transaction"
@@ -155,6 +160,9 @@ func (r *Result) GetSummary() []SummaryRow {
 		addRow(true, "reads", "%.0f answered/s; %d answered, %d unknown, %d unsent, %d retries",
 			reads.SuccessPerSecond, reads.SuccessCount, reads.UnknownCount, reads.UnsentCount, reads.RetryCount)
 		addRow(true, "read wait", "%s", reads.Latency)
+	}
+	if r.Sites != nil {
+		rows = append(rows, r.Sites.getSummary()...)
 	}
 	if r.Observers != nil {
 		rows = append(rows, r.Observers.getSummary()...)

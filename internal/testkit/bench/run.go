@@ -36,7 +36,8 @@ type Target struct {
 
 	// activity is set by RunDuring.
 	activity Activity
-	// observers and neighbours are set by RunLocal.
+	// sites, observers and neighbours are set by RunLocal.
+	sites      *siteRun
 	observers  *observers
 	neighbours *neighbours
 	// soak is set by RunSoak.
@@ -94,6 +95,11 @@ func prepareAndMeasureLoad(ctx context.Context, load *generator, target Target) 
 	if err := load.preloadKeys(ctx, target.Progress); err != nil {
 		return nil, err
 	}
+	if target.sites != nil {
+		if err := target.sites.prepareLoad(ctx, load); err != nil {
+			return nil, err
+		}
+	}
 	if err := load.connectLoadTerminals(ctx); err != nil {
 		return nil, err
 	}
@@ -120,6 +126,10 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	var storeUsage *StoreUsage
 	var faults []FaultRecord
 	group, groupContext := errgroup.WithContext(ctx)
+	if target.sites != nil {
+		target.sites.startPhase(load, measured)
+		group.Go(func() error { return target.sites.runPhase(groupContext, load, measured) })
+	}
 	if target.soak != nil {
 		measured.writes.minGap = soakMinGapDuration
 		group.Go(func() error { return target.soak.runPhase(groupContext, load, measured) })
@@ -164,6 +174,11 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	}
 	result := newResult(options, target, measured, usage, faults)
 	result.Store = storeUsage
+	if target.sites != nil {
+		if err := target.sites.finishResult(result, measured); err != nil {
+			return nil, err
+		}
+	}
 	if writes := result.Writes; len(increases) > 0 && writes != nil && writes.SuccessCount > 0 {
 		costs, _ := computeCosts(increases, localcluster.DiskTraffic{}, float64(writes.SuccessCount), len(target.MetricsSource.Endpoints))
 		costs.Kernel, result.Costs = nil, &costs

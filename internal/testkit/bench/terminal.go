@@ -48,6 +48,8 @@ type terminal struct {
 	random     *rand.Rand
 	arrivals   arrivalProcess
 	phase      *phase
+	// site is nil unless the terminal belongs to one.
+	site *siteTerminal
 	// isReader selects the recorder that counts this terminal's unsent operations.
 	isReader bool
 	// streamer is nil unless the terminal pipelines its transactions.
@@ -230,7 +232,7 @@ func (t *terminal) finishRequest(outcome Outcome) error {
 		answer = AnswerSuccess
 		t.noteCommittedID(outcome.ID)
 	}
-	t.phase.writes.RecordOperation(finished.scheduledTime, t.phase.getElapsed(), answer, outcome.RetryCount)
+	t.recordWrite(finished.scheduledTime, t.phase.getElapsed(), answer, outcome.RetryCount)
 	if t.staysConnected() && t.phase.writes.findInterval(finished.scheduledTime) != nil {
 		t.phase.connectedWaits.recordDuration(t.phase.getElapsed() - finished.scheduledTime)
 	}
@@ -240,6 +242,13 @@ func (t *terminal) finishRequest(outcome Outcome) error {
 	t.session.recordOutcome(outcome.ID, finished.mutations)
 	t.workload.noteOutcome(finished, isCommitted)
 	return nil
+}
+
+func (t *terminal) recordWrite(scheduledTime, endTime time.Duration, answer Answer, retryCount int) {
+	t.phase.writes.RecordOperation(scheduledTime, endTime, answer, retryCount)
+	if t.site != nil {
+		t.site.recordWrite(scheduledTime, endTime, answer)
+	}
 }
 
 func (t *terminal) noteCommittedID(id ledger.TransactionID) {
@@ -254,18 +263,18 @@ func (t *terminal) noteCommittedID(id ledger.TransactionID) {
 func (t *terminal) recordAbandonedOperations() {
 	now := t.phase.getElapsed()
 	for number := t.session.answeredCount + 1; number <= t.sentCount; number++ {
-		t.phase.writes.RecordOperation(t.getRequest(number).scheduledTime, now, AnswerUnknown, 0)
+		t.recordWrite(t.getRequest(number).scheduledTime, now, AnswerUnknown, 0)
 	}
-	recorder := t.phase.writes
+	recordOperation := t.recordWrite
 	if t.isReader {
-		recorder = t.phase.reads
+		recordOperation = t.phase.reads.RecordOperation
 	}
 	for t.arrivals.meanInterval > 0 {
 		scheduledTime := t.arrivals.drawArrivalTime()
 		if scheduledTime >= min(t.phase.getEndTime(), now) {
 			return
 		}
-		recorder.RecordOperation(scheduledTime, now, AnswerUnsent, 0)
+		recordOperation(scheduledTime, now, AnswerUnsent, 0)
 	}
 }
 

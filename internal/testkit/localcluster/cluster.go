@@ -23,6 +23,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -42,6 +43,8 @@ type Options struct {
 	SnapshotInterval uint64
 	// UseProxies routes all peer traffic through one Link per directed pair.
 	UseProxies bool
+	// Sites, unless nil, routes the traffic between its sites through Links that share its paths.
+	Sites *sitenet.Network
 	// InterceptsSyncs makes each sync of a node wait for this process, which adds SyncDelay and that of a fault.
 	InterceptsSyncs bool
 	SyncDelay       time.Duration
@@ -64,6 +67,8 @@ type Options struct {
 	CoreLists []string
 	// MemoryBudget, unless empty, is the memory_budget of each initial node.
 	MemoryBudget string
+	// WALRetention, unless empty, is the wal_retention of each initial node.
+	WALRetention string
 	// TombstoneLimit, unless 0, is the tombstone_limit of each initial node.
 	TombstoneLimit int
 	// MemoryGroups, unless nil, holds the cgroup of each initial node.
@@ -74,7 +79,7 @@ type Options struct {
 type Cluster struct {
 	// Nodes is in ID order.
 	Nodes []*Node
-	// Network is nil unless Options.UseProxies is set.
+	// Network is nil unless Options.UseProxies or Options.Sites is set.
 	Network *Network
 	// TrustPath is the path of the cluster's trust.json.
 	TrustPath string
@@ -139,9 +144,9 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 			node.credentials = credentials
 		}
 	}
-	if options.UseProxies {
-		c.Network = &Network{}
-		if err := c.Network.connectNodes(c.Nodes, &c.ports); err != nil {
+	if options.UseProxies || options.Sites != nil {
+		c.Network = &Network{Sites: options.Sites}
+		if err := c.Network.connectNodes(c.Nodes, &c.ports, options.UseProxies); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,9 @@ func (c *Cluster) setLimits(options Options) (err error) {
 	if options.MemoryBudget != "" {
 		err = c.AddSetting("memory_budget", options.MemoryBudget)
 	}
+	if err == nil && options.WALRetention != "" {
+		err = c.AddSetting("wal_retention", options.WALRetention)
+	}
 	if err == nil && options.TombstoneLimit != 0 {
 		err = c.AddSetting("tombstone_limit", options.TombstoneLimit)
 	}

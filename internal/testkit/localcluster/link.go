@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -11,29 +10,29 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// One direction of a connection buffers at most maxQueuedSegments reads of
-// segmentBytes each; beyond that, TCP flow control stops the sender.
-const (
-	segmentBytes      = 64 << 10
-	maxQueuedSegments = 1024
-)
+// siteReadBufferBytes keeps the kernel from hiding megabytes of backlog in front of a limited path.
+const siteReadBufferBytes = 128 << 10
 
-// Link is a TCP proxy for the connections that node From dials to node To.
+// Link is a TCP proxy for the connections that node From dials to node To. From is 0 for the terminals of a site.
 type Link struct {
 	From, To ledger.NodeID
 
+	network       *Network
 	listener      net.Listener
 	targetAddress string
 	acceptDone    chan struct{}
 	connections   sync.WaitGroup
+	// The site routes are nil inside a site. After its site route, each direction crosses one of ownPaths, which no other link shares.
+	outboundSiteRoute, inboundSiteRoute sitenet.Route
+	ownPaths                            [2]*sitenet.Path
 
 	mutex sync.Mutex
 	// healed is nil unless the link is cut, and is closed when the cut ends.
-	healed        chan struct{}
-	delay, jitter time.Duration
+	healed chan struct{}
 	// packetLoss applies to sockets, which holds both sockets of each connection.
 	packetLoss float64
 	sockets    map[*net.TCPConn]bool
@@ -42,21 +41,16 @@ type Link struct {
 	cancelGeneration context.CancelFunc
 }
 
-// segment is the result of one read. Empty data marks the end of the stream.
-type segment struct {
-	data         []byte
-	deliveryTime time.Time
-}
-
-func startLink(listenAddress, targetAddress string) (*Link, error) {
-	listener, err := net.Listen("tcp", listenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("start proxy for %s: %w", targetAddress, err)
+// startProxy requires network and targetAddress.
+func (l *Link) startProxy(listenAddress string) (err error) {
+	if l.listener, err = net.Listen("tcp", listenAddress); err != nil {
+		return fmt.Errorf("start proxy for %s: %w", l.targetAddress, err)
 	}
-	link := &Link{listener: listener, targetAddress: targetAddress, acceptDone: make(chan struct{}), sockets: map[*net.TCPConn]bool{}}
-	link.generation, link.cancelGeneration = context.WithCancel(context.Background())
-	go link.acceptConnections()
-	return link, nil
+	l.acceptDone, l.sockets = make(chan struct{}), map[*net.TCPConn]bool{}
+	l.ownPaths = [2]*sitenet.Path{sitenet.NewPath(rand.Uint64()), sitenet.NewPath(rand.Uint64())}
+	l.generation, l.cancelGeneration = context.WithCancel(context.Background())
+	go l.acceptConnections()
+	return nil
 }
 
 func (l *Link) acceptConnections() {
@@ -78,6 +72,9 @@ func (l *Link) proxyConnection(generation context.Context, source net.Conn) {
 	defer cancel()
 	closeWhenDone := func(connection net.Conn) {
 		socket := connection.(*net.TCPConn)
+		if l.outboundSiteRoute != nil {
+			_ = socket.SetReadBuffer(siteReadBufferBytes) // It fails only on a closed socket.
+		}
 		removeSocket := l.addSocket(socket)
 		context.AfterFunc(ctx, func() {
 			if removeSocket(); generation.Err() != nil {
@@ -87,7 +84,7 @@ func (l *Link) proxyConnection(generation context.Context, source net.Conn) {
 		})
 	}
 	closeWhenDone(source)
-	if !l.waitForDelivery(ctx, time.Time{}) {
+	if l.waitUntilHealed(ctx); !l.waitForHandshake(ctx) {
 		return
 	}
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", l.targetAddress)
@@ -97,56 +94,31 @@ func (l *Link) proxyConnection(generation context.Context, source net.Conn) {
 	closeWhenDone(target)
 
 	var group sync.WaitGroup
-	for _, direction := range [][2]net.Conn{{source, target}, {target, source}} {
-		segments := make(chan segment, maxQueuedSegments)
-		group.Go(func() { l.readSegments(ctx, direction[0], segments) })
+	for _, direction := range []*stream{
+		l.newStream(source, target, l.outboundSiteRoute, l.ownPaths[0]), l.newStream(target, source, l.inboundSiteRoute, l.ownPaths[1]),
+	} {
+		group.Go(func() { direction.readSegments(ctx) })
 		group.Go(func() {
 			defer cancel()
-			l.writeSegments(ctx, direction[1], segments)
+			direction.writeSegments(ctx)
 		})
 	}
 	group.Wait()
 }
 
-func (l *Link) readSegments(ctx context.Context, source net.Conn, segments chan<- segment) {
-	defer close(segments)
-	buffer := make([]byte, segmentBytes)
-	for {
-		byteCount, err := source.Read(buffer)
-		select {
-		case segments <- segment{data: bytes.Clone(buffer[:byteCount]), deliveryTime: l.drawDeliveryTime()}:
-		case <-ctx.Done():
-			return
-		}
-		if err != nil {
-			return
+// waitForHandshake takes the round trip of TCP's handshake between sites. It returns false if ctx ends first.
+func (l *Link) waitForHandshake(ctx context.Context) bool {
+	for _, route := range []sitenet.Route{l.outboundSiteRoute, l.inboundSiteRoute} {
+		if route != nil {
+			arrivalAt, _ := route.SendSegment(getModelTime(), 0)
+			timing.SleepContext(ctx, arrivalAt-getModelTime())
 		}
 	}
+	return ctx.Err() == nil
 }
 
-func (l *Link) writeSegments(ctx context.Context, target net.Conn, segments <-chan segment) {
-	for next := range segments {
-		if !l.waitForDelivery(ctx, next.deliveryTime) {
-			return
-		}
-		if _, err := target.Write(next.data); err != nil {
-			return
-		}
-	}
-}
-
-func (l *Link) drawDeliveryTime() time.Time {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return time.Now().Add(l.delay + rand.N(l.jitter+1))
-}
-
-// waitForDelivery waits until deliveryTime and then until the link is not cut.
-// It returns false if ctx ends first.
-func (l *Link) waitForDelivery(ctx context.Context, deliveryTime time.Time) bool {
-	if remaining := time.Until(deliveryTime); remaining > 0 {
-		timing.SleepContext(ctx, remaining)
-	}
+// waitUntilHealed returns once the link is not cut, or ctx ends.
+func (l *Link) waitUntilHealed(ctx context.Context) (wasCut bool) {
 	l.mutex.Lock()
 	healed := l.healed
 	l.mutex.Unlock()
@@ -156,7 +128,7 @@ func (l *Link) waitForDelivery(ctx context.Context, deliveryTime time.Time) bool
 		case <-ctx.Done():
 		}
 	}
-	return ctx.Err() == nil
+	return healed != nil
 }
 
 func (l *Link) setCut(isCut bool) {
@@ -172,15 +144,16 @@ func (l *Link) setCut(isCut bool) {
 }
 
 func (l *Link) setDelay(delay, jitter time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.delay, l.jitter = delay, max(jitter, 0)
+	for _, path := range l.ownPaths {
+		path.SetConditions(sitenet.Conditions{RoundTrip: 2 * delay, Jitter: jitter})
+	}
 }
 
 func (l *Link) addDelay(delay, jitter time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.delay, l.jitter = l.delay+delay, l.jitter+jitter
+	current := l.ownPaths[0].GetConditions()
+	l.setDelay(current.RoundTrip/2+delay, current.Jitter+jitter)
 }
 
 func (l *Link) addSocket(socket *net.TCPConn) (removeSocket func()) {

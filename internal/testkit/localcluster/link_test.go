@@ -19,8 +19,8 @@ func connectThroughLink(t *testing.T) (links Links, source, target net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	link, err := startLink("127.0.0.1:0", listener.Addr().String())
-	require.NoError(t, err)
+	link := &Link{network: &Network{}, targetAddress: listener.Addr().String()}
+	require.NoError(t, link.startProxy("127.0.0.1:0"))
 	t.Cleanup(link.closeProxy)
 	source, err = net.Dial("tcp", link.listener.Addr().String())
 	require.NoError(t, err)

@@ -43,6 +43,20 @@ func (c *Cluster) RequestAddition(ctx context.Context, node *Node, replacedID le
 	return nil
 }
 
+// TransferLeadership runs `member transfer-leader` until node id leads.
+func (c *Cluster) TransferLeadership(ctx context.Context, id ledger.NodeID) error {
+	return c.waitUntil(ctx, fmt.Sprintf("node %d leads", id), func() error {
+		leader, err := c.WaitForLeader(ctx)
+		if err != nil || leader.ID == id {
+			return err
+		}
+		command := exec.CommandContext(ctx, c.options.Binary, "member", "transfer-leader", fmt.Sprint(id), "--cluster-dir", c.GetConfigDirectory())
+		command.Env = leader.environment
+		output, err := command.CombinedOutput()
+		return errors.Join(fmt.Errorf("node %d led before the transfer, which printed %q", leader.ID, output), err)
+	})
+}
+
 // DiscardNode kills a node that was removed, and takes it out of Nodes. No other method may run meanwhile.
 func (c *Cluster) DiscardNode(node *Node) error {
 	c.Nodes = slices.DeleteFunc(slices.Clone(c.Nodes), func(other *Node) bool { return other == node })

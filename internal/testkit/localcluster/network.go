@@ -4,49 +4,109 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// Network holds one Link per directed pair of nodes. Peer traffic is one-way:
-// node A sends to node B on connections that A dials. Client traffic is not proxied.
+// Network holds the Links of the directed pairs of nodes. Peer traffic is one-way: node A sends
+// to node B on connections that A dials. Client traffic is proxied only through GetSiteEndpoints.
 type Network struct {
-	links Links
+	// Sites is nil without Options.Sites. Its conditions apply once the caller calls ApplyConditions.
+	Sites *sitenet.Network
+
+	links, terminalLinks Links
+	// siteEndpoints is indexed by the terminals' site, and then parallel to the initial nodes.
+	siteEndpoints [][]string
+	lagObserver   atomic.Pointer[func(time.Duration)]
 }
 
 // Links is a selection of links that change together.
 type Links []*Link
 
-func (n *Network) connectNodes(nodes []*Node, ports *portAllocator) error {
+// connectNodes proxies the links between sites, and with proxiesAllLinks also the others.
+func (n *Network) connectNodes(nodes []*Node, ports *portAllocator, proxiesAllLinks bool) error {
 	for _, source := range nodes {
 		for _, target := range nodes {
-			if source == target {
+			link := &Link{From: source.ID, To: target.ID, network: n, targetAddress: target.peerAddress}
+			if n.Sites != nil {
+				link.setSiteRoutes(n.Sites.Topology.GetSite(source.ID))
+			}
+			if source == target || link.outboundSiteRoute == nil && !proxiesAllLinks {
 				continue
 			}
-			address, err := ports.reserveAddress()
+			address, err := link.startAtFreeAddress(ports)
 			if err != nil {
 				return err
 			}
-			link, err := startLink(address, target.peerAddress)
-			if err != nil {
-				return err
-			}
-			link.From, link.To = source.ID, target.ID
 			n.links = append(n.links, link)
 			source.arguments = append(source.arguments, "--peer-route", fmt.Sprintf("%d=%s", target.ID, address))
+		}
+	}
+	if n.Sites == nil {
+		return nil
+	}
+	return n.connectTerminals(nodes, ports)
+}
+
+func (n *Network) connectTerminals(nodes []*Node, ports *portAllocator) error {
+	n.siteEndpoints = make([][]string, n.Sites.Topology.GetSiteCount())
+	for site := range n.siteEndpoints {
+		for _, target := range nodes {
+			link, endpoint := &Link{To: target.ID, network: n, targetAddress: target.clientAddress}, target.Endpoint
+			if link.setSiteRoutes(sitenet.Site(site)); link.outboundSiteRoute != nil {
+				address, err := link.startAtFreeAddress(ports)
+				if err != nil {
+					return err
+				}
+				n.terminalLinks, endpoint = append(n.terminalLinks, link), strings.TrimSuffix(endpoint, target.clientAddress)+address
+			}
+			n.siteEndpoints[site] = append(n.siteEndpoints[site], endpoint)
 		}
 	}
 	return nil
 }
 
+func (l *Link) setSiteRoutes(sourceSite sitenet.Site) {
+	sites := l.network.Sites
+	targetSite := sites.Topology.GetSite(l.To)
+	l.outboundSiteRoute, l.inboundSiteRoute = sites.GetRoute(sourceSite, targetSite), sites.GetRoute(targetSite, sourceSite)
+}
+
+func (l *Link) startAtFreeAddress(ports *portAllocator) (address string, err error) {
+	if address, err = ports.reserveAddress(); err != nil {
+		return "", err
+	}
+	return address, l.startProxy(address)
+}
+
 func (n *Network) closeLinks() {
-	for _, link := range n.links {
+	for _, link := range slices.Concat(n.links, n.terminalLinks) {
 		link.closeProxy()
 	}
 }
 
-// GetAllLinks returns every link.
+// GetSiteEndpoints returns the client URL of each initial node, in ID order, for a terminal in site.
+// Those of other sites are proxies, whose traffic shares the paths of the peer traffic.
+func (n *Network) GetSiteEndpoints(site sitenet.Site) []string {
+	return slices.Clone(n.siteEndpoints[site])
+}
+
+// StallSites makes every path between sites send nothing for duration. No byte is lost.
+func (n *Network) StallSites(duration time.Duration) {
+	n.Sites.AddStall(getModelTime(), duration)
+}
+
+// SetLagObserver makes the proxies report how much later than the model they deliver each segment
+// between sites. recordLag is called concurrently.
+func (n *Network) SetLagObserver(recordLag func(time.Duration)) {
+	n.lagObserver.Store(&recordLag)
+}
+
+// GetAllLinks returns every link between nodes.
 func (n *Network) GetAllLinks() Links {
 	return slices.Clone(n.links)
 }
