@@ -6,8 +6,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,27 +14,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const devNodeCount = 3
 
-// findDevBasePort returns a base port whose client and peer ports are free. The
-// range is disjoint from those of the other packages' tests.
-func findDevBasePort(ctx context.Context, t *testing.T) (basePort int) {
+// reserveDevBasePort returns a base port whose client and peer ports no other test takes.
+func reserveDevBasePort(t *testing.T) int {
 	t.Helper()
-	waitUntil(ctx, t, "a base port is free", func() bool {
-		basePort = 4000 + rand.IntN(3000)
-		for id := 1; id <= devNodeCount; id++ {
-			for _, port := range []int{basePort + id, basePort + 100 + id} {
-				listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-				if err != nil {
-					return false
-				}
-				require.NoError(t, listener.Close())
-			}
-		}
-		return true
-	})
+	var offsets []int
+	for id := 1; id <= devNodeCount; id++ {
+		offsets = append(offsets, id, 100+id)
+	}
+	basePort, release, err := localcluster.ReserveBasePort(offsets...)
+	require.NoError(t, err)
+	t.Cleanup(release)
 	return basePort
 }
 
@@ -68,7 +61,7 @@ func startDev(t *testing.T, arguments ...string) (firstLine string, stopDev func
 func TestDevServesCommandsAndResumes(t *testing.T) {
 	const key, binaryKey, binaryValue = "container/MSCU1234566", "../港 a+b%2F?", "\xff\x00\r\n"
 	ctx, directory := newContext(t), t.TempDir()
-	basePort := findDevBasePort(ctx, t)
+	basePort := reserveDevBasePort(t)
 	var endpoints, ledgerDirectories []string
 	for id := 1; id <= devNodeCount; id++ {
 		endpoints = append(endpoints, fmt.Sprint("http://127.0.0.1:", basePort+id))

@@ -31,7 +31,7 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 	pythonExample, err := filepath.Abs("../examples/handoff.py")
 	require.NoError(t, err)
 
-	basePort := findDevBasePort(ctx, t)
+	basePort := reserveDevBasePort(t)
 	startDev(t, "--data-dir", filepath.Join(directory, "ledgerkv-dev"), "--nodes", "1", "--base-port", strconv.Itoa(basePort))
 	devArguments := []string{fmt.Sprint("--endpoints=http://127.0.0.1:", basePort+1)}
 	// With the first endpoint down, each example must retry on another.

@@ -19,6 +19,8 @@ func getSoakArguments(directory string, more ...string) []string {
 	return append([]string{
 		"soak", "--data-dir", directory, "--warmup", "0s", "--rate", "400", "--terminals", "20", "--keys", "200", "--event-keys", "200",
 		"--chunk-size", "16KiB", "--snapshot-interval", "50",
+		// A slow machine sends the scheduled requests late. It must still send and check all of them.
+		"--drain-timeout", "2m",
 	}, more...)
 }
 

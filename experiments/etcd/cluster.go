@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/bench"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const (
@@ -41,34 +40,20 @@ type clusterOptions struct {
 }
 
 type cluster struct {
-	directory string
-	members   []*member
-}
-
-// findFreeAddresses returns distinct loopback addresses. Their ports are below
-// the ephemeral range, so no outgoing connection takes that of a stopped member.
-func findFreeAddresses(count int) ([]string, error) {
-	const firstPort, endPort = 10000, 32768
-	var addresses []string
-	for _, offset := range rand.Perm(endPort - firstPort) {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+offset)); err == nil {
-			listener.Close()
-			if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
-				return addresses, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d", len(addresses), firstPort, endPort-1, count)
+	directory    string
+	members      []*member
+	releasePorts func()
 }
 
 // startCluster starts the processes in a new directory. The caller must call Close.
 func startCluster(options clusterOptions) (*cluster, error) {
-	addresses, err := findFreeAddresses(3 * memberCount)
+	addresses, releasePorts, err := localcluster.ReserveAddresses(3 * memberCount)
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{}
+	c := &cluster{releasePorts: releasePorts}
 	if c.directory, err = os.MkdirTemp(options.parentDirectory, "etcd-bench-"); err != nil {
+		releasePorts()
 		return nil, fmt.Errorf("create the cluster directory: %w", err)
 	}
 	var peers []string
@@ -103,6 +88,7 @@ func (c *cluster) Close() (err error) {
 	for _, m := range c.members {
 		err = errors.Join(err, m.stopProcess(syscall.SIGKILL), m.channel.Close())
 	}
+	c.releasePorts()
 	return errors.Join(err, os.RemoveAll(c.directory))
 }
 

@@ -39,6 +39,7 @@ run to the last. It needs Linux, and ends if it uses more than 50 GiB of disk.`,
 	flags.SortFlags = false
 	flags.DurationVar(&options.Duration, "duration", 2*time.Hour, "length of the measurement")
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured load before the measurement")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "wait for outstanding requests after the measurement")
 	flags.IntVar(&options.Rate, "rate", options.Rate, "handoffs offered per second")
 	flags.IntVar(&options.TerminalCount, "terminals", options.TerminalCount, "connections, each with one outstanding request")
 	flags.IntVar(&options.KeyCount, "keys", options.KeyCount, "containers to preload")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +22,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -94,13 +94,17 @@ func newTestMembers(basePort int) (members []config.Member) {
 	return members
 }
 
-// newTestOptions chooses free ports below the ephemeral range.
+// newTestOptions reserves the ports of the cluster.
 func newTestOptions(t *testing.T) Options {
 	options := Options{Executable: os.Args[0], Directory: t.TempDir(), NodeCount: testNodeCount, Logger: log.New(t.Output(), "", 0)}
-	require.Eventually(t, func() bool {
-		options.BasePort = 8000 + rand.IntN(1800)
-		return checkPortsFree(newTestMembers(options.BasePort)) == nil
-	}, testTimeout, time.Millisecond)
+	var offsets []int
+	for id := 1; id <= testNodeCount; id++ {
+		offsets = append(offsets, id, peerPortOffset+id)
+	}
+	basePort, release, err := localcluster.ReserveBasePort(offsets...)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	options.BasePort = basePort
 	return options
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 )
 
@@ -96,4 +97,23 @@ func ReserveAddresses(count int) (addresses []string, release func(), err error)
 		addresses = append(addresses, address)
 	}
 	return addresses, ports.releaseAll, nil
+}
+
+// ReserveBasePort returns a port for which each sum with one of offsets is free and reserved, as by ReserveAddresses.
+func ReserveBasePort(offsets ...int) (basePort int, release func(), err error) {
+	ephemeral := getEphemeralPorts()
+	for range maxPortAttempts {
+		var ports portAllocator
+		basePort = pickPort(portRange{first: ephemeral.first - slices.Max(offsets), last: lastPort})
+		for _, offset := range offsets {
+			if err = ports.tryReserve(fmt.Sprintf("127.0.0.1:%d", basePort+offset)); err != nil {
+				break
+			}
+		}
+		if err == nil {
+			return basePort, ports.releaseAll, nil
+		}
+		ports.releaseAll()
+	}
+	return 0, nil, fmt.Errorf("find a free base port in %d attempts: %w", maxPortAttempts, err)
 }

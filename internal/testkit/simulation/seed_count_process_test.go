@@ -1,0 +1,5 @@
+//go:build process
+
+package simulation
+
+const defaultSeedCount = 200
