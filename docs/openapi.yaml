@@ -1408,6 +1408,7 @@ components:
               id: {type: integer, format: int64}
               state: {type: string, enum: [unreachable, waiting, confirmed, unconfirmable, disk_lost, joined]}
               error: {type: string, description: Why the node is unreachable or unconfirmable.}
+              replica_closed: {type: boolean, description: "The unreachable node has answered, and reopens its replica after a repair."}
               start_id: {type: string, description: Random for each start of the node.}
               term: {type: integer, format: int64}
               log_end: {$ref: "#/components/schemas/LogPosition"}

@@ -11,3 +11,5 @@ Case: `backup_refuses_previous_skip_history_location`. Found by a model tester.
 **Test.** The case, which CI requires, and `backup/TestLocationWithARunAfterTheUpgradeNeedsNoConsent`.
 
 **Cost.** None. If the first run after the finalize step stored neither a snapshot nor a run record, it looks like one of release 0.1.0, and consent is needed.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `old_restore_after_later_backup` covers what remains.

@@ -18,3 +18,5 @@ That risk is why the check does not extend to cluster version 2.
 **Still open** as `client_ca_certificate_at_member_address_is_accepted`. A holder of such a certificate who answers at a member's address is accepted.
 To the node, that is the same input as a member of 0.1.0 that was renewed by a new CA. A proof of the signing key would tell them apart, but no released build sends one.
 A cluster that 1ef112a finalized with that CA in `ca.crt` also still trusts it; `upgrade status` names it.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `client_ca_certificate_at_member_address_is_accepted` covers what remains.

@@ -13,3 +13,5 @@ At most 16 proofs of 1 MiB are read at a time, and one is decoded. The receiver 
 
 **Cost and limits.** The holder of a node's certificate from a CA in `ca.crt` can occupy [one of those buffers](bug-stalled_proofs_exclude_members.md).
 A chain of about 190 such replacements exceeds 1 MiB. The node then needs a member's `members.json`.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `wiped_node_refuses_new_ca_after_finalize` covers what remains.

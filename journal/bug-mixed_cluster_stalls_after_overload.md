@@ -1,4 +1,4 @@
-# A mixed cluster stalls after an overload (open)
+# A mixed cluster stalls after an overload
 
 - **Found by:** a model developer, while fixing [the same stall of a current cluster](bug-former_leader_forwards_behind_old_entries.md). That file has the measurements of the earlier releases, which stall without a current node too.
 - **How it shows:** a current leader has two followers of 0.1.0, and links of 40 kB/s. 25 s after an overload of 20 s had ended, small writes still got status 504: in one run on all nodes, under the same leader, and in another on the former leader alone. With one client, every node committed at once.
@@ -16,3 +16,5 @@
   So a cluster of only 0.2.0-dev stalls too. Followers of 0.1.0 stalled for longer under the current leader than under one of their own release, which lost its leadership.
 - **Fix:** none was attempted, because the queue is in the earlier release's process. A current node could close the incoming connection, but those releases resend their held requests on each new connection, so that would need its own tests under overload.
 - **Test:** the case of this name, as an expected failure.
+
+**How it ended.** Those releases are no longer peers, since [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case now runs followers of 0.2.0, and all nodes committed 7 s after the overload.

@@ -11,3 +11,5 @@ Case: `old_backup_job_after_new_backup`. Found by a model tester.
 **Test.** `tests/TestUpgradeKeepsEvidenceValidInBothVerifiers`, and the mutation `restore-source/location-upgraded-silently`.
 
 **Cost.** A scheduled job fails after the finalize step until it has a new location or the flag. That also applies once to a location that 1ef112a continued without compressing a chunk.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `old_backup_job_after_finalize_prevents_old_restore` covers what remains.

@@ -11,3 +11,5 @@ Case: `old_backup_job_of_restored_ledger`. Found by a model tester.
 **Test.** `tests/TestOldBackupJobOfARestoredLedgerFailsAfterTheFinalizeStep`, and the mutation `restore-source/old-job-without-snapshot`.
 
 **Cost.** That job fails, after its timeout, until it is upgraded.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `old_backup_job_after_finalize_prevents_old_restore` covers what remains.

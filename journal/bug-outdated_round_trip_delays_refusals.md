@@ -9,3 +9,5 @@
 - **Cost:** a distant follower without a sample in the last 10 s may refuse requests until it has one: after a long cut or pause, after its own leadership, under an earlier release's leader, or with a round trip above 5 s.
   [A later fix](bug-expired_round_trip_refuses_writes_after_pause.md) removed that cost within one term.
 - **What remains:** an outdated estimate can still delay a refusal that starts within those 10 s.
+
+**How it ended.** The case was deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md), because every leader now answers a Ping. The expiry of the estimate and its unit test remain.

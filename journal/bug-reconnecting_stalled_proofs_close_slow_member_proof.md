@@ -11,3 +11,5 @@ Case: `reconnecting_stalled_proofs_close_slow_member_proof`. Found by a model te
 **Test.** The case.
 
 **Cost.** 16 keys can occupy every slot again.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `stalled_proofs_of_many_keys_exclude_members` covers what remains.

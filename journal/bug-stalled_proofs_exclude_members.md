@@ -12,3 +12,5 @@ Case: `stalled_proofs_exclude_members`. Found by a model tester, as a regression
 
 **Cost and limits.** After a lost connection, a member's next proof can be refused for 5 s.
 16 keys with node certificates [still occupy every slot](bug-stalled_proofs_of_many_keys_exclude_members.md), and the holder of the key of a CA in `ca.crt` can issue those. The node then needs a member's `members.json`.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `stalled_proofs_of_many_keys_exclude_members` covers what remains.

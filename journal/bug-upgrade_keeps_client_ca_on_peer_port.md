@@ -13,3 +13,5 @@ Case: `upgrade_keeps_client_ca_on_peer_port`. Found by a model tester.
 **Test.** `tests/TestUpgradeIsNotFinalizedWhileAClientAuthorityCanIssueMembers`, `pki/TestUnusedAuthoritiesAreThoseThatCouldIssueAMember`.
 
 **Cost.** An upgrade cannot be finalized during a replacement of the CA, or with unused CAs in `ca.crt`. The status has a new field.
+
+**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `client_ca_certificate_at_member_address_is_accepted` covers what remains.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -125,36 +124,4 @@ func TestNodeThatLacksOldChunksSaysSo(t *testing.T) {
 	releaseCopy()
 	waitUntil(c.ctx, t, "the chunks are repaired", func() bool { return !hasAlarm("ledger") })
 	c.requireEveryRecord()
-}
-
-func TestRemovalBesideThePreviousReleaseKeepsTheLastHolder(t *testing.T) {
-	t.Parallel()
-	for name, isLeaderUpgraded := range map[string]bool{"previous leader": false, "previous follower": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startStorageClusterWithOptions(t, localcluster.Options{Binary: getOldBinary(t)})
-			c.writeKeys(200)
-			c.waitUntilFlushed(c.Nodes...)
-			holder := c.Nodes[1]
-			replaceBinaries(c.ctx, t, c.Cluster, binaryPath, holder)
-			operator := newClient(t, holder.Endpoint)
-			_, err := operator.RemoveMember(c.ctx, c.Nodes[0].ID)
-			require.NoError(t, err)
-
-			leader, entry := c.target, holder
-			if isLeaderUpgraded {
-				leader, entry = holder, c.target
-			}
-			_, err = operator.TransferLeadership(c.ctx, leader.ID)
-			require.NoError(t, err)
-			path := c.listFiles("ledger/*.chunk")[1]
-			removeFile(t, path)
-			// The check may start a repair, and succeed after it.
-			if _, err = newClient(t, entry.Endpoint).RemoveMember(c.ctx, holder.ID); err == nil {
-				require.FileExists(t, path, "the last holder was removed")
-			} else {
-				require.ErrorContains(t, err, "the old chunks")
-			}
-		})
-	}
 }

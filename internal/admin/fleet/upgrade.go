@@ -28,7 +28,8 @@ func (n *NodeReport) GetBuild() cluster.Build {
 	case n.Status == nil:
 		return cluster.Build{}
 	case n.Status.MaxClusterVersion == 0:
-		return cluster.FirstBuild
+		// Release 0.1.0 reports no build. A fleet may still have such clusters.
+		return cluster.Build{Release: "0.1.0", MaxClusterVersion: ledger.ClusterVersion1}
 	}
 	return cluster.Build{Release: n.Status.BuildVersion, MaxClusterVersion: n.Status.MaxClusterVersion}
 }
@@ -93,8 +94,8 @@ func (r *FinalizeResult) setError(err error) {
 	r.Outcome, r.Error = OutcomeFailed, err.Error()
 }
 
-// checkFinalization finds what the leader cannot report: a node of release 0.1.0
-// lacks the endpoint. Only a dry run needs every client port, since the leader checks all members.
+// checkFinalization finds what the leader cannot report: the unused CAs of other
+// nodes, and all obstacles in a dry run. Only a dry run needs every client port, since the leader checks all members.
 func (r *ClusterReport) checkFinalization(options FinalizeOptions) error {
 	var reasons []string
 	if r.Health.GetSeverity() >= HealthUnavailable.GetSeverity() {

@@ -15,9 +15,6 @@ type Build struct {
 	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
 }
 
-// FirstBuild is release 0.1.0, the only one that reports no Build to peers or in its status.
-var FirstBuild = Build{Release: "0.1.0", MaxClusterVersion: ledger.ClusterVersion1}
-
 // OwnBuild is the running binary.
 var OwnBuild = Build{Release: buildinfo.Version, MaxClusterVersion: ledger.MaxClusterVersion}
 

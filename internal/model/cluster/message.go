@@ -16,9 +16,9 @@ const (
 	KnownMembershipMessage                        // rejoin
 	ChangeRequestMessage                          // membership
 	ChangeRefusalMessage                          // membership
-	CancelMessage                                 // forward; only for a peer that supports cluster version 2
-	DetectorMessage                               // detector; likewise
-	RelayMessage                                  // forward; likewise
-	LogRequestMessage                             // consensus; likewise. A build without it logs a warning and drops it
+	CancelMessage                                 // forward
+	DetectorMessage                               // detector
+	RelayMessage                                  // forward
+	LogRequestMessage                             // consensus
 	LogEntriesMessage                             // consensus; the answer to a LogRequestMessage
 )

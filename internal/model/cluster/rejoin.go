@@ -21,20 +21,19 @@ const (
 	RejoinJoined RejoinState = "joined"
 )
 
-// ClosedReplicaErrorPrefix starts the Error of a RejoinUnreachable node that has answered, and that reopens its replica after a repair.
-const ClosedReplicaErrorPrefix = "replica is closed: "
-
 // RejoinPosition is the JSON form of a LogPosition.
 type RejoinPosition struct {
 	Term  ledger.Term `json:"term"`
 	Index LogIndex    `json:"index"`
 }
 
-// RejoinNode is one voter in a RejoinPlan. An unreachable one has only ID, State and Error.
+// RejoinNode is one voter in a RejoinPlan. An unreachable one has only ID, State, Error and IsReplicaClosed.
 type RejoinNode struct {
 	ID    ledger.NodeID `json:"id"`
 	State RejoinState   `json:"state"`
 	Error string        `json:"error,omitempty"`
+	// IsReplicaClosed is set for an unreachable node that has answered, and that reopens its replica after a repair.
+	IsReplicaClosed bool `json:"replica_closed,omitempty"`
 	// StartID is random for each start of the node. A confirmation is valid for one start.
 	StartID   uint64         `json:"start_id,string,omitempty"`
 	Term      ledger.Term    `json:"term,omitempty"`

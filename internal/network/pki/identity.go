@@ -49,8 +49,6 @@ type Identity struct {
 	current   atomic.Pointer[material]
 	// peerChains maps a ledger.NodeID to the verified []*x509.Certificate of the last dial.
 	peerChains sync.Map
-	// dialedAuthorities has the getAuthorityKey of every chain that has been in peerChains.
-	dialedAuthorities sync.Map
 
 	reloadMutex sync.Mutex
 	reloadedAt  time.Time
@@ -205,11 +203,6 @@ func (i *Identity) GetState() State {
 // GetExpiry returns when the node's certificate, or a CA of its chain, expires. It reads no file.
 func (i *Identity) GetExpiry() time.Time {
 	return getExpiry(i.current.Load().chain)
-}
-
-// GetCertificateDER returns the node's own certificate.
-func (i *Identity) GetCertificateDER() []byte {
-	return i.getMaterial().certificate.Certificate[0]
 }
 
 // CheckNodeName returns an error unless certificate names member id of this ledger.

@@ -59,7 +59,6 @@ func (i *Identity) NewPeerDialConfig(id ledger.NodeID) *tls.Config {
 			return fmt.Errorf("%w: %w", ErrUntrustedPeer, err)
 		}
 		i.peerChains.Store(id, chain)
-		i.dialedAuthorities.Store(getAuthorityKey(chain), true)
 		return nil
 	}
 	return config

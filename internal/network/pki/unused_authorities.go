@@ -40,22 +40,6 @@ func (i *Identity) ListUnusedAuthorities(peerIDs []ledger.NodeID) (subjects []st
 	return subjects
 }
 
-// HasMemberAuthority reports whether presented is from the CA of this node's certificate, or of one that a member has presented to a dial.
-func (i *Identity) HasMemberAuthority(presented []*x509.Certificate) bool {
-	current := i.current.Load()
-	chain, err := current.verifyMemberChain(presented)
-	if err != nil {
-		return false
-	}
-	_, wasDialed := i.dialedAuthorities.Load(getAuthorityKey(chain))
-	return wasDialed || getAuthorityKey(chain) == getAuthorityKey(current.chain)
-}
-
-// getAuthorityKey returns the public key of the trusted CA that ends a verified chain.
-func getAuthorityKey(chain []*x509.Certificate) string {
-	return string(chain[len(chain)-1].RawSubjectPublicKeyInfo)
-}
-
 func canIssueMembers(authority *x509.Certificate) bool {
 	usages := authority.ExtKeyUsage
 	return len(usages)+len(authority.UnknownExtKeyUsage) == 0 || slices.Contains(usages, x509.ExtKeyUsageAny) ||

@@ -19,7 +19,7 @@ import (
 // inbound control stream is paired with an exit connection to the same peer,
 // which that peer's kernel closes first.
 //
-// From cluster version 2, the dialer sends subscriptionByte after the activation. It then receives a stall notice
+// The dialer sends subscriptionByte after the activation. It then receives a stall notice
 // of one byte whenever the peer's loop is late. Both pass below TLS, since their sender can run no cipher.
 // A forged notice can only postpone an election, and the failure detector bounds that delay.
 const (
@@ -48,9 +48,7 @@ func (t *Transport) watchPeerExit(ctx context.Context, peer *peerState) {
 	if requestActivation(connection, peer) != nil {
 		return
 	}
-	if connection.peerBuild.MaxClusterVersion >= ledger.ClusterVersion2 {
-		_, _ = socket.Write([]byte{subscriptionByte}) // The next read reports a failure.
-	}
+	_, _ = socket.Write([]byte{subscriptionByte}) // The next read reports a failure.
 	reactor.NewTask(reactor.Urgent, func(task *reactor.Task) {
 		socket.SetReader(task)
 		if t.deliverStallNotices(socket, peer.id); ctx.Err() == nil {

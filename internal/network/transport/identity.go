@@ -29,7 +29,7 @@ const (
 	instanceHeader = "Ledger-Instance"
 )
 
-// genesisHeader is Options.GenesisHash. Earlier releases neither send nor read it.
+// genesisHeader is Options.GenesisHash. A sender without it gets the refusal of its release.
 const genesisHeader = "Ledger-Genesis-Hash"
 
 // removedHeader marks the refusal of a retired node.
@@ -107,7 +107,7 @@ func (t *Transport) checkSenderCertificate(request *http.Request, senderID ledge
 	if err := t.options.Identity.CheckNodeName(request.TLS.PeerCertificates[0], senderID); err != nil {
 		return fmt.Errorf("request is from node %d, but its %w", senderID, err)
 	}
-	return t.checkSenderAuthority(request, senderID)
+	return nil
 }
 
 // refuseRequest logs cause and sends it to the other side, which logs it too.
@@ -126,11 +126,7 @@ func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Requ
 		t.options.Logger.Log(request.Context(), level, "refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
 	})
 	writer.Header().Set("Connection", "close")
-	status := refusalStatus
-	if errors.Is(cause, errUnusedAuthority) {
-		status = http.StatusForbidden
-	}
-	http.Error(writer, cause.Error(), status)
+	http.Error(writer, cause.Error(), refusalStatus)
 }
 
 // checkResponseIdentity returns ErrIdentityMismatch, with the server's reason,
@@ -140,6 +136,7 @@ func checkResponseIdentity(response *http.Response) error {
 		return fmt.Errorf("%w: the server answered with HTTP status %d and is not a ledgerkv peer port",
 			ErrIdentityMismatch, response.StatusCode)
 	}
+	// Release 0.2.0 refuses with status 403 on an empty disk that does not know the CA of this node.
 	if response.StatusCode != refusalStatus && response.StatusCode != http.StatusForbidden {
 		return nil
 	}
@@ -148,17 +145,8 @@ func checkResponseIdentity(response *http.Response) error {
 	}
 	// A truncated reason is still the best available description.
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
-	err := fmt.Errorf("%w: %s", ErrIdentityMismatch, strings.Map(dropUnprintable, string(reason)))
-	if response.StatusCode == http.StatusForbidden {
-		return authorityRefusalError{err}
-	}
-	return err
+	return fmt.Errorf("%w: %s", ErrIdentityMismatch, strings.Map(dropUnprintable, string(reason)))
 }
-
-// authorityRefusalError is a peer's errUnusedAuthority.
-type authorityRefusalError struct{ error }
-
-func (e authorityRefusalError) Unwrap() error { return e.error }
 
 func dropUnprintable(character rune) rune {
 	if unicode.IsPrint(character) {

@@ -137,11 +137,7 @@ func (l *link) dialPeer() (upgradedConnection, error) {
 	ctx, cancel := context.WithCancel(l.peer.ctx)
 	defer cancel()
 	l.cancelDial.Store(&cancel)
-	connection, err := l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.streamType))
-	if errors.As(err, new(authorityRefusalError)) && l.streamType == cluster.ControlStream {
-		l.transport.sendMemberProof(ctx, l.peer)
-	}
-	return connection, err
+	return l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.streamType))
 }
 
 // activateStream makes connection the stream type's stream at both ends.

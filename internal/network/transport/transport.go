@@ -81,14 +81,10 @@ type Options struct {
 	// GenesisHash covers the parameters that all members must share.
 	GenesisHash ledger.Hash
 	MinVersion  cluster.MinClusterVersion
-	// GenesisVersion is supported by every binary that can read the ledger's trust.json.
-	GenesisVersion ledger.ClusterVersion
 	// Listener is the peer port. The Transport closes it.
 	Listener net.Listener
 	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.
 	Identity *pki.Identity
-	// Prover, unless nil, lets a member pass the check of its CA at cluster version 1.
-	Prover MemberProver
 	// Peers applies until SetPeers.
 	Peers Peers
 	// OnRemoved, unless nil, is called whenever a peer refuses this node as retired.
@@ -111,15 +107,6 @@ type Transport struct {
 	server *http.Server
 
 	unknownPeerLog rate.Sometimes
-	// provenCertificates maps a ledger.NodeID to the certificate of its last valid proof, as a string.
-	provenCertificates sync.Map
-	// proofSenderKeys is the set of the TLS public keys, as strings, that have a proof in progress.
-	proofSenderKeys sync.Map
-	// proofCount is the number of proofs in progress.
-	proofCount atomic.Int32
-	// proofMutex serializes verification, since a decoded proof can be many times larger than its encoding.
-	proofMutex sync.Mutex
-	proofLog   rate.Sometimes
 
 	// ctx is cancelled by Close, while it holds closeMutex.
 	ctx        context.Context
@@ -140,7 +127,6 @@ func Start(options Options) *Transport {
 		options:        options,
 		instanceID:     rand.Text(),
 		unknownPeerLog: rate.Sometimes{Interval: logInterval},
-		proofLog:       rate.Sometimes{Interval: logInterval},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.server = &http.Server{
@@ -232,10 +218,6 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 
 	writer.Header().Set(instanceHeader, t.instanceID)
 	senderID, err := t.identifySender(request.Header)
-	if err == nil && request.URL.Path == memberProofPath {
-		t.serveMemberProof(writer, request, senderID)
-		return
-	}
 	if err == nil {
 		err = t.checkSenderCertificate(request, senderID)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Requests and responses state the range of cluster versions that their sender
-// accepts in these headers, which release 0.1.0 neither sends nor reads.
+// accepts in these headers.
 //
 // Invariant: before a node receives a message or a response body, its own minimum
 // is durably at least the one that the sender had when it sent them. So data of a
@@ -24,6 +24,16 @@ const (
 	minClusterVersionHeader = "Ledger-Min-Cluster-Version"
 
 	maxReleaseBytes = 64
+)
+
+// These releases are refused as peers, because they lack checks that the other members rely on.
+const (
+	// firstRelease sends none of the headers.
+	firstRelease = "0.1.0"
+	// version2Prerelease states the same range as release 0.2.0.
+	version2Prerelease = "0.2.0-dev"
+
+	upgradeAdvice = "upgrade every node to 0.2.0 and finalize first, or stop all nodes, run `ledgerkv upgrade migrate` on each and start them with this release"
 )
 
 var releasePattern = regexp.MustCompile(`^[0-9A-Za-z.+-]+$`)
@@ -48,14 +58,21 @@ func parseVersionHeader(header http.Header, name string) ledger.ClusterVersion {
 	return ledger.ClusterVersion(version)
 }
 
-// negotiateVersion checks that the range in a peer's header overlaps that of this node, and adopts the peer's minimum.
+// negotiateVersion checks the release in a peer's header and that its range overlaps that of this node, and adopts the peer's minimum.
 func (t *Transport) negotiateVersion(peerID ledger.NodeID, header http.Header) error {
 	const format = "node %d supports cluster version %d at most, and the cluster requires version %d: run that node with a newer ledgerkv"
-	peerMin, peerMax := parseVersionHeader(header, minClusterVersionHeader), max(parseVersionHeader(header, maxClusterVersionHeader), t.options.GenesisVersion)
-	if ownMin := t.options.MinVersion.GetMinClusterVersion(); peerMax < ownMin {
-		return fmt.Errorf(format, peerID, peerMax, ownMin)
-	}
-	if ledger.MaxClusterVersion < peerMin {
+	peer, peerMin, ownMin := parseBuildHeaders(header), parseVersionHeader(header, minClusterVersionHeader), t.options.MinVersion.GetMinClusterVersion()
+	switch {
+	case peer.Release == firstRelease || peer.Release == version2Prerelease:
+		return fmt.Errorf("node %d runs ledgerkv %s, and node %d runs %s, which needs peers of 0.2.0 or newer: %s",
+			peerID, peer.Release, t.options.NodeID, buildinfo.Version, upgradeAdvice)
+	case max(ownMin, peerMin) < ledger.MinServedClusterVersion:
+		// One of the two may have an empty disk, whose minimum is that of the genesis record.
+		return fmt.Errorf("nodes %d and %d are at cluster version 1, which ledgerkv %s does not serve: unless other members have a higher version, %s",
+			peerID, t.options.NodeID, buildinfo.Version, upgradeAdvice)
+	case peer.MaxClusterVersion < ownMin:
+		return fmt.Errorf(format, peerID, peer.MaxClusterVersion, ownMin)
+	case ledger.MaxClusterVersion < peerMin:
 		return fmt.Errorf(format, t.options.NodeID, ledger.MaxClusterVersion, peerMin)
 	}
 	return t.options.MinVersion.RaiseMinClusterVersion(peerMin)
@@ -82,9 +99,8 @@ func (l *link) isHandshakeOutdated(stream *outboundStream) bool {
 func parseBuildHeaders(header http.Header) cluster.Build {
 	build := cluster.Build{MaxClusterVersion: parseVersionHeader(header, maxClusterVersionHeader)}
 	if build.MaxClusterVersion == ledger.ClusterVersion1 {
-		return cluster.FirstBuild
-	}
-	if release := header.Get(releaseHeader); len(release) <= maxReleaseBytes && releasePattern.MatchString(release) {
+		build.Release = firstRelease
+	} else if release := header.Get(releaseHeader); len(release) <= maxReleaseBytes && releasePattern.MatchString(release) {
 		build.Release = release
 	}
 	return build

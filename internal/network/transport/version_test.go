@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,14 +15,14 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// memoryMinVersion is a minimum cluster version whose raise can be made to fail.
-type memoryMinVersion struct{ isRaised, failsToRaise atomic.Bool }
+// memoryMinVersion is a minimum cluster version whose raise can be made to fail. Its zero value is at ledger.MinServedClusterVersion.
+type memoryMinVersion struct {
+	version      atomic.Uint32
+	failsToRaise atomic.Bool
+}
 
 func (m *memoryMinVersion) GetMinClusterVersion() ledger.ClusterVersion {
-	if m.isRaised.Load() {
-		return ledger.MaxClusterVersion
-	}
-	return ledger.ClusterVersion1
+	return cmp.Or(ledger.ClusterVersion(m.version.Load()), ledger.MinServedClusterVersion)
 }
 
 func (m *memoryMinVersion) RaiseMinClusterVersion(version ledger.ClusterVersion) error {
@@ -30,7 +32,7 @@ func (m *memoryMinVersion) RaiseMinClusterVersion(version ledger.ClusterVersion)
 	if m.failsToRaise.Load() {
 		return errors.New("disk is full")
 	}
-	m.isRaised.Store(true)
+	m.version.Store(uint32(version))
 	return nil
 }
 
@@ -72,15 +74,64 @@ func TestVersionRangesMustOverlap(t *testing.T) {
 	negotiateRange := func(minimum, maximum string) error {
 		return node.negotiateVersion(2, http.Header{minClusterVersionHeader: {minimum}, maxClusterVersionHeader: {maximum}})
 	}
-	require.NoError(t, negotiateRange("", ""))
+	require.NoError(t, negotiateRange("1", "2"))
 	require.NoError(t, negotiateRange("1", "200"))
 	require.ErrorContains(t, negotiateRange("200", "200"), "node 1 supports cluster version")
-	require.Equal(t, ledger.ClusterVersion1, options.MinVersion.GetMinClusterVersion())
-
-	require.NoError(t, negotiateRange("2", "200"))
 	for _, maximum := range []string{"", "0", "1", "-2", "258", "two"} {
-		require.ErrorContains(t, negotiateRange("", maximum), "node 2 supports cluster version 1 at most")
+		require.ErrorContains(t, negotiateRange("", maximum), "node 2 runs ledgerkv 0.1.0")
 	}
+	require.Equal(t, ledger.ClusterVersion2, options.MinVersion.GetMinClusterVersion())
+
+	require.NoError(t, negotiateRange("3", "200"))
+	require.ErrorContains(t, negotiateRange("2", "2"), "node 2 supports cluster version 2 at most")
+}
+
+// Each header has the version fields that its release sends in requests and in responses.
+func TestPeersThatCannotUpgradeInPlaceAreRefusedInBothDirections(t *testing.T) {
+	newHeader := func(release, minVersion string) http.Header {
+		return http.Header{releaseHeader: {release}, minClusterVersionHeader: {minVersion}, maxClusterVersionHeader: {"2"}}
+	}
+	for expected, header := range map[string]http.Header{
+		"node 2 runs ledgerkv 0.1.0,":            {},
+		"node 2 runs ledgerkv 0.2.0-dev,":        newHeader("0.2.0-dev", "2"),
+		"nodes 2 and 1 are at cluster version 1": newHeader("0.2.0", "1"),
+	} {
+		options, peerOptions := newPairOptions(t)
+		options.MinVersion.(*memoryMinVersion).version.Store(uint32(ledger.ClusterVersion1))
+		peerHeader := header.Clone()
+		peerHeader.Set(instanceHeader, "peer")
+		server := &http.Server{ReadHeaderTimeout: serverTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			maps.Copy(writer.Header(), peerHeader)
+			writer.WriteHeader(http.StatusSwitchingProtocols)
+		})}
+		go func() { _ = server.Serve(peerOptions.Listener) }()
+		t.Cleanup(func() { require.NoError(t, server.Close()) })
+		node := startNode(t, options)
+		waitUntil(t, "the node logs its refusal of the response", func() bool { return strings.Contains(node.getLog(), expected) })
+
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+options.Listener.Addr().String()+getStreamPath(cluster.DataStream), nil)
+		require.NoError(t, err)
+		request.Header = http.Header{protocolHeader: {protocolVersion}, ledgerHeader: {testLedgerID}, senderHeader: {"2"}, receiverHeader: {"1"}}
+		maps.Copy(request.Header, peerHeader)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		refusal := checkResponseIdentity(response)
+		require.NoError(t, response.Body.Close())
+		require.ErrorContains(t, refusal, expected)
+		require.ErrorContains(t, refusal, "ledgerkv upgrade migrate")
+		require.False(t, node.IsConnected(2))
+		require.Equal(t, ledger.ClusterVersion1, options.MinVersion.GetMinClusterVersion(), "the refusal changed the data directory")
+	}
+}
+
+func TestEmptyDiskOfALedgerThatBeganAtVersion1LearnsTheMinimumFromAPeer(t *testing.T) {
+	firstOptions, secondOptions := newPairOptions(t)
+	// The peer's certificate is from another CA in ca.crt, as during a replacement of the CA.
+	first, second := newAuthority(t), newAuthority(t)
+	firstOptions.Identity, secondOptions.Identity = newIdentity(t, first, testLedgerID, 1, second), newIdentity(t, second, testLedgerID, 2, first)
+	firstOptions.MinVersion.(*memoryMinVersion).version.Store(uint32(ledger.ClusterVersion1))
+	startPair(t, firstOptions, secondOptions)
+	require.Equal(t, ledger.ClusterVersion2, firstOptions.MinVersion.GetMinClusterVersion())
 }
 
 func FuzzParseBuildHeaders(f *testing.F) {

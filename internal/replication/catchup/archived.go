@@ -18,7 +18,6 @@ type archivingPeer interface {
 	// OpenLedgerStart streams the header of the first chunk to copy. The archive holds every earlier version.
 	OpenLedgerStart(ctx context.Context) (io.ReadCloser, error)
 	// OpenLatestStart is OpenLedgerStart for a receiver that keeps none of its chunks. It also skips the archived records of the deltas.
-	// Release 0.1.0 fails the call.
 	OpenLatestStart(ctx context.Context) (io.ReadCloser, error)
 }
 

@@ -20,7 +20,7 @@ const (
 	leafHashesPath  = "/catchup/v1/leaf-hashes"
 )
 
-// deferringPeer is a Peer that lets a receiver serve before it has the old chunks. Release 0.1.0 fails both calls.
+// deferringPeer is a Peer that lets a receiver serve before it has the old chunks.
 type deferringPeer interface {
 	// OpenRecentStart streams the header of the first chunk that a rebuilt replica needs in order to open.
 	OpenRecentStart(ctx context.Context) (io.ReadCloser, error)
@@ -28,7 +28,7 @@ type deferringPeer interface {
 	OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error)
 }
 
-// hashingPeer is a Peer that serves a chunkstore.HashingArchive. Earlier releases fail the call.
+// hashingPeer is a Peer that serves a chunkstore.HashingArchive.
 type hashingPeer interface {
 	// OpenLeafHashes streams the hash of each record of the sealed chunk that holds version.
 	OpenLeafHashes(ctx context.Context, version ledger.Version) (io.ReadCloser, error)
@@ -199,14 +199,11 @@ func (p *PeerChunks) FindLeafHashes(name ledger.ChunkName) []ledger.Hash {
 	if err == nil {
 		defer stream.Close()
 		hashes := make([]ledger.Hash, name.LastVersion-name.FirstVersion+1)
-		if err = binary.Read(stream, binary.LittleEndian, hashes); err == nil {
+		if binary.Read(stream, binary.LittleEndian, hashes) == nil {
 			return hashes
 		}
 	}
-	// A peer of an earlier release still serves the records.
-	if !errors.Is(err, errEarlierRelease) {
-		p.firstIndex.CompareAndSwap(index, index+1)
-	}
+	p.firstIndex.CompareAndSwap(index, index+1)
 	return nil
 }
 

@@ -26,9 +26,7 @@ func TestFailedRequestForLeafHashesRotatesThePeers(t *testing.T) {
 	node := h.newNode(t, len(h.batches))
 	source := node.openSource()
 	name := node.chunks.ListSealedChunks()[0]
-	for err, isRotationExpected := range map[error]bool{os.ErrDeadlineExceeded: true, errEarlierRelease: false} {
-		peers := NewPeerChunks(t.Context(), func() []Peer { return []Peer{failingHashPeer{source, err}, source} })
-		require.Nil(t, peers.FindLeafHashes(name))
-		require.Equal(t, isRotationExpected, peers.FindLeafHashes(name) != nil, "rotation after %v", err)
-	}
+	peers := NewPeerChunks(t.Context(), func() []Peer { return []Peer{failingHashPeer{source, os.ErrDeadlineExceeded}, source} })
+	require.Nil(t, peers.FindLeafHashes(name))
+	require.NotNil(t, peers.FindLeafHashes(name), "rotation after the failure")
 }

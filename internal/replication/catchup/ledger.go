@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +40,6 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 	}
 	if first := s.chunks.GetLastID().Version + 1; first <= version {
 		s.startStep("copying ledger versions %d to %d", first, version)
-		s.firstUnconfirmedVersion = cmp.Or(s.firstUnconfirmedVersion, first)
 		if err := s.fetchFrames(ctx, first, version); err != nil {
 			s.unservedVersion = first
 			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
@@ -66,10 +64,7 @@ func (s *session) checkRoot(ctx context.Context, version ledger.Version, expecte
 		}
 	}
 	if err == nil && root != expectedRoot {
-		return s.handleRootMismatch(version, fmt.Errorf("%w: the first difference is in versions 1 to %d: tree root is %v, expected %v", replica.ErrDiverged, version, root, expectedRoot))
-	}
-	if err == nil && s.firstUnconfirmedVersion != 0 {
-		s.firstUnconfirmedVersion = max(s.firstUnconfirmedVersion, version+1)
+		return fmt.Errorf("%w: the first difference is in versions 1 to %d: tree root is %v, expected %v", replica.ErrDiverged, version, root, expectedRoot)
 	}
 	return err
 }

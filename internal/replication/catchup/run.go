@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -83,9 +84,6 @@ type receiver struct {
 	committed     *store.Store
 	staging       stagingArea
 	downloadSlots chan struct{}
-	// firstUnconfirmedVersion, unless 0, starts the copied frames that no root covers yet. mismatchCount peers have sent some that gave a wrong root.
-	firstUnconfirmedVersion ledger.Version
-	mismatchCount           int
 	// unservedVersion starts the last copy of frames that failed. mustDefer is set once no peer has supplied that version.
 	unservedVersion ledger.Version
 	mustDefer       bool
@@ -110,7 +108,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	options.Store.OmitsRequestTable, options.Store.HasVerifiedDeltas, options.Store.WorkerCount = true, true, workerCount
 	options.Store.CheckCancellation = ctx.Err
 	r := newReceiver(options)
-	if err := r.openLedger(); err != nil {
+	if r.chunks, err = chunkstore.Open(r.Store.FS, r.Store.FS.PathJoin(r.Store.DataDirectory, datadir.LedgerDirectoryName), r.Store.Genesis); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.closeStore(), r.chunks.Close()) }()
@@ -211,7 +209,6 @@ type session struct {
 	*receiver
 	peer           Peer
 	holdsLease     bool
-	hasMismatch    bool
 	leaseRenewedAt time.Time
 	// previousDeltaCount is the number of deltas that the previous round applied.
 	previousDeltaCount int

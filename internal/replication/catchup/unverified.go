@@ -27,7 +27,7 @@ func (c Client) OpenUnverifiedFile(ctx context.Context, receiverID ledger.NodeID
 	return c.openStream(ctx, unverifiedFilePath+formatFileQuery(receiverID, name, offset))
 }
 
-// openFile falls back to OpenSnapshotFile, which is all that release 0.1.0 has.
+// openFile lets the source verify the file only if needsVerification is set, or if it fails to open the file otherwise.
 func (s *session) openFile(ctx context.Context, name string, offset int64, needsVerification bool) (io.ReadCloser, error) {
 	if peer, isStreaming := s.peer.(streamingPeer); isStreaming && !needsVerification {
 		if stream, err := peer.OpenUnverifiedFile(ctx, s.NodeID, name, offset); err == nil {

@@ -15,8 +15,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The header of an envelope is that of release 0.1.0. Later additions are Protocol Buffers
-// fields that Raft does not know. A peer of cluster version 1 ignores them, and sends none.
+// The header of an envelope is fixed. Additions are Protocol Buffers fields
+// that Raft does not know, so a peer of an earlier release ignores them.
 const (
 	clockField protowire.Number = 1000 + iota
 	contactIntervalField
@@ -42,8 +42,7 @@ type Envelope struct {
 // hints affect timing and retention, never safety.
 type hints struct {
 	appliedIndex cluster.LogIndex
-	// report.Interval is 0 from release 0.1.0.
-	report detector.Report
+	report       detector.Report
 	// The remaining hints are meaningful from a leader.
 	replicatedIndex   cluster.LogIndex
 	heartbeatInterval time.Duration
@@ -57,7 +56,6 @@ func (e *Envelope) encode() (head, tail []byte) {
 		last, e.message.Entries = entries[len(entries)-1], entries[:len(entries)-1]
 		defer func() { e.message.Entries = entries }()
 	}
-	// Release 0.1.0 reads an apply latency and a CPU share, and takes 0 for unknown.
 	const maxHeaderBytes, retiredField = 112, 0
 	options := proto.MarshalOptions{UseCachedSize: true}
 	buffer := make([]byte, 0, maxHeaderBytes+len(e.incarnations)+proto.Size(e.message))

@@ -193,7 +193,7 @@ func (r *Rejoiner) resumeLogCopy(peerID ledger.NodeID) {
 
 // requestLogEntries asks for the entries after afterIndex or, if that is higher, the commit index.
 func (r *Rejoiner) requestLogEntries(peerID ledger.NodeID, afterIndex cluster.LogIndex) {
-	if n := r.node; peerID != n.options.NodeID && n.detector.SupportsMessages(peerID) {
+	if n := r.node; peerID != n.options.NodeID {
 		request := LogRequest{MinEnd: r.disk.metadata.MinVoteLogPosition, AfterIndex: max(afterIndex, n.state.CommitIndex)}
 		n.options.Network.Send(peerID, cluster.ControlStream, request.encode())
 	}

@@ -85,7 +85,7 @@ func (n *Node) getReadableIndex() cluster.LogIndex {
 func (n *Node) sendReadQuery(context []byte) (isSent bool) {
 	state, ownID, voterIDs := &n.reads, n.options.NodeID, n.membership.GetVoterIDs()
 	majority := cluster.GetMajority(len(voterIDs))
-	voterIDs = slices.DeleteFunc(voterIDs, func(id ledger.NodeID) bool { return id != ownID && !n.detector.SupportsMessages(id) })
+	voterIDs = slices.DeleteFunc(voterIDs, func(id ledger.NodeID) bool { return id != ownID && !n.detector.IsConnected(id) })
 	query := &readQuery{
 		context: context, sentAt: n.now, term: n.state.Term, membership: n.membership, incarnations: n.disk.getIncarnationEncoding(),
 		index: n.getReadableIndex(), leaderID: n.state.LeaderID, confirmerIDs: append(make([]ledger.NodeID, 0, len(voterIDs)), ownID),

@@ -18,9 +18,6 @@ import (
 // begins right after a start, before this node is connected to them or their replicas are open.
 const absenceTimeout = 5 * time.Second
 
-// unmonitoredHashTimeout is the least wait for the hash of a voter that would not report a stall.
-const unmonitoredHashTimeout = 20 * time.Second
-
 // Confirmer compares the files that a node copies from one peer with the other voters' hashes.
 //
 // It accepts a file that a majority confirms, and leaves one that no voter contradicts
@@ -37,9 +34,6 @@ type Confirmer struct {
 	// OnUnconfirmed is called for each file that lacks a majority, and refuses it with an error.
 	// hasMissingWitness is set if a voter that has not answered could still confirm or contradict it.
 	OnUnconfirmed func(sourceID ledger.NodeID, hasMissingWitness bool) error
-	// CopyStartedAt is set by a node that cannot vote until its copy ends. A voter that would not report a stall then
-	// has as long again as the copy has taken, plus unmonitoredHashTimeout, before it is a missing witness.
-	CopyStartedAt time.Time
 
 	// absenceDeadline is nil until a file lacks a majority.
 	absenceDeadline atomic.Pointer[time.Time]
@@ -74,7 +68,7 @@ func (c *Confirmer) ConfirmDelta(ctx context.Context, delta store.HashedState, s
 }
 
 // HasOnlyUnconfirmedMajority reports whether this node, whose store is an unconfirmed copy, is
-// one of a connected majority of such voters, and every other connected voter answers ErrReplicaClosed or is out of service. It starts no hash.
+// one of a connected majority of such voters, and every other connected voter answers RefusalReplicaClosed or is out of service. It starts no hash.
 func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected, isOutOfService func(ledger.NodeID) bool) bool {
 	voterIDs := c.GetVoterIDs()
 	peerIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool { return id == c.NodeID || !isConnected(id) })
@@ -86,7 +80,7 @@ func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected,
 		switch {
 		case errors.Is(received.err, errUnconfirmedCopy):
 			copyCount++
-		case !errors.Is(received.err, ErrReplicaClosed) && !isOutOfService(id):
+		case !errors.Is(received.err, errReplicaClosed) && !isOutOfService(id):
 			return false
 		}
 	}
@@ -95,12 +89,8 @@ func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected,
 
 func (c *Confirmer) confirmStatement(ctx context.Context, request Request, statement ledger.StateStatement, sourceID ledger.NodeID, onPending func() error) error {
 	poller := confirmationPoller{Confirmer: c, request: request, sourceID: sourceID, copied: &statement}
-	for startedAt := time.Now(); ; {
+	for {
 		counted := poller.pollPeers(ctx)
-		// A pending voter may still outvote one that contradicts the file.
-		if !c.CopyStartedAt.IsZero() && time.Since(startedAt) > startedAt.Sub(c.CopyStartedAt)+unmonitoredHashTimeout && len(counted.listOtherStatements(statement)) == 0 {
-			counted.expireUnmonitoredVotes()
-		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()

@@ -1,7 +1,6 @@
 package cosign
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,14 +14,12 @@ import (
 )
 
 const (
-	// Path is the route of a Service on the peer port. Release 0.1.0 answers it with status 404.
+	// Path is the route of a Service on the peer port.
 	Path           = "/cosign/v1/hash"
 	queryFormat    = "index=%d&priority=%d&delta=%t"
 	maxAnswerBytes = 1 << 10
-	// stallDetectionHeader marks the answers of a release that fails a request whose job is stalled.
+	// stallDetectionHeader makes a node of release 0.2.0 wait for a pending hash without a time limit.
 	stallDetectionHeader = "Ledgerkv-Detects-Stalls"
-	// UnconfirmedCopyMessage is the body of status 404 from a node whose store is an unconfirmed copy.
-	UnconfirmedCopyMessage = "the store is an unconfirmed copy"
 )
 
 // ServeHTTP answers the requests of NewAskFunc.
@@ -36,7 +33,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	answer, err := s.AnswerRequest(httpRequest.Context(), request)
 	switch {
 	case errors.Is(err, store.ErrNotRetained):
-		http.Error(writer, err.Error(), http.StatusNotFound)
+		refusalNotRetained.WriteResponse(writer)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	default:
@@ -57,24 +54,10 @@ func NewAskFunc(get func(ctx context.Context, id ledger.NodeID, path string, hea
 		if err != nil {
 			return Answer{}, err
 		}
-		if response.StatusCode == http.StatusNotFound {
-			cause := errNoWitness
-			if bytes.Contains(body, []byte(store.ErrNotRetained.Error())) {
-				cause = errNoHash
-			} else if bytes.Contains(body, []byte(UnconfirmedCopyMessage)) {
-				cause = errUnconfirmedCopy
-			}
-			return Answer{}, fmt.Errorf("%w: %q", cause, bytes.TrimSpace(body))
-		}
-		if response.StatusCode == http.StatusServiceUnavailable && bytes.Contains(body, []byte(ErrReplicaClosed.Error())) {
-			return Answer{}, ErrReplicaClosed
-		}
 		if response.StatusCode != http.StatusOK {
-			return Answer{}, fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(body))
+			return Answer{}, decodeRefusal(response.StatusCode, body)
 		}
-		answer, err := decodeAnswer(body)
-		answer.mayBeStalled = answer.IsPending && response.Header.Get(stallDetectionHeader) == ""
-		return answer, err
+		return decodeAnswer(body)
 	}
 }
 

@@ -20,12 +20,12 @@ var (
 	// errNoHash reports a voter that was reached, and has no hash of the flush point.
 	errNoHash = errors.New("no hash")
 	// errNoWitness reports one whose later answers cannot confirm a copy either: the receiver,
-	// a node of release 0.1.0, or one whose own store is an unconfirmed copy.
+	// or one whose own store is an unconfirmed copy.
 	errNoWitness = fmt.Errorf("%w", errNoHash)
-	// errUnconfirmedCopy is the errNoWitness of a voter that answers UnconfirmedCopyMessage.
+	// errUnconfirmedCopy is the errNoWitness of a voter that answers RefusalUnconfirmedCopy.
 	errUnconfirmedCopy = fmt.Errorf("%w", errNoWitness)
-	// ErrReplicaClosed is the body of a 503 from a voter that can neither hash nor serve, as on a full disk. It counts as absent.
-	ErrReplicaClosed = errors.New("replica is closed until a repair")
+	// errReplicaClosed reports a voter that answers RefusalReplicaClosed. It counts as absent.
+	errReplicaClosed = errors.New("replica is closed until a repair")
 )
 
 // vote is the result of asking one voter.
@@ -101,15 +101,6 @@ func (t tally) listOtherStatements(statement ledger.StateStatement) (others []le
 
 func (t tally) hasPendingVote() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.votes)), func(received vote) bool { return received.IsPending })
-}
-
-// expireUnmonitoredVotes makes a silent voter of each pending one that would not report a stall.
-func (t tally) expireUnmonitoredVotes() {
-	for id, received := range t.votes {
-		if received.mayBeStalled {
-			t.votes[id] = vote{err: errSilentVoter}
-		}
-	}
 }
 
 // hasAbsentVoter ignores a silent voter, which has already been awaited for pollTimeout.

@@ -63,10 +63,8 @@ type Request struct {
 type Answer struct {
 	// IsPending is set, and nothing else, while the node reads the state.
 	IsPending bool
-	// mayBeStalled accompanies IsPending from release 0.2.0-dev, which gives that answer for a stalled job too.
-	mayBeStalled bool
-	Statement    ledger.StateStatement
-	Signature    []byte
+	Statement ledger.StateStatement
+	Signature []byte
 }
 
 // AskFunc sends a request to the Service of a node.

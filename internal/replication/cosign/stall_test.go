@@ -3,7 +3,6 @@ package cosign
 import (
 	"context"
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -105,28 +104,4 @@ func TestSilentVoterCountsOnceItAnswers(t *testing.T) {
 		time.Sleep(pollTimeout)
 		require.ErrorIs(t, confirmer.ConfirmDelta(t.Context(), delta, 1), store.ErrDamaged)
 	})
-}
-
-func TestPendingVoterThatReportsNoStallIsAwaitedForALimitedTime(t *testing.T) {
-	for _, testCase := range []struct {
-		reportsStalls, isCatchUp bool
-		expected                 error
-	}{{false, true, errMissingWitness}, {true, true, nil}, {false, false, nil}} {
-		runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
-			c.nodes[4].isDown.Store(true)
-			c.nodes[2].readDuration.Store(int64(3 * unmonitoredHashTimeout))
-			confirmer, base := c.newConfirmer(), c.getStatement(t, 1, Request{Index: 2, Priority: PriorityRebuild})
-			confirmer.AskPeer = NewAskFunc(func(ctx context.Context, id ledger.NodeID, path string, header http.Header) (*http.Response, error) {
-				response, err := c.sendRequest(ctx, id, path, header)
-				if err == nil && !testCase.reportsStalls {
-					response.Header.Del(stallDetectionHeader)
-				}
-				return response, err
-			})
-			if testCase.isCatchUp {
-				confirmer.CopyStartedAt = time.Now()
-			}
-			require.ErrorIs(t, confirmer.ConfirmBase(t.Context(), base, 1, t.Context().Err), testCase.expected, "%+v", testCase)
-		})
-	}
 }

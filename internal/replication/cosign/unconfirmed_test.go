@@ -14,7 +14,7 @@ import (
 
 func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
 	t.Parallel()
-	unconfirmed, closed, opening := UnconfirmedCopyMessage, ErrReplicaClosed.Error(), "replica is closed or damaged"
+	unconfirmed, closed, opening := RefusalUnconfirmedCopy.code, RefusalReplicaClosed.code, "replica is closed or damaged"
 	for name, testCase := range map[string]struct {
 		nodeID ledger.NodeID
 		// bodies holds the response of each connected peer.
@@ -29,7 +29,7 @@ func TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness(t *testing.T) {
 		"voter 5 out of service":      {1, map[ledger.NodeID]string{2: unconfirmed, 3: unconfirmed, 5: opening}, true},
 		"no majority without voter 5": {1, map[ledger.NodeID]string{2: unconfirmed, 5: opening}, false},
 		"closed majority":             {1, map[ledger.NodeID]string{2: unconfirmed, 3: closed, 4: closed, 5: closed}, false},
-		"release 0.1.0":               {1, map[ledger.NodeID]string{2: unconfirmed, 3: "404 page not found"}, false},
+		"voter without a service":     {1, map[ledger.NodeID]string{2: unconfirmed, 3: "404 page not found"}, false},
 		"non-voter":                   {6, map[ledger.NodeID]string{1: unconfirmed, 2: unconfirmed, 3: unconfirmed}, false},
 	} {
 		confirmer := Confirmer{

@@ -41,7 +41,7 @@ type Report struct {
 	Flags      Flags
 }
 
-// Flags is a set of conditions of a node. Release 0.1.0 sends none.
+// Flags is a set of conditions of a node.
 type Flags uint8
 
 // The flags.

@@ -78,13 +78,13 @@ func (d *Detector) handleKeepAlive(member *peer, term ledger.Term) {
 	}
 }
 
-// SupportsMessages reports whether a peer understands the messages of cluster version 2.
-func (d *Detector) SupportsMessages(peerID ledger.NodeID) bool {
-	return d.options.GetPeerBuild(peerID).MaxClusterVersion >= ledger.ClusterVersion2
+// IsConnected reports whether this node has a data stream to a peer.
+func (d *Detector) IsConnected(peerID ledger.NodeID) bool {
+	return d.options.GetPeerBuild(peerID).MaxClusterVersion != 0
 }
 
 func (d *Detector) sendMessage(peerID ledger.NodeID, streamType cluster.StreamType, message []byte) {
-	if d.SupportsMessages(peerID) {
+	if d.IsConnected(peerID) {
 		d.options.Send(peerID, streamType, message)
 	}
 }

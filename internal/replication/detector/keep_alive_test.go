@@ -12,7 +12,7 @@ import (
 
 func TestKeepAlivesGoOnlyWhereNothingElseDoes(t *testing.T) {
 	var recipientIDs []ledger.NodeID
-	builds := map[ledger.NodeID]cluster.Build{2: cluster.OwnBuild, 3: cluster.OwnBuild, 4: cluster.FirstBuild}
+	builds := map[ledger.NodeID]cluster.Build{2: cluster.OwnBuild, 3: cluster.OwnBuild}
 	d := New(Options{
 		NodeID: 1, GetCPUTime: getZeroCPUTime, MaxContactInterval: minInterval, GetPeerBuild: func(id ledger.NodeID) cluster.Build { return builds[id] },
 		Send: func(id ledger.NodeID, _ cluster.StreamType, _ []byte) bool {

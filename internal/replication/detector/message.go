@@ -16,17 +16,17 @@ const (
 	// KeepAlive shows that its sender runs in Term.
 	KeepAlive MessageType = iota + 1
 	// RouteQuery asks for a RouteAnswer. It names the leader of Term that its sender follows, if there is one.
-	// With Term 0, a leader too answers on the control stream, except in release 0.2.0-dev.
+	// With Term 0, a leader too answers on the control stream.
 	RouteQuery
 	// RouteAnswer names the leader of Term to which its sender can relay requests, if there is one.
 	RouteAnswer
-	// Ping asks for a Pong. Its Term is a sequence number, because release 0.2.0-dev, which ignores both types, decodes no further field.
+	// Ping asks for a Pong. Its Term is a sequence number.
 	Ping
 	// Pong repeats the Term of a Ping.
 	Pong
 )
 
-// Message is sent only to a peer that supports cluster version 2.
+// Message is what one detector sends to another.
 type Message struct {
 	Type     MessageType
 	Term     ledger.Term

@@ -13,7 +13,7 @@ const (
 	pingInterval = time.Second
 	// A Ping counts as lost after pingTimeout.
 	pingTimeout = 5 * time.Second
-	// The estimate is ignored from maxSampleAge after the last Pong if the leader or the term has changed since, because a leader of an earlier release never corrects it.
+	// The estimate is ignored from maxSampleAge after the last Pong if the leader or the term has changed since, because it describes another link.
 	maxSampleAge = 2 * pingTimeout
 )
 

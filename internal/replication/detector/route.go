@@ -197,10 +197,7 @@ func (r *router) sendDueQueries() {
 	unreachableDelay := r.getUnreachableDelay()
 	for _, member := range d.peers {
 		d.sendMessage(member.id, selectProbeStream(member.id == d.leaderID), query)
-		if d.options.GetPeerBuild(member.id).MaxClusterVersion == ledger.ClusterVersion1 {
-			// Release 0.1.0 cannot answer, so it counts as reachable while it is connected.
-			member.probe = pathProbe{}
-		} else if member.probe.queriedAt.IsZero() {
+		if member.probe.queriedAt.IsZero() {
 			if member.probe.queriedAt = now; member.id == d.leaderID && r.backlogEndAt.After(now) {
 				member.probe.queriedAt = r.backlogEndAt
 			}
@@ -319,7 +316,7 @@ func (r *router) handleLeaderChange() {
 func (r *router) getAnswer() Message {
 	d := r.detector
 	answer := Message{Type: RouteAnswer, Term: d.term}
-	if d.leaderID != 0 && !d.isLeading() && !r.needsProbe() && !d.IsStarved() && d.SupportsMessages(d.leaderID) {
+	if d.leaderID != 0 && !d.isLeading() && !r.needsProbe() && !d.IsStarved() && d.IsConnected(d.leaderID) {
 		answer.LeaderID = d.leaderID
 	}
 	return answer

@@ -136,10 +136,10 @@ func (c *Change) CheckAvailability(current, next *ledger.Membership, leaderID le
 	return fmt.Errorf("node %d is down or has not caught up", c.Node.ID)
 }
 
-// IsVerifiedRemovalOfDownMember reports whether c removes a member that is not among caughtUpIDs, and comes from a node of
-// this build, which verifies the copies first. Voters that are copying old chunks must not prevent it, since their copies may wait for it.
-func (c *Change) IsVerifiedRemovalOfDownMember(originBuild cluster.Build, caughtUpIDs []ledger.NodeID) bool {
-	return c.Kind == RemoveMember && originBuild == cluster.OwnBuild && !slices.Contains(caughtUpIDs, c.Node.ID)
+// IsRemovalOfDownMember reports whether c removes a member that is not among caughtUpIDs. The node that received c has
+// verified the copies, and voters that are copying old chunks must not prevent it, since their copies may wait for it.
+func (c *Change) IsRemovalOfDownMember(caughtUpIDs []ledger.NodeID) bool {
+	return c.Kind == RemoveMember && !slices.Contains(caughtUpIDs, c.Node.ID)
 }
 
 func checkVoters(current, next *ledger.Membership, caughtUpIDs, incompleteIDs []ledger.NodeID) error {
@@ -149,22 +149,10 @@ func checkVoters(current, next *ledger.Membership, caughtUpIDs, incompleteIDs []
 	if len(voters)-len(unavailable) < majority && !slices.Equal(voters, current.GetVoterIDs()) {
 		return fmt.Errorf("it would lose the majority: %d of the voters %v must be up, and %v are down or have not caught up", majority, voters, unavailable)
 	}
-	// The node that receives a removal verifies the copies. This covers one of an earlier release, and the end of a replacement.
+	// The node that receives a removal verifies the copies. This also covers the end of a replacement.
 	copying := slices.DeleteFunc(slices.Clone(incompleteIDs), func(id ledger.NodeID) bool { return !next.IsVoter(id) })
 	if len(voters) < len(current.GetVoterIDs()) && len(copying) > 0 && len(unavailable)+len(copying) >= majority {
 		return fmt.Errorf("too few copies of the old chunks would remain: %d of the voters %v must be up and have them, and %v are still copying them", GetRequiredCopyCount(len(voters)), voters, copying)
-	}
-	return nil
-}
-
-// CheckUnverifiedRemoval is for a removal that a node of release 0.1.0 has forwarded, and so has verified no copy. A member
-// of that release does not say whether it lacks chunks, so enough of the voters of next must be among completeIDs.
-func CheckUnverifiedRemoval(current, next *ledger.Membership, completeIDs []ledger.NodeID) error {
-	voters := next.GetVoterIDs()
-	complete := slices.DeleteFunc(slices.Clone(voters), func(id ledger.NodeID) bool { return !slices.Contains(completeIDs, id) })
-	if len(voters) < len(current.GetVoterIDs()) && len(complete) < GetRequiredCopyCount(len(voters)) {
-		return fmt.Errorf("only the voters %v are known to have the old chunks, expected %d; send the request to an upgraded node, which verifies the copies",
-			complete, GetRequiredCopyCount(len(voters)))
 	}
 	return nil
 }

@@ -70,7 +70,7 @@ func FuzzDecodeRequest(f *testing.F) {
 }
 
 func FuzzDecodeRefusal(f *testing.F) {
-	codectest.FuzzDecoder(f, Refusal{CorrelationID: 1 << 63, Term: 3, Reason: "reason"}, func(refusal Refusal) []byte { return refusal.Encode()[1:] }, DecodeRefusal)
+	codectest.FuzzDecoder(f, Refusal{CorrelationID: 1 << 63, Term: 3, Reason: "reason", IsUncertain: true}, func(refusal Refusal) []byte { return refusal.Encode()[1:] }, DecodeRefusal)
 }
 
 func TestReplacedIDsIncludeThoseOfAnUnfinishedReplacement(t *testing.T) {

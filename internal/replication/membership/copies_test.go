@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -24,19 +23,4 @@ func TestRunningNodeStaysUntilItsReplacementHasTheOldChunks(t *testing.T) {
 	require.Nil(t, PlanRemainingStep(current, []ledger.NodeID{2, 3, 4}, incompleteIDs), "a holder is removed after one late answer")
 	require.NotNil(t, PlanRemainingStep(current, []ledger.NodeID{2, 3, 4}, incompleteIDs, 1))
 	require.NotNil(t, PlanRemainingStep(current, []ledger.NodeID{1, 2, 3, 4}, nil))
-}
-
-func TestUnverifiedRemovalNeedsVotersThatReportTheirChunks(t *testing.T) {
-	current := newMembership(4)
-	next := removeNode(current, 4)
-	require.ErrorContains(t, CheckUnverifiedRemoval(current, next, []ledger.NodeID{1, 4}), "only the voters [1]")
-	require.NoError(t, CheckUnverifiedRemoval(current, next, []ledger.NodeID{1, 2}))
-}
-
-func TestOnlyThisBuildVerifiesTheRemovalOfADownMember(t *testing.T) {
-	removal, caughtUpIDs := Change{Kind: RemoveMember, Node: ledger.Node{Member: ledger.Member{ID: 3}}}, []ledger.NodeID{1, 2}
-	require.True(t, removal.IsVerifiedRemovalOfDownMember(cluster.OwnBuild, caughtUpIDs))
-	for _, build := range []cluster.Build{{}, cluster.FirstBuild, {Release: "0.2.0-dev", MaxClusterVersion: ledger.ClusterVersion2}} {
-		require.False(t, removal.IsVerifiedRemovalOfDownMember(build, caughtUpIDs), "build %v verifies no copies", build)
-	}
 }

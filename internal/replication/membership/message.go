@@ -55,18 +55,26 @@ type Refusal struct {
 	CorrelationID uint64
 	Term          ledger.Term
 	Reason        string
+	// IsUncertain means that an earlier leader may have begun the same change. Only a finalize step sets it.
+	IsUncertain bool
 }
 
 // Encode returns the message.
 func (r Refusal) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(cluster.ChangeRefusalMessage)}, r.CorrelationID)
-	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Term), r.Reason)
+	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, r.Term), r.Reason)
+	if r.IsUncertain {
+		// Release 0.2.0 decodes no such field, but it also forwards no request for a version above its own.
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeRefusal decodes the body of a message.
 func DecodeRefusal(body []byte) (Refusal, error) {
 	decoder := codec.NewDecoder(body)
 	refusal := Refusal{CorrelationID: decoder.ReadUvarint(), Term: ledger.Term(decoder.ReadUvarint()), Reason: string(decoder.ReadBytes())}
+	refusal.IsUncertain = decoder.GetRemainingBytes() > 0 && decoder.ReadBool()
 	if err := decoder.Finish(); err != nil {
 		return Refusal{}, fmt.Errorf("decode membership refusal: %w", err)
 	}

@@ -43,7 +43,7 @@ func CheckConfirmation(voterSets [][]ledger.NodeID, nodes []cluster.RejoinNode) 
 			case cluster.RejoinUnconfirmable:
 				fmt.Fprintf(&reasons, "; node %d does not count, because %s", id, node.Error)
 			case cluster.RejoinUnreachable:
-				if strings.HasPrefix(node.Error, cluster.ClosedReplicaErrorPrefix) {
+				if node.IsReplicaClosed {
 					closedIDs = append(closedIDs, id)
 					fmt.Fprintf(&reasons, "; node %d does not count yet, because its %s", id, node.Error)
 				}

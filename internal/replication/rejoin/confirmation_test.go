@@ -18,7 +18,7 @@ func TestCheckConfirmation(t *testing.T) {
 	}
 	current, behind := newNode(cluster.RejoinWaiting, 9, 10, 10), newNode(cluster.RejoinWaiting, 5, 5, 5)
 	lost, down := newNode(cluster.RejoinDiskLost, 1, 1, 1), cluster.RejoinNode{State: cluster.RejoinUnreachable}
-	rebuilding := cluster.RejoinNode{State: cluster.RejoinUnreachable, Error: "replica is closed: catching up from peers"}
+	rebuilding := cluster.RejoinNode{State: cluster.RejoinUnreachable, Error: "replica is closed: catching up from peers", IsReplicaClosed: true}
 	five, changing := [][]ledger.NodeID{{1, 2, 3, 4, 5}}, [][]ledger.NodeID{{1, 2, 3, 4}, {1, 2, 3, 4, 5}}
 	for name, testCase := range map[string]struct {
 		voterSets       [][]ledger.NodeID

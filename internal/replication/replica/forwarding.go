@@ -64,7 +64,7 @@ func (r *Replica) advanceForwarder() {
 	case len(abandoned) == 0:
 	case leaderID == r.nodeID:
 		r.sequencer.CancelSubmissions(r.nodeID, abandoned)
-	case r.supportsClusterVersion2(leaderID):
+	default:
 		r.sendToLeader(forward.EncodeCancellation(abandoned))
 	}
 	// In the forwarder, a request has one copy and ends at its deadline. In a stream's queue, neither holds.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -117,15 +118,10 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 	next, err := request.Plan(r.genesis, current)
 	if err == nil {
 		incompleteIDs := r.consensus.GetIncompleteIDs(caughtUpIDs)
-		if hasCheckEnded && request.IsVerifiedRemovalOfDownMember(r.getMemberBuild(state.originID), caughtUpIDs) {
+		if hasCheckEnded && request.IsRemovalOfDownMember(caughtUpIDs) {
 			incompleteIDs = nil // The majority is still required.
 		}
 		err = request.CheckAvailability(current, next, r.nodeID, caughtUpIDs, incompleteIDs)
-		if err == nil && next != nil && state.originID != r.nodeID && r.getMemberBuild(state.originID) == cluster.FirstBuild {
-			err = membership.CheckUnverifiedRemoval(current, next, slices.DeleteFunc(slices.Clone(caughtUpIDs), func(id ledger.NodeID) bool {
-				return slices.Contains(incompleteIDs, id) || r.getMemberBuild(id) == cluster.FirstBuild
-			}))
-		}
 		if err != nil && !hasCheckEnded {
 			return
 		}
@@ -142,7 +138,7 @@ func (r *Replica) decideChangeRequest(current *ledger.Membership, caughtUpIDs []
 }
 
 func (r *Replica) refuseChange(request *membership.Request, cause error) {
-	refusal := membership.Refusal{CorrelationID: request.CorrelationID, Term: request.Term, Reason: cause.Error()}
+	refusal := membership.Refusal{CorrelationID: request.CorrelationID, Term: request.Term, Reason: cause.Error(), IsUncertain: errors.Is(cause, errUnheardVoter)}
 	r.refusals = append(r.refusals[max(len(r.refusals)+1-maxRememberedRefusals, 0):], refusal)
 	r.sendRefusal(r.coordinator.originID, refusal)
 }

@@ -119,7 +119,7 @@ func (r *Replica) handleRefusal(refusal membership.Refusal) {
 	refused.isConfirmingRefusal = true
 	r.Read(&Read{Deadline: refused.Deadline, OnComplete: func(err error) {
 		if refused.isConfirmingRefusal = false; err == nil && refusal.Term == r.observed.Term {
-			r.completeChanges(newRefusalError(refusal.Reason), func(change *MemberChange) bool { return change == refused })
+			r.completeChanges(newRefusalError(refusal), func(change *MemberChange) bool { return change == refused })
 		}
 	}})
 }

@@ -80,14 +80,10 @@ func (r *Replica) sendThrough(relayID, destinationID ledger.NodeID, message []by
 }
 
 func (r *Replica) getNextHop(relayID, destinationID ledger.NodeID) ledger.NodeID {
-	if relayID != 0 && r.supportsClusterVersion2(relayID) {
+	if relayID != 0 && r.detector.IsConnected(relayID) {
 		return relayID
 	}
 	return destinationID
-}
-
-func (r *Replica) supportsClusterVersion2(peerID ledger.NodeID) bool {
-	return r.options.GetPeerBuild(peerID).MaxClusterVersion >= ledger.ClusterVersion2
 }
 
 // decodeRelay returns the event that delivers a relayed message, or passes it on to its destination.
@@ -102,7 +98,7 @@ func (r *Replica) decodeRelay(peerID ledger.NodeID, message []byte) (stage.Event
 			if cluster.MessageKind(relay.Message[0]) == cluster.RequestsMessage && r.options.IsCongested(relay.DestinationID) {
 				return
 			}
-			if relay.OriginID == peerID && r.supportsClusterVersion2(relay.DestinationID) {
+			if relay.OriginID == peerID {
 				r.options.Network.Send(relay.DestinationID, cluster.DataStream, message)
 			}
 		}), nil

@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
@@ -23,15 +23,15 @@ import (
 //
 // Step 3 needs no request, so a later leader completes an interrupted upgrade.
 
-// uncertainRefusalSuffix ends the reason of a refusal that is not final. A voter that has not answered in this term may
-// have run step 2 as an earlier leader, which no log entry shows. The message of a refusal has no field for that.
-const uncertainRefusalSuffix = "; a voter has not answered since the last election, and completes any finalize step that it had begun when it returns"
+// errUnheardVoter makes a refusal uncertain. A voter that has not answered in this term may
+// have run step 2 as an earlier leader, which no log entry shows.
+var errUnheardVoter = errors.New("a voter has not answered since the last election, and completes any finalize step that it had begun when it returns")
 
-func newRefusalError(reason string) error {
-	if strings.HasSuffix(reason, uncertainRefusalSuffix) {
-		return fmt.Errorf("%w: %s", cluster.ErrUnavailable, reason)
+func newRefusalError(refusal membership.Refusal) error {
+	if refusal.IsUncertain {
+		return fmt.Errorf("%w: %s", cluster.ErrUnavailable, refusal.Reason)
 	}
-	return fmt.Errorf("%w: %s", membership.ErrRefused, reason)
+	return fmt.Errorf("%w: %s", membership.ErrRefused, refusal.Reason)
 }
 
 func (r *Replica) getMemberBuild(id ledger.NodeID) cluster.Build {
@@ -58,7 +58,7 @@ func (r *Replica) decideUpgradeRequest(caughtUpIDs []ledger.NodeID, hasCheckEnde
 	switch {
 	case r.hasUpgradeBegun(request.ClusterVersion):
 	case err != nil && r.consensus.HasUnheardVoter():
-		r.refuseChange(request, fmt.Errorf("%w%s", err, uncertainRefusalSuffix))
+		r.refuseChange(request, fmt.Errorf("%w; %w", err, errUnheardVoter))
 	case err != nil:
 		r.refuseChange(request, err)
 	default:
@@ -83,7 +83,7 @@ func (r *Replica) advanceUpgrade() {
 	}
 }
 
-// mayForwardUpgrade refuses change in the name of a leader that is too old to decode it.
+// mayForwardUpgrade refuses change in the name of a leader that does not support its version.
 func (r *Replica) mayForwardUpgrade(change *MemberChange, leaderID ledger.NodeID) bool {
 	build := r.options.GetPeerBuild(leaderID)
 	err := build.CheckSupport(leaderID, change.ClusterVersion)

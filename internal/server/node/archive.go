@@ -132,7 +132,7 @@ func (s *archiveService) collectStatement(ctx context.Context, index cluster.Log
 	const maxAttemptCount, retryDelay = 5, time.Second
 	for attemptCount := 1; ; attemptCount++ {
 		statement, err := s.node.repairs.hashes.collectStatement(ctx, index, holderID)
-		if err == nil || s.node.GetClusterVersion() < ledger.ClusterVersion2 || attemptCount == maxAttemptCount || !timing.SleepContext(ctx, retryDelay) {
+		if err == nil || attemptCount == maxAttemptCount || !timing.SleepContext(ctx, retryDelay) {
 			return statement, err
 		}
 	}

@@ -111,7 +111,7 @@ func (s *backupService) exchangeCompletions(ctx context.Context) {
 	known, _ := json.Marshal(s.completion.Load())
 	var requests sync.WaitGroup
 	for _, member := range s.node.GetStatus().Members {
-		if member.ID == s.node.config.NodeID || member.MaxClusterVersion < ledger.ClusterVersion2 {
+		if member.ID == s.node.config.NodeID || member.MaxClusterVersion == 0 {
 			continue
 		}
 		requests.Go(func() {

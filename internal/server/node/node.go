@@ -142,19 +142,17 @@ func (n *Node) startTransport(listener net.Listener) {
 	n.members.updateMutex.Lock()
 	defer n.members.updateMutex.Unlock()
 	n.transport = transport.Start(transport.Options{
-		NodeID:         n.config.NodeID,
-		LedgerID:       n.config.Genesis.LedgerID,
-		GenesisHash:    n.config.Genesis.ComputeHash(),
-		MinVersion:     n.directory.identity,
-		GenesisVersion: n.config.Genesis.GetClusterVersion(),
-		Listener:       listener,
-		Identity:       n.security.identity,
-		Prover:         memberProver{n},
-		Peers:          n.members.getPeers(),
-		OnRemoved:      n.handleRemoval,
-		Handler:        peerHandler{n},
-		Routes:         n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.addRelayRoutes(n.repairs)))))),
-		Logger:         n.logger,
+		NodeID:      n.config.NodeID,
+		LedgerID:    n.config.Genesis.LedgerID,
+		GenesisHash: n.config.Genesis.ComputeHash(),
+		MinVersion:  n.directory.identity,
+		Listener:    listener,
+		Identity:    n.security.identity,
+		Peers:       n.members.getPeers(),
+		OnRemoved:   n.handleRemoval,
+		Handler:     peerHandler{n},
+		Routes:      n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.addRelayRoutes(n.repairs)))))),
+		Logger:      n.logger,
 	})
 	n.members.setPeers = n.transport.SetPeers
 }

@@ -34,7 +34,6 @@ func (n *Node) isMemberReady(id ledger.NodeID) bool {
 	return n.fetchMemberReadiness(context.Background(), id, peerReadinessTimeout)
 }
 
-// fetchMemberReadiness is false for release 0.1.0, which lacks the route.
 func (n *Node) fetchMemberReadiness(ctx context.Context, id ledger.NodeID, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -29,6 +29,8 @@ const (
 	maxRejoinReportBytes = 1 << 20
 )
 
+var errReplicaReopening = errors.New("replica is closed")
+
 type rejoinQuery struct {
 	confirmedStartID uint64
 	principalName    string
@@ -36,7 +38,7 @@ type rejoinQuery struct {
 
 type rejoinReport struct {
 	cluster.RejoinNode
-	// RunningCommit replaces Committed on a joined node. An earlier release would compare that with logs that it read before.
+	// RunningCommit replaces Committed on a joined node. The logs of the other nodes may have been read before that commit.
 	RunningCommit cluster.RejoinPosition `json:"running_commit,omitzero"`
 	// PrincipalItems has the newest committed and the newest logged record of the queried principal.
 	PrincipalItems []transaction.Item `json:"principal_items,omitempty"`
@@ -132,7 +134,7 @@ func (b memberBackend) queryRejoinNode(ctx context.Context, id ledger.NodeID, qu
 		node, err = b.fetchPeerRejoin(ctx, id, query)
 	}
 	if err != nil {
-		return rejoinReport{RejoinNode: cluster.RejoinNode{ID: id, State: cluster.RejoinUnreachable, Error: err.Error()}}
+		return rejoinReport{RejoinNode: cluster.RejoinNode{ID: id, State: cluster.RejoinUnreachable, Error: err.Error(), IsReplicaClosed: errors.Is(err, errReplicaReopening)}}
 	}
 	return node
 }
@@ -142,7 +144,7 @@ func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery)
 	if current == nil && b.repairs.isDiverged.Load() {
 		return node, fmt.Errorf("node refuses service: %s", *b.unavailableReason.Load())
 	} else if current == nil {
-		return node, errors.New(cluster.ClosedReplicaErrorPrefix + *b.unavailableReason.Load())
+		return node, fmt.Errorf("%w: %s", errReplicaReopening, *b.unavailableReason.Load())
 	}
 	if node.RejoinNode, err = b.confirmOwnDisk(ctx, current, query.confirmedStartID); node.State == cluster.RejoinJoined {
 		node.RunningCommit, node.Committed = node.Committed, cluster.RejoinPosition{}
@@ -202,9 +204,6 @@ func (i *instance) describeRejoin(ctx context.Context, confirmedStartID uint64) 
 func (b memberBackend) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, query rejoinQuery) (node rejoinReport, err error) {
 	if !b.transport.IsConnected(peerID) {
 		return node, fmt.Errorf("not connected to node %d", b.config.NodeID)
-	}
-	if build := b.transport.GetPeerBuild(peerID); build.MaxClusterVersion == ledger.ClusterVersion1 {
-		return node, fmt.Errorf("release %s accepts no confirmation; restart the node with a newer one", build.Release)
 	}
 	response, err := b.transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(query.confirmedStartID, 10)}, principalHeader: {query.principalName}})
 	if err != nil {

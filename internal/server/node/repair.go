@@ -88,9 +88,9 @@ func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if service := s.hashes.service.Load(); service != nil && request.URL.Path == cosign.Path {
 		service.ServeHTTP(writer, request)
 	} else if request.URL.Path == cosign.Path && s.unconfirmedSourceID.Load() != nil {
-		http.Error(writer, cosign.UnconfirmedCopyMessage, http.StatusNotFound)
+		cosign.RefusalUnconfirmedCopy.WriteResponse(writer)
 	} else if request.URL.Path == cosign.Path && s.isClosedForRepair.Load() {
-		http.Error(writer, cosign.ErrReplicaClosed.Error(), http.StatusServiceUnavailable)
+		cosign.RefusalReplicaClosed.WriteResponse(writer)
 	} else if handler := s.sourceHandler.Load(); handler != nil {
 		(*handler).ServeHTTP(writer, request)
 	} else {
@@ -173,9 +173,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		options.RequiredIndex, leaderID = max(requiredIndex, behind.RequiredIndex), behind.LeaderID
 	}
-	confirmer := s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
-	confirmer.CopyStartedAt = time.Now()
-	options.Peers, options.Confirmer = s.listPeers(leaderID), confirmer
+	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
 
 	s.logger.Info("catching up from peers", "cause", cause)

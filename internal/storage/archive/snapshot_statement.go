@@ -60,7 +60,7 @@ func (s *snapshotter) lacksSignature() bool {
 	s.mutex.Lock()
 	newest := s.newestSnapshot
 	s.mutex.Unlock()
-	if newest.GetVersion() == 0 || s.GetClusterVersion() < ledger.ClusterVersion2 {
+	if newest.GetVersion() == 0 {
 		return false
 	}
 	if check := (statementCheck{newest.Statement, newest.GetVersion(), len(s.GetChain()), s.lastCheck.isValid}); check != s.lastCheck {
@@ -73,7 +73,6 @@ func (s *snapshotter) lacksSignature() bool {
 	return !s.lastCheck.isValid
 }
 
-// signSnapshot returns no statement while too few members run a build that signs.
 func (s *snapshotter) signSnapshot(ctx context.Context, staged *Snapshot) (string, error) {
 	if saved := s.readSavedStatement(staged); saved != "" {
 		return saved, nil
@@ -81,10 +80,6 @@ func (s *snapshotter) signSnapshot(ctx context.Context, staged *Snapshot) (strin
 	statement, err := s.CollectStatement(ctx, staged.Manifest.LogIndex, staged.NodeID)
 	if err == nil {
 		err = s.saveStatement(string(statement))
-	}
-	if err != nil && ctx.Err() == nil && s.GetClusterVersion() < ledger.ClusterVersion2 {
-		s.options.Logger.Info("archiving a snapshot without a signature until the upgrade is finalized", "version", staged.GetVersion(), "cause", err)
-		return "", nil
 	}
 	return string(statement), err
 }

@@ -34,12 +34,12 @@ func (c *testCluster) newVerifier() *ledger.Verifier {
 	return verifier
 }
 
-func TestSnapshotIsUnsignedOnlyBeforeTheUpgrade(t *testing.T) {
+func TestUnsignedSnapshotGetsASignedSuccessor(t *testing.T) {
 	c := newTestCluster(t, 1<<20, 600)
-	node, clusterVersion, errNoMajority := c.nodes[0], ledger.ClusterVersion1, errors.New("no majority")
+	node, errNoMajority := c.nodes[0], errors.New("no majority")
 	node.options.SnapshotInterval = time.Hour
-	node.GetClusterVersion = func() ledger.ClusterVersion { return clusterVersion }
-	node.CollectStatement = func(context.Context, cluster.LogIndex, ledger.NodeID) ([]byte, error) { return nil, errNoMajority }
+	// Release 0.1.0 archived snapshots without a statement.
+	node.CollectStatement = func(context.Context, cluster.LogIndex, ledger.NodeID) ([]byte, error) { return nil, nil }
 	readNewest := func() Snapshot {
 		stored, err := node.archive.ReadNewestSnapshot(t.Context())
 		require.NoError(t, err)
@@ -52,8 +52,8 @@ func TestSnapshotIsUnsignedOnlyBeforeTheUpgrade(t *testing.T) {
 	_, err := unsigned.OpenStatement(c.newVerifier())
 	require.ErrorContains(t, err, "no signature")
 
-	// After the upgrade the next snapshot is due at once, and is never stored without a statement.
-	clusterVersion = ledger.ClusterVersion2
+	// The next snapshot is due at once, and is never stored without a statement.
+	node.CollectStatement = func(context.Context, cluster.LogIndex, ledger.NodeID) ([]byte, error) { return nil, errNoMajority }
 	c.commitSnapshots(1)
 	require.ErrorIs(t, node.archiveSnapshot(), errNoMajority)
 	require.Equal(t, unsigned, readNewest())

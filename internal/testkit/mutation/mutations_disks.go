@@ -83,8 +83,6 @@ func init() {
 			replaceText("storage/chunkstore/replay.go", "storedID == id {", "storedID == id && false {")),
 		newMutation("recover-ignores-logged-record", processes, "TestRecordThatIsAlteredOnAStoppedNodeIsTakenFromItsLog", "name another survivor",
 			replaceText("admin/backup/recover.go", "prefersLogs = index == len(r.candidates)", "prefersLogs = false")),
-		newMutation("altered-frames-condemn-receiver", "./internal/replication/catchup", "TestAlteredFramesOfOnePeerAreCopiedAgainFromAnother", "replica differs",
-			replaceText("replication/catchup/altered_frames.go", "first == 0 || version < first", "true")),
 		newMutation("retired-table-condemns-store", "./internal/storage/store", "TestDamageInARetiredTableOnlyRestartsThePass", "store is damaged",
 			replaceText("storage/store/verify_digest.go", "s.isRetiredTableDamage(err) {", "false {")),
 		newMutation("read-outlasts-timeout", processes, "TestRequestsEndAtTheirTimeoutWhileAChunkStalls", "Client.Timeout",

@@ -32,7 +32,7 @@ func init() {
 		replaceText("server/node/instance.go", "current.isLostAndRemovable,", "current.peerSilences.IsLost,"),
 		replaceText("server/node/lost_member_check.go", "m.getHolder(m.current, lostID), true", "m.getHolder(m.current, lostID), false"))
 	register("removal-waits-for-copying-voters", "./internal/testkit/simulation", "TestDownVoterIsRemovedWhileOtherVotersCopyOldChunks", "the removal waits for the copies",
-		replaceText("replication/replica/member_changes.go", "hasCheckEnded && request.IsVerified", "false && request.IsVerified"))
+		replaceText("replication/replica/member_changes.go", "hasCheckEnded && request.IsRemoval", "false && request.IsRemoval"))
 	register("obsolete-archive-read-continues", "./internal/server/node", "TestArchiveReadEndsWhenTheLostMemberIsRemovedOrReachable/removed", "result of the archive read",
 		replaceText("server/node/lost_member_check.go", "!isMember(id) || ", ""))
 	register("lose-a-member-without-a-majority", "./internal/server/node", "TestProbeFindsAnyPathToAMember/minority", "reachability of node 3",

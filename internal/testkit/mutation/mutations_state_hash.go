@@ -25,8 +25,6 @@ func init() {
 		cosign, "TestSilentVoterIsNotAwaitedForEachFile", "deadline exceeded")
 	register("silent-voter-never-counts-again", replaceText("replication/cosign/silent_voters.go", "delete(s.probes, key)", "s.probes[key] = nil"),
 		cosign, "TestSilentVoterCountsOnceItAnswers", "a witness is missing")
-	register("unmonitored-voter-stays-pending", replaceText("replication/cosign/confirm.go", "counted.expireUnmonitoredVotes()", ""),
-		cosign, "TestPendingVoterThatReportsNoStallIsAwaitedForALimitedTime", "a witness is missing")
 	register("voter-out-of-service-is-awaited", replaceText("replication/cosign/confirm.go", "!isOutOfService(id)", "!isOutOfService(id*0)"),
 		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "voter 5 out of service")
 	register("minority-outvotes", replaceText("replication/cosign/collect.go", " && counted.hasMajority(other)", ""),

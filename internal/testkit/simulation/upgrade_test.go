@@ -129,7 +129,8 @@ func TestLaterFinalizationIsNotRefusedWhileAFormerLeaderIsDown(t *testing.T) {
 	leader.SubmitChange(finalization)
 	c.RunUntil("the leader has raised its minimum", func() bool { return leader.minVersion != 0 })
 	leader.KillProcess()
-	err := c.WaitUntilReady(followers...).ChangeMembers(finalization)
+	// The refusal passes from the new leader to a follower.
+	err := c.GetOtherNodes(leader, c.WaitUntilReady(followers...))[0].ChangeMembers(finalization)
 	require.NotErrorIs(t, err, membership.ErrRefused)
 	require.ErrorIs(t, err, cluster.ErrUnavailable)
 	require.ErrorContains(t, err, "is down")

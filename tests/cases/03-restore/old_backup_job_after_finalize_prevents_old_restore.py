@@ -1,10 +1,10 @@
-"""A backup job of 0.1.0 that runs after the finalize step makes its location unrestorable by release 0.1.0.
+"""A backup job of 0.2.0 that runs after the finalize step makes its location unrestorable by release 0.2.0.
 
-Input: a cluster of 0.1.0 is backed up, upgraded and finalized. The scheduled job, still of 0.1.0, runs once more to the same location.
-Release 0.1.0 then restores that location, with and without --to at the version of the first backup.
+Input: a cluster of 0.2.0 is backed up, upgraded and finalized. The scheduled job, still of 0.2.0, runs once more to the same location.
+Release 0.2.0 then restores that location, with and without --to at the version of the first backup.
 Expected: one of the restores succeeds. It is also correct if the second backup fails and leaves the location restorable.
-Actual: both fail with "corrupt ledger data".
-CASE_CONTROL=1 omits the second backup. The case needs LEDGERKV_TEST_OLD_BINARY.
+Actual: with release 0.1.0, both failed with "corrupt ledger data".
+CASE_CONTROL=1 omits the second backup. The case needs LEDGERKV_TEST_PREVIOUS_BINARY.
 """
 import os
 import re
@@ -20,8 +20,8 @@ def select_binary(path):
 
 
 def check_behavior():
-    old_binary = os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "the path of release 0.1.0 in LEDGERKV_TEST_OLD_BINARY", old_binary)
+    old_binary = os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", old_binary)
     select_binary(old_binary)
     cluster = harness.start_cluster(3)
     cluster.import_rows("before", 20)
@@ -47,4 +47,4 @@ def check_behavior():
     return is_restored, f"with --to {version}: {harness.format_result(results[0])}; without: {harness.format_result(results[1])}"
 
 
-harness.run_case(check_behavior, "release 0.1.0 restores the backup from before the upgrade")
+harness.run_case(check_behavior, "release 0.2.0 restores the backup from before the upgrade")

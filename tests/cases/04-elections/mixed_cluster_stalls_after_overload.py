@@ -1,9 +1,9 @@
-"""After an overload of a current leader's links, writes through followers of 0.1.0 keep failing.
+"""After an overload of a current leader's links, writes through followers of the previous release keep failing.
 
-Input: three nodes, of which nodes 2 and 3 run 0.1.0. Each peer connection of the leader, node 1, carries 40 kB/s. For 20 s, 45 clients write values of 20 kB with a timeout of 3 s. Then they stop.
+Input: three nodes, of which nodes 2 and 3 run 0.2.0. Each peer connection of the leader, node 1, carries 40 kB/s. For 20 s, 45 clients write values of 20 kB with a timeout of 3 s. Then they stop.
 Expected: a small write soon succeeds on each node, as in former_leader_forwards_behind_old_entries.
-Actual: the writes through some nodes still fail 25 s after the overload.
-With CASE_CONTROL=1 there is one client, which leaves no queue. The case needs LEDGERKV_TEST_OLD_BINARY."""
+Actual: with followers of 0.1.0, the writes through some nodes still failed 25 s after the overload.
+With CASE_CONTROL=1 there is one client, which leaves no queue. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import contextlib
 import os
 import socket
@@ -49,8 +49,8 @@ def start_peer_proxy(cluster, node_id, peer_id):
 
 
 def check_behavior():
-    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "the path of release 0.1.0 in LEDGERKV_TEST_OLD_BINARY", old_binary)
+    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", old_binary)
     sys.argv[1] = old_binary
     cluster = harness.Cluster(3, "--insecure")
     for node_id in reversed(cluster.node_ids):

@@ -1,10 +1,10 @@
 """A wiped node whose members.json is outdated accepts no membership proof, and never rejoins.
 
-Input: three nodes of 0.1.0 trust two CAs, and are upgraded and finalized. Nodes of the second CA replace nodes 2, 3 and 4.
+Input: three nodes of 0.2.0 trust two CAs, and are upgraded and finalized. Nodes of the second CA replace nodes 2, 3 and 4.
 Node 1 then starts on an empty disk with the members.json that it had after the first replacement.
-Expected: node 1 accepts the proof of node 5 or 6 and rejoins.
-Actual: it refuses both with "cluster version 1 requires a CA that the receiver has seen at a member's address".
-CASE_CONTROL=1 uses the last members.json. The case needs LEDGERKV_TEST_OLD_BINARY."""
+Expected: node 1 accepts node 5 or 6 and rejoins.
+Actual: in a ledger that began at cluster version 1, it refused both with "cluster version 1 requires a CA that the receiver has seen at a member's address".
+CASE_CONTROL=1 uses the last members.json. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import os
 import shutil
 import sys
@@ -14,8 +14,8 @@ import harness
 
 
 def check_behavior():
-    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "the path of release 0.1.0 in LEDGERKV_TEST_OLD_BINARY", old_binary)
+    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", old_binary)
     sys.argv[1] = old_binary
     cluster, second_ca = harness.Cluster(3), harness.Certificate("second CA")
     for path in cluster.config_directory.glob("*/ca.crt"):

@@ -1,6 +1,6 @@
 """A node takes the root of its own certificate chain for an unused CA if ca.crt lists the root first, and "upgrade finalize" is refused.
 
-Input: a one-node cluster of release 0.1.0 (LEDGERKV_TEST_OLD_BINARY) with the operator's own three-level PKI. ca.crt holds the root, the policy CA and
+Input: a one-node cluster of release 0.2.0 (LEDGERKV_TEST_PREVIOUS_BINARY) with the operator's own three-level PKI. ca.crt holds the root, the policy CA and
   the issuing CA, in this order. The node is upgraded, and the operator runs "upgrade finalize".
 Expected: it succeeds, as with commit 1ef112a and with the reverse order of the same certificates.
 Actual: it is refused, because "no member has" a certificate from the root.
@@ -29,8 +29,8 @@ def check_behavior():
     authorities = [harness.Certificate("root")]
     for name in "policy", "issuing":
         authorities.append(create_intermediate_authority(name, authorities[-1]))
-    old_binary = os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "LEDGERKV_TEST_OLD_BINARY", "no value")
+    old_binary = os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "LEDGERKV_TEST_PREVIOUS_BINARY", "no value")
     with unittest.mock.patch.object(sys, "argv", [sys.argv[0], old_binary]):
         cluster = harness.Cluster(1, *authorities[-1].get_ca_flags())
         ordered = authorities[::-1] if os.environ.get("CASE_CONTROL") else authorities

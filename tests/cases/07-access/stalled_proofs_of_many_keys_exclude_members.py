@@ -1,9 +1,10 @@
 """Stalled membership proofs with many keys occupy all 16 slots, so a wiped node refuses the proofs of the real members.
 
-Input: as in stalled_proofs_exclude_members, but each of the 32 connections has its own key, with a certificate of the second CA for removed node 3.
+Input: three nodes of 0.2.0 trust two CAs, and are upgraded and finalized. Nodes of the second CA replace nodes 3 and 2. Node 1 starts on an empty disk.
+32 connections, each with its own key and a certificate of the second CA for removed node 3, send the header of a proof and no body.
 Expected: node 1 rejoins, because those keys belong to no member (docs/security.md).
-Actual: it refuses the members' proofs with "is already reading 16 proofs", until one of them wins a slot that has just timed out.
-CASE_CONTROL=1 uses 8 keys. The case needs LEDGERKV_TEST_OLD_BINARY."""
+Actual: in a ledger that began at cluster version 1, it refused the members' proofs with "is already reading 16 proofs". Nodes no longer need proofs.
+CASE_CONTROL=1 uses 8 keys. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import os
 import shutil
 import signal
@@ -39,8 +40,8 @@ def stall_proofs(cluster, context, connection_times):
 
 
 def check_behavior():
-    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "the path of release 0.1.0 in LEDGERKV_TEST_OLD_BINARY", old_binary)
+    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", old_binary)
     sys.argv[1] = old_binary
     cluster, second_ca = harness.Cluster(3), harness.Certificate("second CA")
     for path in cluster.config_directory.glob("*/ca.crt"):

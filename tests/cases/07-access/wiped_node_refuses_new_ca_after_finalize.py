@@ -1,10 +1,10 @@
 """In a finalized cluster, a node with an empty disk applies the CA check of cluster version 1, and never rejoins.
 
-Input: three nodes of 0.1.0 trust two CAs, and are upgraded and finalized. Nodes 4 and 5, of the second CA, replace nodes 2 and 3.
+Input: three nodes of 0.2.0 trust two CAs, and are upgraded and finalized. Nodes 4 and 5, of the second CA, replace nodes 2 and 3.
 Node 1 then loses its machine, and starts on an empty disk from the files that init wrote, so without members.json.
 Expected: node 1 learns the members from nodes 4 and 5 and rejoins, as in commit 7ca4e594.
-Actual: it refuses both with "cluster version 1 requires a CA that the receiver has seen at a member's address".
-CASE_CONTROL=1 issues nodes 4 and 5 from the first CA. The case needs LEDGERKV_TEST_OLD_BINARY."""
+Actual: in a ledger that began at cluster version 1, it refused both with "cluster version 1 requires a CA that the receiver has seen at a member's address".
+CASE_CONTROL=1 issues nodes 4 and 5 from the first CA. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import os
 import shutil
 import sys
@@ -14,8 +14,8 @@ import harness
 
 
 def check_behavior():
-    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "the path of release 0.1.0 in LEDGERKV_TEST_OLD_BINARY", old_binary)
+    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", old_binary)
     sys.argv[1] = old_binary
     cluster, second_ca = harness.Cluster(3), harness.Certificate("second CA")
     for path in cluster.config_directory.glob("*/ca.crt"):
