@@ -1,0 +1,163 @@
+package diskemulator
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// replayLagStep separates the replays of two disks, so that they do not stall together.
+	// It is no multiple of the workload's periods, and bounds the stalls that are replayed whole.
+	replayLagStep = 2130 * time.Millisecond
+	// archiveBytes takes memory only where it is written.
+	archiveBytes = 256 << 30
+
+	overheadSampleCount = 200
+)
+
+// disk is real if it has no server.
+type disk struct {
+	server, probe    *taskProcess
+	device           *os.File
+	restoreReadahead func() error
+}
+
+func (d *disk) closeDisk() (err error) {
+	if d.restoreReadahead != nil {
+		err = d.restoreReadahead()
+	}
+	if d.device != nil {
+		err = errors.Join(err, d.device.Close())
+	}
+	return errors.Join(err, d.server.stopTask())
+}
+
+// Disks is one real disk, and emulated ones that replay its delays.
+type Disks struct {
+	Layout
+	// disks ends with that of the archive.
+	disks []*disk
+}
+
+// Start needs root, FUSE and loop devices. The caller must call Close.
+func Start(options Options) (*Disks, error) {
+	disks := &Disks{}
+	if err := disks.startDisks(options); err != nil {
+		return nil, errors.Join(fmt.Errorf("emulate a disk per node: %w", err), disks.Close())
+	}
+	return disks, nil
+}
+
+func (d *Disks) startDisks(options Options) error {
+	if err := CheckSupport(options.Directory); err != nil {
+		return err
+	}
+	original, err := inspectRealDisk(options.Directory)
+	if err != nil {
+		return err
+	}
+	if options.FileSystem != FileSystemOfRealDisk {
+		original.fileSystem = options.FileSystem
+	}
+	d.FileSystem = original.fileSystem
+	if d.Capacity, err = measureCapacity(options.Directory); err != nil {
+		return fmt.Errorf("measure the real disk: %w", err)
+	}
+	var servers []*taskProcess
+	for index := range options.DiskCount {
+		next, directory := &disk{}, filepath.Join(options.Directory, fmt.Sprint("disk-", index+1))
+		d.disks, d.Directories = append(d.disks, next), append(d.Directories, directory)
+		if index == options.RealIndex {
+			err = os.Mkdir(directory, 0o750)
+		} else {
+			work := task{Directory: directory, SizeBytes: options.SizeBytes, Capacity: d.Capacity, ReplayLag: time.Duration(len(servers)+1) * replayLagStep}
+			err = next.mountEmulatedDisk(options.Command, work, original)
+			servers = append(servers, next.server)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	archive := &disk{}
+	d.disks, d.ArchiveDirectory = append(d.disks, archive), filepath.Join(options.Directory, "archive-disk")
+	if err := archive.mountEmulatedDisk(options.Command, task{Directory: d.ArchiveDirectory, SizeBytes: archiveBytes}, original); err != nil {
+		return err
+	}
+	if err := d.measureOverheads(options.Command); err != nil {
+		return fmt.Errorf("measure the emulation's overhead: %w", err)
+	}
+	return d.startProbes(options, servers)
+}
+
+// measureOverheads probes the archive's disk.
+func (d *Disks) measureOverheads(command []string) error {
+	var latencies [OperationCount][]time.Duration
+	isComplete := make(chan struct{})
+	reportCompletion := sync.OnceFunc(func() { close(isComplete) })
+	probe, err := startTask(command, task{Directory: d.ArchiveDirectory}, func(sample Sample) {
+		latencies[sample.Operation] = append(latencies[sample.Operation], sample.End-sample.Start)
+		if min(len(latencies[OperationRead]), len(latencies[OperationWrite])) >= overheadSampleCount {
+			reportCompletion()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-isComplete:
+	case <-probe.outputEnded:
+		return errors.Join(errors.New("the probe has ended"), probe.stopTask())
+	}
+	err = probe.stopTask()
+	getMedian := func(operation Operation) time.Duration {
+		slices.Sort(latencies[operation])
+		return latencies[operation][len(latencies[operation])/2]
+	}
+	d.ReadOverhead, d.WriteOverhead = getMedian(OperationRead), getMedian(OperationWrite)
+	return err
+}
+
+// startProbes relays the samples of the real disk to servers.
+func (d *Disks) startProbes(options Options, servers []*taskProcess) (err error) {
+	overheads := [OperationCount]time.Duration{OperationRead: d.ReadOverhead, OperationWrite: d.WriteOverhead}
+	for index, directory := range d.Directories {
+		d.disks[index].probe, err = startTask(options.Command, task{Directory: directory}, func(sample Sample) {
+			if options.OnSample(index, sample); index != options.RealIndex {
+				return
+			}
+			sample.End = max(sample.Start, sample.End-overheads[sample.Operation])
+			for _, server := range servers {
+				_ = binary.Write(server.input, byteOrder, sample) // Close reports a server that has failed.
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetCPUTime returns that of the servers and the probes. It omits the kernel's threads for loop devices.
+func (d *Disks) GetCPUTime() (total time.Duration) {
+	for _, next := range d.disks {
+		total += next.server.getCPUTime() + next.probe.getCPUTime()
+	}
+	return total
+}
+
+// Close discards the content of the emulated disks. No other process may still use them.
+func (d *Disks) Close() (err error) {
+	for _, next := range d.disks {
+		err = errors.Join(err, next.probe.stopTask())
+	}
+	for _, next := range d.disks {
+		err = errors.Join(err, next.closeDisk())
+	}
+	return err
+}
