@@ -82,7 +82,8 @@ than 20 cores gets a lower rate and fewer keys. The first line says which.
 --history-rate 200, --watchers 100, and an archive with --local-retention 512MiB.
 Each terminal has its own principal, and each handoff deletes the oldest event.
 It limits the nodes' page cache with cgroups. If that fails, or if the generator
-lags, the run is INVALID.
+lags, the run is INVALID. --profile full-size is the same with the cache misses
+of 1.2 billion keys, and --real-disk leader emulates a disk for each other node.
 
 With --sites, the nodes and terminals are in several sites, and all traffic
 between two sites shares one link with the conditions of --link. If the proxies
@@ -98,6 +99,7 @@ If scheduled requests were never sent, because the cluster could not keep up,
 bench marks its figures INVALID and also exits with status 1.`,
 		Example: `  ledgerkv bench --local
   ledgerkv bench --local --profile production
+  ledgerkv bench --local --profile full-size --real-disk leader
   ledgerkv bench --local --fault leader-kill --report report.html
   ledgerkv bench --local --neighbour wide-transactions --neighbour maximal-transactions
   ledgerkv bench --local --sites 2+2+1 --link rtt=10ms,mbit=250 --outage a
@@ -107,6 +109,7 @@ bench marks its figures INVALID and also exits with status 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.runBench(command) },
 	}
+	command.AddCommand(newEmulatorCommand())
 	command.Flags().SortFlags = false
 	flags.addLoadFlags(command.Flags())
 	flags.connection = addConnectionFlags(command)
@@ -297,7 +300,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 }
 
 func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Command) (*bench.Result, error)) error {
-	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || len(f.local.Neighbours.Specifications) > 0) {
+	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && f.local.Production == nil && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || len(f.local.Neighbours.Specifications) > 0) {
 		defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 	}
 	host.LimitProcessors(f.getProcessorCount())

@@ -45,6 +45,8 @@ type LocalOptions struct {
 	isSoak bool
 	// cgroupErr is why the nodes of the production profile have no memory cgroups.
 	cgroupErr error
+	// disks is set by runProduction.
+	disks *productionDisks
 }
 
 // Validate reports every option that is out of range, under its flag name.
@@ -216,6 +218,9 @@ func (o LocalOptions) describeCluster() string {
 	}
 	if o.Cluster.WALRetention != "" {
 		description += ", WAL retention " + o.Cluster.WALRetention
+	}
+	if o.Production != nil && o.Production.RealDisk != RealDiskShared {
+		description += ", an EMULATED disk per node"
 	}
 	if o.NodeCoreCount > 0 {
 		description += fmt.Sprintf(", %d cores each", o.NodeCoreCount)

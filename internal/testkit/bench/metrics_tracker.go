@@ -8,7 +8,10 @@ import (
 	"hubbard.example/ledgerkv/client"
 )
 
-const processStartMetric = "process_start_time_seconds"
+const (
+	processStartMetric = "process_start_time_seconds"
+	leaderMetric       = "ledgerkv_leader"
+)
 
 // metricsTracker sums the increases of the nodes' counters since its first sample, across restarts.
 // What a process counts after its last sample is lost, so a sample precedes each fault.
@@ -19,10 +22,24 @@ type metricsTracker struct {
 	// latest holds each node's last answer.
 	latest    []metricValues
 	increases metricValues
+	// nodeIncreases divides increases by node. leaderIncreases has the part from intervals that a node ended as the leader.
+	nodeIncreases   []metricValues
+	leaderIncreases metricValues
 }
 
 func newMetricsTracker(cluster client.Options) *metricsTracker {
-	return &metricsTracker{cluster: cluster, latest: make([]metricValues, len(cluster.Endpoints)), increases: metricValues{}}
+	tracker := &metricsTracker{cluster: cluster, latest: make([]metricValues, len(cluster.Endpoints)), increases: metricValues{}, leaderIncreases: metricValues{}}
+	for range cluster.Endpoints {
+		tracker.nodeIncreases = append(tracker.nodeIncreases, metricValues{})
+	}
+	return tracker
+}
+
+// getLatest returns the last answer of a node, or nil. The caller must not change it.
+func (t *metricsTracker) getLatest(nodeIndex int) metricValues {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.latest[nodeIndex]
 }
 
 // sampleNodes returns the highest value of each metric among the nodes' last answers.
@@ -54,6 +71,8 @@ func (t *metricsTracker) addSamples(samples []metricValues) (highest metricValue
 					value -= previous[name]
 				}
 				t.increases[name] += value
+				t.nodeIncreases[index][name] += value
+				t.leaderIncreases[name] += value * values[leaderMetric]
 			}
 		}
 		if len(values) > 0 {

@@ -32,14 +32,19 @@ type production struct {
 	genesis *ledger.Genesis
 	load    *generator
 
-	limiter         *cacheLimiter
+	// limiters is in the order of the nodes.
+	limiters        []*cacheLimiter
 	metrics         *metricsTracker
 	observers       *observers
 	documentWriters []*terminal
+	// ballast is the result of reserveGarbageHeap, until the end of the window.
+	ballast []byte
 	// scanChecks belongs to the scan until the end of the window.
 	scanChecks []stateCheck
 	// gauges holds the highest values among the nodes, for each metricsInterval of the window.
 	gauges []metricValues
+	// counters is parallel to gauges.
+	counters []kernelCounters
 
 	// mutex guards the notes and the invalid reasons of result.
 	mutex  sync.Mutex
@@ -53,14 +58,18 @@ func runProduction(ctx context.Context, options Options, local LocalOptions) (re
 			return nil, fmt.Errorf("--cpu-profile: %w", err)
 		}
 	}
+	keys := newKeyspace(options)
+	if local.disks, err = setUpDisks(&local, keys.estimateInitialBytes()); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, local.disks.closeDisks()) }()
 	archive := &local.Cluster.Archive
 	archive.LocalRetention = cmp.Or(archive.LocalRetention, productionRetention)
-	if archive.Location == "" {
-		if archive.Location, err = filepath.Abs(filepath.Join(local.Cluster.Directory, "archive")); err != nil {
-			return nil, err
+	archive.Location = cmp.Or(archive.Location, filepath.Join(local.disks.archiveParent, "archive"))
+	if limitBytes := local.Production.getCacheLimit(keys.estimateInitialBytes(), keys.initialCount); limitBytes > 0 {
+		if local.Production.CacheBytesPerKey > 0 {
+			local.Cluster.MemoryBudget = cmp.Or(local.Cluster.MemoryBudget, fmt.Sprint(chooseMemoryBudget(limitBytes), "B"))
 		}
-	}
-	if local.Production.CacheFraction > 0 {
 		var groups *localcluster.MemoryGroups
 		if groups, local.cgroupErr = localcluster.CreateMemoryGroups(local.Cluster.NodeCount); local.cgroupErr == nil {
 			local.Cluster.MemoryGroups = groups.Nodes
@@ -77,7 +86,6 @@ func runProductionOnCluster(ctx context.Context, options Options, target Target,
 	}
 	p := &production{
 		ProductionOptions: *local.Production, local: local, cluster: cluster, genesis: settings.Genesis, load: newGenerator(options, target.Driver),
-		limiter:   &cacheLimiter{fraction: local.Production.CacheFraction, err: local.cgroupErr, result: CacheResult{StoreCacheBytes: settings.GetCacheBytes()}},
 		metrics:   newMetricsTracker(cluster.GetClientOptions()),
 		observers: &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate},
 		result:    ProductionResult{Options: *local.Production, MemoryBudgetBytes: settings.MemoryBudgetBytes},
@@ -85,25 +93,34 @@ func runProductionOnCluster(ctx context.Context, options Options, target Target,
 	defer p.load.closeConnections()
 	p.observers.chooseHistoryKey = newKeyChooser(p.load.history.keys.containers, options.Distribution)
 
+	for range cluster.Nodes {
+		p.limiters = append(p.limiters, &cacheLimiter{err: local.cgroupErr, result: CacheResult{StoreCacheBytes: settings.GetCacheBytes()}})
+	}
 	p.sampleNodes(ctx, newMetricsTracker(cluster.GetClientOptions()))
-	p.limiter.setStateSize(p.load.history.keys.estimateInitialBytes())
-	if _, err := p.limiter.getResult(); err != nil {
+	p.setStateSize(p.load.history.keys.estimateInitialBytes())
+	if _, err := p.limiters[0].getResult(); err != nil {
 		printProgress(local.Progress, "the run will be invalid, because the caches cannot be limited: %v", err)
 	}
 	var limiters sync.WaitGroup
 	defer limiters.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, group := range local.Cluster.MemoryGroups {
-		limiters.Go(func() { p.limiter.limitGroup(ctx, group) })
+	for index, group := range local.Cluster.MemoryGroups {
+		limiters.Go(func() { p.limiters[index].limitGroup(ctx, group) })
+		limiters.Go(func() { p.limiters[index].followOffHeapMemory(ctx, cluster.Nodes[index]) })
 	}
 
 	if err := p.prepareCluster(ctx); err != nil {
 		return nil, err
 	}
 	target.production, target.observers, target.Fault = p, p.observers, p.sampleBeforeFault(target.Fault)
+	restorePriority, err := localcluster.RaisePriority(local.disks.listProcessIDs())
+	if err != nil {
+		p.addNote("a higher priority for the generator: %v", err)
+	}
 	result, err := measureLoad(ctx, p.load, target)
-	if err == nil {
+	p.ballast = nil
+	if restorePriority(); err == nil {
 		err = local.checkUpgradeComplete(result.Faults)
 	}
 	if err != nil {
@@ -122,8 +139,17 @@ func runProductionOnCluster(ctx context.Context, options Options, target Target,
 // sampleNodes also keeps the cache limit current.
 func (p *production) sampleNodes(ctx context.Context, tracker *metricsTracker) metricValues {
 	gauges := tracker.sampleNodes(ctx)
-	p.limiter.followStoreCache(gauges)
+	for index, limiter := range p.limiters {
+		limiter.followStoreCache(tracker.getLatest(index))
+	}
 	return gauges
+}
+
+func (p *production) setStateSize(stateBytes int64) {
+	p.result.StateBytes = stateBytes
+	for _, limiter := range p.limiters {
+		limiter.setLimit(p.getCacheLimit(stateBytes, p.load.history.keys.initialCount))
+	}
 }
 
 func (p *production) sampleBeforeFault(chooseFault Fault) Fault {
@@ -160,18 +186,25 @@ func (p *production) runPhase(ctx context.Context, measured *phase) error {
 
 func (p *production) sampleWindow(ctx context.Context, measured *phase) (err error) {
 	sleepUntil(ctx, measured.startTime.Add(p.load.options.Warmup))
-	p.limiter.resetSamples()
-	first := p.cluster.GetDiskTraffic()
+	for _, limiter := range p.limiters {
+		limiter.resetSamples()
+	}
+	p.local.disks.isRecording.Store(true)
 	for due := p.load.options.Warmup; sleepUntil(ctx, measured.startTime.Add(due)); due = min(due+metricsInterval, measured.endTime) {
+		p.counters = append(p.counters, p.readCounters())
 		p.gauges = append(p.gauges, p.sampleNodes(ctx, p.metrics))
 		if due == measured.endTime {
 			break
 		}
 	}
-	p.result.diskTraffic = p.cluster.GetDiskTraffic().Subtract(first)
-	if p.result.Cache, err = p.limiter.getResult(); err != nil {
-		p.markInvalid("the caches were not limited: %v", err)
+	p.local.disks.isRecording.Store(false)
+	for index, limiter := range p.limiters {
+		cache, err := limiter.getResult()
+		if err != nil {
+			p.markInvalid("the caches of node %d were not limited: %v", index+1, err)
+		}
+		p.result.Nodes = append(p.result.Nodes, NodeResult{ID: p.cluster.Nodes[index].ID, Cache: cache})
 	}
-	p.result.DiskBytes, err = localcluster.MeasureDiskBytes(p.local.Cluster.Directory)
+	p.result.DiskBytes, err = localcluster.MeasureDiskBytes(p.local.disks.runDirectory)
 	return err
 }

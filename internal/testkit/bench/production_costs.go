@@ -10,7 +10,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // Costs attributes the work of the measured window. Bytes are per committed handoff and replica.
@@ -18,7 +17,8 @@ type Costs struct {
 	// Written and Read are the nodes' own counts. Read includes what the page cache served.
 	Written []SourceBytes `json:"written"`
 	Read    []SourceBytes `json:"read"`
-	// Kernel counts the nodes' processes, and their device, which other processes may share.
+	// Kernel counts the nodes' processes, and their devices, which other processes may share. The former charge a whole
+	// page cache folio for each small write, which can be several times what reaches a device.
 	Kernel []SourceBytes `json:"kernel"`
 	// Tasks counts what the scrub and the archiver processed. Their reads of the ledger and of tables may also be part of Read.
 	Tasks []SourceBytes `json:"tasks"`
@@ -27,11 +27,21 @@ type Costs struct {
 	Stages  []StageTime  `json:"stages"`
 }
 
-// LookupCosts describes the stores' random reads. The counts are per handoff, for all nodes together.
+// LookupCosts describes the stores' random reads. The counts are per handoff of the cluster.
 type LookupCosts struct {
 	BlockCount       float64 `json:"blocks"`
 	DiskReadCount    float64 `json:"disk_reads"`
 	PageCacheHitRate float64 `json:"page_cache_hit_rate"`
+}
+
+// computeLookupCosts returns nil if the nodes do not count their lookups.
+func computeLookupCosts(increases metricValues, handoffCount float64) *LookupCosts {
+	missCount, found := increases["ledgerkv_page_cache_misses_total"]
+	if !found {
+		return nil
+	}
+	seekCount := increases["ledgerkv_store_seeks_total"]
+	return &LookupCosts{BlockCount: seekCount / handoffCount, DiskReadCount: missCount / handoffCount, PageCacheHitRate: max(seekCount-missCount, 0) / max(seekCount, 1)}
 }
 
 // StageTime is the time in one stage of a commit, per message, batch or sync.
@@ -105,7 +115,7 @@ var (
 )
 
 // computeCosts also names what the nodes do not export.
-func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, handoffCount float64, nodeCount int) (costs Costs, missing []string) {
+func computeCosts(increases metricValues, handoffCount float64, nodeCount int) (costs Costs, missing []string) {
 	unitCount := handoffCount * float64(nodeCount)
 	listSources := func(metrics []sourceMetric, kind string) (sources []SourceBytes) {
 		for _, metric := range metrics {
@@ -118,20 +128,11 @@ func computeCosts(increases metricValues, traffic localcluster.DiskTraffic, hand
 		return sources
 	}
 	costs.Written, costs.Read = listSources(writeSources, "writes"), listSources(readSources, "reads")
-	costs.Kernel = []SourceBytes{
-		{"nodes dirtied", float64(traffic.NodeWriteBytes) / unitCount}, {"nodes read", float64(traffic.NodeReadBytes) / unitCount},
-		{"device wrote", float64(traffic.DeviceWriteBytes) / unitCount}, {"device read", float64(traffic.DeviceReadBytes) / unitCount},
-	}
 	costs.Tasks = []SourceBytes{{"scrub", increases["ledgerkv_scrub_bytes_total"] / unitCount}}
 	for _, kind := range []archive.Transfer{archive.TransferChunk, archive.TransferAttestation, archive.TransferIncrement, archive.TransferSnapshot, archive.TransferPrune, archive.TransferScrub} {
 		costs.Tasks = append(costs.Tasks, SourceBytes{"archive " + string(kind), increases["ledgerkv_archive_processed_bytes_total{kind="+string(kind)+"}"] / unitCount})
 	}
-	if missCount, found := increases["ledgerkv_page_cache_misses_total"]; found {
-		seekCount := increases["ledgerkv_store_seeks_total"]
-		costs.Lookups = &LookupCosts{
-			BlockCount: seekCount / handoffCount, DiskReadCount: missCount / handoffCount, PageCacheHitRate: max(seekCount-missCount, 0) / max(seekCount, 1),
-		}
-	} else {
+	if costs.Lookups = computeLookupCosts(increases, handoffCount); costs.Lookups == nil {
 		missing = append(missing, "cache hits")
 	}
 	for step := range stage.StepCount {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 const (
@@ -35,15 +33,22 @@ type ProductionResult struct {
 	Documents *Statistics `json:"documents,omitempty"`
 	Scan      *ScanResult `json:"scan,omitempty"`
 
-	LiveKeyCount      int         `json:"live_keys"`
-	MemoryBudgetBytes int64       `json:"memory_budget_bytes"`
-	Cache             CacheResult `json:"cache"`
+	LiveKeyCount      int   `json:"live_keys"`
+	MemoryBudgetBytes int64 `json:"memory_budget_bytes"`
+	// StateBytes is the live keys and values or, if JSON values make it smaller, the store after the load.
+	StateBytes int64 `json:"state_bytes"`
 	// DiskBytes is the space of all nodes and the archive at the end of the window.
 	DiskBytes uint64 `json:"disk_bytes"`
 	Costs     Costs  `json:"costs"`
 
-	writes      *Recorder
-	diskTraffic localcluster.DiskTraffic
+	Measures Measures     `json:"measures"`
+	Nodes    []NodeResult `json:"nodes"`
+	// Disks has the shared disk, or one entry per node.
+	Disks []DiskResult `json:"disks"`
+	// Emulation is nil with RealDiskShared.
+	Emulation *EmulationResult `json:"emulation,omitempty"`
+
+	writes *Recorder
 }
 
 // Period is a part of the measured window.
@@ -85,7 +90,11 @@ func (p *production) completeResult(result *Result) {
 	}
 	if result.Writes != nil && result.Writes.SuccessPerSecond > 0 {
 		var missing []string
-		figures.Costs, missing = computeCosts(p.metrics.increases, figures.diskTraffic, result.Writes.SuccessPerSecond*duration.Seconds(), len(p.cluster.Nodes))
+		handoffCount := result.Writes.SuccessPerSecond * duration.Seconds()
+		figures.Costs, missing = computeCosts(p.metrics.increases, handoffCount, len(p.cluster.Nodes))
+		p.completeNodes(handoffCount)
+		p.completeDisks(handoffCount)
+		p.completeMeasures(result, handoffCount)
 		if len(missing) > 0 {
 			p.addNote("the nodes have no metrics of %s", strings.Join(missing, ", "))
 		}
@@ -94,6 +103,9 @@ func (p *production) completeResult(result *Result) {
 	}
 	if p.local.Fault.restartsNode() && len(result.Faults) < int(duration/p.local.FaultInterval) {
 		p.addNote("all but %d of %d faults, since each waits until the restarted node is current", len(result.Faults), duration/p.local.FaultInterval)
+	}
+	if result.PeakResidentBytes > uint64(figures.MemoryBudgetBytes) {
+		p.markInvalid("a node had %d MiB resident, expected at most its memory_budget of %d MiB", result.PeakResidentBytes>>20, figures.MemoryBudgetBytes>>20)
 	}
 	if lag := result.SchedulingLag.P99; lag > maxSchedulingLag {
 		p.markInvalid("the generator lagged: the p99 of its send lag is %.2f ms, expected at most %.0f ms", lag, maxSchedulingLag)
@@ -125,12 +137,18 @@ func (r *ProductionResult) getSummary() (rows []SummaryRow) {
 		addRow("scan", "%.0f keys/s, %d complete passes; pages %s", r.Scan.KeysPerSecond, r.Scan.PassCount, r.Scan.Pages)
 	}
 	addRow("start", "%s, after %.1f s", r.Options.Start, r.StartDuration/1e3)
-	addRow("state", "%d live keys at the end; %d MB per node; %.1f GB of disk with the archive", r.LiveKeyCount, r.Cache.StateBytes/1e6, float64(r.DiskBytes)/1e9)
-	if cache := r.Cache; cache.LimitBytes > 0 {
-		addRow("cached", "limit %d MB per node: store %d MB, page cache mean %d MB, peak %d MB",
-			cache.LimitBytes/1e6, cache.StoreCacheBytes/1e6, cache.MeanPageCacheBytes/1e6, cache.PeakPageCacheBytes/1e6)
-	} else {
-		addRow("cached", "no limit")
+	addRow("state", "%d live keys at the end; %d MB per node; %.1f GB of disk with the archive", r.LiveKeyCount, r.StateBytes/1e6, float64(r.DiskBytes)/1e9)
+	for _, node := range r.Nodes {
+		addRow(fmt.Sprint("node ", node.ID), "%s", node)
+	}
+	for _, node := range r.Nodes {
+		addRow(fmt.Sprint("cache ", node.ID), "%s", node.Cache.describeUse(r.LiveKeyCount))
+	}
+	for index, disk := range r.Disks {
+		addRow(fmt.Sprint("disk ", index+1), "%s", disk)
+	}
+	if r.Emulation != nil {
+		rows = append(rows, r.Emulation.getSummary()...)
 	}
 	rows = append(rows, r.Costs.getSummary()...)
 	for _, period := range r.Timeline {
@@ -153,14 +171,12 @@ func (p Period) String() string {
 
 // getHeadline returns the last line of the production profile's summary.
 func (r *Result) getHeadline() SummaryRow {
-	validity, writes := "valid", Statistics{}
+	validity := "valid"
 	if r.CheckProfile() != nil || r.CheckOfferedRate() != nil {
 		validity = "INVALID"
 	}
-	if r.Writes != nil {
-		writes = *r.Writes
+	if r.Production.Emulation != nil {
+		validity += ", emulated disks"
 	}
-	return SummaryRow{"summary", fmt.Sprintf("%s; %.0f tx/s; p50 %.2f, p99 %.2f, p99.9 %.2f, worst 10 s %.2f ms; %d elections; %.0f µs CPU; %d of %d MiB resident",
-		validity, writes.SuccessPerSecond, writes.Latency.P50, writes.Latency.P99, writes.Latency.P999, r.Production.WorstPeriod.Latency.P99,
-		r.TermIncrease, r.NodeCPUMicroseconds, r.PeakResidentBytes>>20, r.Production.MemoryBudgetBytes>>20)}
+	return SummaryRow{"summary", fmt.Sprintf("%s; %s; %d elections", validity, r.Production.Measures, r.TermIncrease)}
 }

@@ -32,6 +32,9 @@ const (
 // prepareCluster loads the state, connects the terminals and establishes the StartMode.
 func (p *production) prepareCluster(ctx context.Context) error {
 	load := p.load
+	if err := p.assignLeader(ctx); err != nil {
+		return err
+	}
 	tokens, err := p.createPrincipals(ctx, load.options.TerminalCount+load.options.ReadTerminalCount+documentWriterCount)
 	if err != nil {
 		return fmt.Errorf("create the principals: %w", err)
@@ -45,7 +48,7 @@ func (p *production) prepareCluster(ctx context.Context) error {
 	gauges := p.sampleNodes(ctx, newMetricsTracker(p.cluster.GetClientOptions()))
 	if load.options.Values == ValuesJSON {
 		// A store may compress these values, and then caches them compressed.
-		p.limiter.setStateSize(min(load.history.keys.estimateInitialBytes(), int64(gauges[storeSizeMetric])))
+		p.setStateSize(min(load.history.keys.estimateInitialBytes(), int64(gauges[storeSizeMetric])))
 	}
 	if p.Start == StartCold {
 		if err := p.restartCold(ctx); err != nil {
@@ -56,10 +59,37 @@ func (p *production) prepareCluster(ctx context.Context) error {
 		load.driver = principalDriver{cluster: p.cluster.GetClientOptions(), tokens: tokens, newTarget: p.local.NewTarget}
 		load.history.hasPrincipals = true
 	}
-	if err := errors.Join(load.connectLoadTerminals(ctx), p.addDocumentWriters()); err != nil || p.Start != StartSettled {
+	if err := errors.Join(p.assignLeader(ctx), load.connectLoadTerminals(ctx), p.addDocumentWriters()); err != nil {
 		return err
 	}
-	return p.runUntilSettled(ctx)
+	p.ballast = reserveGarbageHeap(load.options.Rate)
+	if p.Start != StartSettled {
+		return nil
+	}
+	if err := p.runUntilSettled(ctx); err != nil {
+		return err
+	}
+	return p.assignLeader(ctx)
+}
+
+// assignLeader makes the first node lead, so that runs are comparable. That node also has the first turn to upload to the archive.
+func (p *production) assignLeader(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	admin, err := client.New(p.cluster.GetClientOptions())
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	for first := p.cluster.Nodes[0]; ; {
+		leader, err := p.cluster.WaitForLeader(ctx)
+		if err != nil || leader == first {
+			return err
+		}
+		if _, err = admin.TransferLeadership(ctx, first.ID); !timing.SleepContext(ctx, recoveryPollInterval) {
+			return fmt.Errorf("transfer the leadership to node %d: %w", first.ID, errors.Join(err, ctx.Err()))
+		}
+	}
 }
 
 func getPrincipalName(terminalIndex int) string {

@@ -166,8 +166,8 @@ func TestDebtIsStableOnlyWithoutATrend(t *testing.T) {
 }
 
 func TestCacheLimiterReportsALimitThatDidNotHold(t *testing.T) {
-	limiter := &cacheLimiter{fraction: 0.25, result: CacheResult{StoreCacheBytes: 100e6}}
-	limiter.setStateSize(1000e6)
+	limiter := &cacheLimiter{result: CacheResult{StoreCacheBytes: 100e6}}
+	limiter.setLimit(250e6)
 	limiter.addSample(151e6, nil)
 	_, err := limiter.getResult()
 	require.ErrorContains(t, err, "1 of 1 samples exceed 250 MB")
@@ -177,7 +177,7 @@ func TestCacheLimiterReportsALimitThatDidNotHold(t *testing.T) {
 	_, err = limiter.getResult()
 	require.NoError(t, err)
 
-	limiter.setStateSize(400e6)
+	limiter.setLimit(100e6)
 	_, err = limiter.getResult()
 	require.ErrorContains(t, err, "raise --keys")
 }

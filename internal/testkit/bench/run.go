@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // Target is the store under test. Only Driver is required.
@@ -180,8 +179,8 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		}
 	}
 	if writes := result.Writes; len(increases) > 0 && writes != nil && writes.SuccessCount > 0 {
-		costs, _ := computeCosts(increases, localcluster.DiskTraffic{}, float64(writes.SuccessCount), len(target.MetricsSource.Endpoints))
-		costs.Kernel, result.Costs = nil, &costs
+		costs, _ := computeCosts(increases, float64(writes.SuccessCount), len(target.MetricsSource.Endpoints))
+		result.Costs = &costs
 	}
 	if target.neighbours != nil {
 		var err error

@@ -143,6 +143,18 @@ func (d *Disks) startProbes(options Options, servers []*taskProcess) (err error)
 	return nil
 }
 
+// ListProcessIDs returns those of the servers and the probes.
+func (d *Disks) ListProcessIDs() (ids []int) {
+	for _, next := range d.disks {
+		for _, running := range []*taskProcess{next.server, next.probe} {
+			if running != nil {
+				ids = append(ids, running.command.Process.Pid)
+			}
+		}
+	}
+	return ids
+}
+
 // GetCPUTime returns that of the servers and the probes. It omits the kernel's threads for loop devices.
 func (d *Disks) GetCPUTime() (total time.Duration) {
 	for _, next := range d.disks {

@@ -44,7 +44,7 @@ func getDeviceNumber(t *testing.T, path string) uint64 {
 }
 
 func TestSparseMemoryEqualsAByteSlice(t *testing.T) {
-	const sizeBytes = 5*extentBytes + probeBytes
+	const sizeBytes = 5*extentBytes + ProbeBytes
 	source := rand.NewChaCha8([32]byte{1})
 	random, expected := rand.New(source), make([]byte, sizeBytes)
 	memory, err := newSparseMemory(sizeBytes)

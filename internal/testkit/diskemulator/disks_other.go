@@ -19,6 +19,9 @@ func Start(Options) (*Disks, error) { return nil, errUnsupported }
 // RunProcess returns errors.ErrUnsupported.
 func RunProcess(string) error { return errUnsupported }
 
+// ListProcessIDs returns nil.
+func (*Disks) ListProcessIDs() []int { return nil }
+
 // GetCPUTime returns 0.
 func (*Disks) GetCPUTime() time.Duration { return 0 }
 

@@ -42,7 +42,7 @@ type Capacity struct {
 	WriteBytesPerSecond float64 `json:"write_bytes_per_second"`
 }
 
-// getServiceTime counts the first probeBytes of a request as part of RequestsPerSecond.
+// getServiceTime counts the first ProbeBytes of a request as part of RequestsPerSecond.
 func (c Capacity) getServiceTime(operation Operation, sizeBytes int) time.Duration {
 	if c == (Capacity{}) {
 		return 0
@@ -51,11 +51,11 @@ func (c Capacity) getServiceTime(operation Operation, sizeBytes int) time.Durati
 	if operation == OperationWrite {
 		bytesPerSecond = c.WriteBytesPerSecond
 	}
-	return time.Duration((1/c.RequestsPerSecond + float64(max(sizeBytes-probeBytes, 0))/bytesPerSecond) * float64(time.Second))
+	return time.Duration((1/c.RequestsPerSecond + float64(max(sizeBytes-ProbeBytes, 0))/bytesPerSecond) * float64(time.Second))
 }
 
-// probeBytes is the size of a probe's requests.
-const probeBytes = 4096
+// ProbeBytes is the size of a probe's requests.
+const ProbeBytes = 4096
 
 // delayModel decides when a request completes: not before a queue of the real disk's capacity has
 // served it, and not before a request that reached the real disk replayLag earlier had completed.
@@ -102,13 +102,8 @@ func (m *delayModel) getReplayedDelay(operation Operation, arrivalTime time.Dura
 	return delay
 }
 
-// enqueueRequest returns when the queue will have served the request.
-func (m *delayModel) enqueueRequest(operation Operation, sizeBytes int, arrivalTime time.Duration) time.Duration {
-	m.queueEnd = max(m.queueEnd, arrivalTime) + m.capacity.getServiceTime(operation, sizeBytes)
-	return m.queueEnd
-}
-
 // scheduleRequest returns the completion time of a read or a write.
 func (m *delayModel) scheduleRequest(operation Operation, sizeBytes int, arrivalTime time.Duration) time.Duration {
-	return max(m.enqueueRequest(operation, sizeBytes, arrivalTime), arrivalTime+m.getReplayedDelay(operation, arrivalTime))
+	m.queueEnd = max(m.queueEnd, arrivalTime) + m.capacity.getServiceTime(operation, sizeBytes)
+	return max(m.queueEnd, arrivalTime+m.getReplayedDelay(operation, arrivalTime))
 }

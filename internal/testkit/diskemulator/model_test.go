@@ -15,16 +15,16 @@ func TestRequestsDuringAReplayedStallCompleteAtItsEnd(t *testing.T) {
 		model.addSample(sample, sample.End)
 	}
 	for arrivalTime, expected := range map[time.Duration]time.Duration{5: 6, 21: 120, 70: 120, 119: 122, 125: 128, 140: 140} {
-		require.Equal(t, lag+expected, model.scheduleRequest(OperationRead, probeBytes, lag+arrivalTime), "arrival at %d", arrivalTime)
+		require.Equal(t, lag+expected, model.scheduleRequest(OperationRead, ProbeBytes, lag+arrivalTime), "arrival at %d", arrivalTime)
 		model.queueEnd = 0
 	}
-	require.EqualValues(t, lag+21+7, model.scheduleRequest(OperationWrite, probeBytes, lag+21))
+	require.EqualValues(t, lag+21+7, model.scheduleRequest(OperationWrite, ProbeBytes, lag+21))
 }
 
 func TestAReadWaitsBehindItsOwnDisksWrites(t *testing.T) {
 	model := &delayModel{capacity: Capacity{RequestsPerSecond: 1000, ReadBytesPerSecond: 1e6, WriteBytesPerSecond: 1e5}}
-	require.InDelta(t, 101*time.Millisecond, model.scheduleRequest(OperationWrite, probeBytes+10_000, 0), 10)
-	require.InDelta(t, 112*time.Millisecond, model.scheduleRequest(OperationRead, probeBytes+10_000, time.Millisecond), 10)
+	require.InDelta(t, 101*time.Millisecond, model.scheduleRequest(OperationWrite, ProbeBytes+10_000, 0), 10)
+	require.InDelta(t, 112*time.Millisecond, model.scheduleRequest(OperationRead, ProbeBytes+10_000, time.Millisecond), 10)
 	require.InDelta(t, 501*time.Millisecond, model.scheduleRequest(OperationRead, 512, 500*time.Millisecond), 10)
 }
 

@@ -106,7 +106,7 @@ func measureCapacity(directory string) (Capacity, error) {
 	}
 	writeRate, writeErr := file.measureRate(OperationWrite, maxRequestBytes, largeThreadCount)
 	readRate, readErr := file.measureRate(OperationRead, maxRequestBytes, largeThreadCount)
-	requestRate, requestErr := file.measureRate(OperationRead, probeBytes, smallThreadCount)
+	requestRate, requestErr := file.measureRate(OperationRead, ProbeBytes, smallThreadCount)
 	capacity := Capacity{RequestsPerSecond: requestRate, ReadBytesPerSecond: readRate * maxRequestBytes, WriteBytesPerSecond: writeRate * maxRequestBytes}
 	return capacity, errors.Join(writeErr, readErr, requestErr, file.Close())
 }
@@ -135,7 +135,7 @@ func probeDisk(ctx context.Context, directory string, output io.Writer) error {
 				// A random pause keeps the reads and the writes from meeting in a fixed pattern.
 				_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(interval/2+mathrand.N(interval)))), nil)
 				sample := Sample{Operation: Operation(operation), Start: readClock()}
-				if err = file.accessRandomOffset(sample.Operation, operation*probeBytes, probeBytes); err == nil && sample.Operation == OperationWrite {
+				if err = file.accessRandomOffset(sample.Operation, operation*ProbeBytes, ProbeBytes); err == nil && sample.Operation == OperationWrite {
 					err = unix.Fdatasync(int(file.Fd()))
 				}
 				sample.End = readClock()

@@ -20,7 +20,6 @@ const (
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
-	opcodeFsync       = 20
 	opcodeInit        = 26
 	opcodeInterrupt   = 36
 	opcodeBatchForget = 42
@@ -68,7 +67,7 @@ type fileServer struct {
 func (s *fileServer) serveRequests() error {
 	runtime.LockOSThread()
 	err := errors.Join(unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0), unix.SetNonblock(s.descriptor, true))
-	buffer := make([]byte, maxRequestBytes+probeBytes)
+	buffer := make([]byte, maxRequestBytes+ProbeBytes)
 	for err == nil || errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) { // ENOENT is a request that was aborted.
 		if len(s.pending) > 0 && s.pending[0].completionTime <= readClock()+minSleepDuration {
 			err = s.completeFirstRequest()
@@ -114,10 +113,6 @@ func (s *fileServer) handleRequest(request []byte) error {
 		index := sort.Search(len(s.pending), func(index int) bool { return s.pending[index].completionTime > next.completionTime })
 		s.pending = slices.Insert(s.pending, index, next)
 		return nil
-	case opcodeFsync:
-		// A loop device submits nothing else during a flush. The delay of a write therefore includes that of its flush.
-		s.model.enqueueRequest(OperationWrite, 0, readClock())
-		return s.sendReply(id, 0)
 	case opcodeInit:
 		return s.sendReply(id, 0, encodeInitReply())
 	case opcodeGetattr:
@@ -131,6 +126,8 @@ func (s *fileServer) handleRequest(request []byte) error {
 	case opcodeForget, opcodeBatchForget, opcodeInterrupt:
 		return nil
 	default:
+		// That includes a flush, which the kernel then completes by itself. A loop device submits
+		// nothing else during a flush, so the delay of a write includes that of its flush instead.
 		return s.sendReply(id, unix.ENOSYS)
 	}
 }

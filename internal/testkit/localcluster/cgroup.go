@@ -166,16 +166,19 @@ func (g *MemoryGroup) ReadUsage() (cacheBytes, otherBytes int64, err error) {
 	return cacheBytes, max(usageBytes-cacheBytes, 0), nil
 }
 
-// LimitPageCache leaves the group maxCacheBytes above its other memory, and returns the page cache that it
-// found. The kernel limits only the sum, so the caller repeats the call as the other memory changes.
-func (g *MemoryGroup) LimitPageCache(maxCacheBytes int64) (cacheBytes int64, err error) {
+// LimitPageCache shrinks the group's page cache to maxCacheBytes, lets the group grow by headroomBytes
+// until the next call, and returns the page cache that it found. The caller therefore does the work of
+// kswapd. At a fixed limit, the node's own threads would reclaim pages, and wait for their writeback.
+func (g *MemoryGroup) LimitPageCache(maxCacheBytes, headroomBytes int64) (cacheBytes int64, err error) {
 	cacheBytes, otherBytes, err := g.ReadUsage()
 	if err != nil {
 		return 0, err
 	}
-	err = writeControlFile(g.directory, g.files.limit, strconv.FormatInt(otherBytes+maxCacheBytes, 10))
-	if errors.Is(err, syscall.EBUSY) {
-		return cacheBytes, nil // Dirty pages cannot be reclaimed yet.
+	for _, limitBytes := range []int64{otherBytes + maxCacheBytes, otherBytes + maxCacheBytes + headroomBytes} {
+		// After EBUSY, dirty pages cannot be reclaimed yet.
+		if err := writeControlFile(g.directory, g.files.limit, strconv.FormatInt(limitBytes, 10)); err != nil && !errors.Is(err, syscall.EBUSY) {
+			return cacheBytes, err
+		}
 	}
-	return cacheBytes, err
+	return cacheBytes, nil
 }

@@ -19,9 +19,9 @@ func TestPageCacheLimitFollowsTheOtherMemory(t *testing.T) {
 
 		group := MemoryGroup{directory: t.TempDir(), files: files}
 		require.NoError(t, writeControlFile(group.directory, "memory.stat", test.statistics))
-		for usage, expectedLimit := range map[string]string{"1000\n": "800", "5000\n": "4800"} {
+		for usage, expectedLimit := range map[string]string{"1000\n": "807", "5000\n": "4807"} {
 			require.NoError(t, writeControlFile(group.directory, test.usageName, usage))
-			cacheBytes, err := group.LimitPageCache(500)
+			cacheBytes, err := group.LimitPageCache(500, 7)
 			require.NoError(t, err)
 			require.EqualValues(t, 700, cacheBytes)
 			limit, err := os.ReadFile(filepath.Join(group.directory, test.limitName))

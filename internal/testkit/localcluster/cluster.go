@@ -73,6 +73,8 @@ type Options struct {
 	TombstoneLimit int
 	// MemoryGroups, unless nil, holds the cgroup of each initial node.
 	MemoryGroups []*MemoryGroup
+	// DiskDirectories, unless nil, holds the parent of each initial node's data directory.
+	DiskDirectories []string
 }
 
 // Cluster is a set of local nodes. Its methods are safe for concurrent use.
@@ -188,6 +190,9 @@ func (c *Cluster) CreateNode() (*Node, error) {
 		binary:           options.Binary,
 		descriptorLimit:  options.DescriptorLimit,
 		environment:      append(os.Environ(), options.Environment...),
+	}
+	if int(id) <= len(options.DiskDirectories) {
+		node.DataDirectory = filepath.Join(options.DiskDirectories[id-1], name)
 	}
 	if int(id) <= len(options.CoreLists) {
 		node.coreList = options.CoreLists[id-1]

@@ -11,51 +11,37 @@ import (
 
 const sectorBytes = 512
 
-// DiskTraffic holds the kernel's counters. Zero means not available.
-type DiskTraffic struct {
-	// NodeWriteBytes charges a whole page cache folio for each small write, which can be several times what reaches the device.
-	NodeReadBytes, NodeWriteBytes uint64
-	// The device holds the cluster's directory. Its counters cover all processes of the host.
-	DeviceReadBytes, DeviceWriteBytes uint64
+// DeviceCounters holds the kernel's counts for a block device, which cover all processes of the host.
+type DeviceCounters struct {
+	ReadCount, ReadBytes, WriteBytes uint64
 }
 
 // Subtract returns the traffic since earlier.
-func (t DiskTraffic) Subtract(earlier DiskTraffic) DiskTraffic {
-	return DiskTraffic{
-		NodeReadBytes: t.NodeReadBytes - earlier.NodeReadBytes, NodeWriteBytes: t.NodeWriteBytes - earlier.NodeWriteBytes,
-		DeviceReadBytes: t.DeviceReadBytes - earlier.DeviceReadBytes, DeviceWriteBytes: t.DeviceWriteBytes - earlier.DeviceWriteBytes,
-	}
+func (c DeviceCounters) Subtract(earlier DeviceCounters) DeviceCounters {
+	return DeviceCounters{ReadCount: c.ReadCount - earlier.ReadCount, ReadBytes: c.ReadBytes - earlier.ReadBytes, WriteBytes: c.WriteBytes - earlier.WriteBytes}
 }
 
-// GetDiskTraffic covers every process that the nodes have had.
-func (c *Cluster) GetDiskTraffic() (traffic DiskTraffic) {
-	for _, node := range c.Nodes {
-		usage := node.GetUsage()
-		traffic.NodeReadBytes, traffic.NodeWriteBytes = traffic.NodeReadBytes+usage.readBytes, traffic.NodeWriteBytes+usage.writeBytes
-	}
-	traffic.DeviceReadBytes, traffic.DeviceWriteBytes = c.readDeviceCounters()
-	return traffic
-}
-
-// GetDeviceWriteBytes returns DiskTraffic.DeviceWriteBytes.
+// GetDeviceWriteBytes returns the writes to the device that holds the cluster's directory.
 func (c *Cluster) GetDeviceWriteBytes() uint64 {
-	_, writeBytes := c.readDeviceCounters()
-	return writeBytes
+	return ReadDeviceCounters(c.TrustPath).WriteBytes
 }
 
-func (c *Cluster) readDeviceCounters() (readBytes, writeBytes uint64) {
-	const readSectorsField, writtenSectorsField = 2, 6
+// ReadDeviceCounters returns zeros unless path is on a block device of Linux.
+func ReadDeviceCounters(path string) DeviceCounters {
+	const readCountField, readSectorsField, writtenSectorsField = 0, 2, 6
 	var stat unix.Stat_t
-	if err := unix.Stat(c.TrustPath, &stat); err != nil {
-		return 0, 0
+	if err := unix.Stat(path, &stat); err != nil {
+		return DeviceCounters{}
 	}
 	device := uint64(stat.Dev) //nolint:unconvert // Dev is an int32 on macOS.
 	content, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
 	fields := strings.Fields(string(content))
 	if len(fields) <= writtenSectorsField {
-		return 0, 0
+		return DeviceCounters{}
 	}
-	readSectors, _ := strconv.ParseUint(fields[readSectorsField], 10, 64)
-	writtenSectors, _ := strconv.ParseUint(fields[writtenSectorsField], 10, 64)
-	return readSectors * sectorBytes, writtenSectors * sectorBytes
+	parseField := func(index int) uint64 {
+		value, _ := strconv.ParseUint(fields[index], 10, 64)
+		return value
+	}
+	return DeviceCounters{ReadCount: parseField(readCountField), ReadBytes: parseField(readSectorsField) * sectorBytes, WriteBytes: parseField(writtenSectorsField) * sectorBytes}
 }

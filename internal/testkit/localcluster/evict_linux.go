@@ -11,7 +11,15 @@ import (
 
 // EvictFiles removes the files of a stopped cluster from the page cache.
 func (c *Cluster) EvictFiles() error {
-	return filepath.WalkDir(c.options.Directory, func(path string, entry fs.DirEntry, err error) error {
+	err := evictDirectory(c.options.Directory)
+	for _, directory := range c.options.DiskDirectories {
+		err = errors.Join(err, evictDirectory(directory))
+	}
+	return err
+}
+
+func evictDirectory(directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

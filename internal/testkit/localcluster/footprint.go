@@ -65,7 +65,7 @@ func ReadMemory(processID int) (Memory, error) {
 // links once, and ignores files that disappear meanwhile.
 func MeasureDiskBytes(directory string) (totalBytes uint64, err error) {
 	const blockBytes = 512
-	seenInodes := map[uint64]bool{}
+	seenInodes := map[[2]uint64]bool{}
 	err = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		var stat syscall.Stat_t
 		if err == nil {
@@ -74,8 +74,8 @@ func MeasureDiskBytes(directory string) (totalBytes uint64, err error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		if err == nil && !seenInodes[stat.Ino] {
-			seenInodes[stat.Ino] = true
+		if inode := [2]uint64{uint64(stat.Dev), stat.Ino}; err == nil && !seenInodes[inode] { //nolint:unconvert // Dev is an int32 on macOS.
+			seenInodes[inode] = true
 			totalBytes += uint64(stat.Blocks) * blockBytes
 		}
 		return err

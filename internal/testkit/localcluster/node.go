@@ -94,6 +94,9 @@ func (n *Node) Start() error {
 
 func (n *Node) startProcess(process *serverProcess) error {
 	var threadSetups []func() error
+	if hasRaisedPriority.Load() {
+		threadSetups = append(threadSetups, restoreThreadPriority)
+	}
 	var interceptor io.Closer = io.NopCloser(nil)
 	if n.syncDelay != nil {
 		threadSetups = append(threadSetups, func() (err error) {

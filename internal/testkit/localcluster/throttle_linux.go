@@ -1,10 +1,6 @@
 package localcluster
 
 import (
-	"errors"
-	"fmt"
-	"os"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -60,20 +56,6 @@ func (n *Node) throttleProcess() (repair func() error, err error) {
 	}, err
 }
 
-// setAffinity repeats until it finds no further thread, since a new one inherits the affinity of its creator.
 func setAffinity(processID int, cores *unix.CPUSet) error {
-	for isChanged, previousCount := map[int]bool{}, -1; len(isChanged) > previousCount; {
-		previousCount = len(isChanged)
-		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID)) // The process may have exited.
-		for _, thread := range threads {
-			threadID, err := strconv.Atoi(thread.Name())
-			if err == nil && !isChanged[threadID] {
-				isChanged[threadID], err = true, unix.SchedSetaffinity(threadID, cores)
-			}
-			if err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("set the CPU affinity of thread %s: %w", thread.Name(), err)
-			}
-		}
-	}
-	return nil
+	return changeThreads(processID, func(threadID int) error { return unix.SchedSetaffinity(threadID, cores) })
 }

@@ -14,15 +14,16 @@ type Usage struct {
 	// used, because on Linux it includes the parent's memory at fork.
 	PeakResidentBytes uint64
 
-	readBytes, writeBytes uint64
+	// ReadBytes and WriteBytes are the kernel's counts of what the processes fetched from a disk, and dirtied.
+	ReadBytes, WriteBytes uint64
 }
 
 func (u Usage) addLaterUsage(later Usage) Usage {
 	return Usage{
 		CPUTime:           u.CPUTime + later.CPUTime,
 		PeakResidentBytes: max(u.PeakResidentBytes, later.PeakResidentBytes),
-		readBytes:         u.readBytes + later.readBytes,
-		writeBytes:        u.writeBytes + later.writeBytes,
+		ReadBytes:         u.ReadBytes + later.ReadBytes,
+		WriteBytes:        u.WriteBytes + later.WriteBytes,
 	}
 }
 
@@ -44,7 +45,7 @@ func (p *serverProcess) sampleUsage() {
 		p.usage.CPUTime = time.Duration((times.User + times.System) * float64(time.Second))
 	}
 	if counters, err := handle.IOCounters(); err == nil {
-		p.usage.readBytes, p.usage.writeBytes = counters.DiskReadBytes, counters.DiskWriteBytes
+		p.usage.ReadBytes, p.usage.WriteBytes = counters.DiskReadBytes, counters.DiskWriteBytes
 	}
 	if memory, err := handle.MemoryInfo(); err == nil {
 		p.usage.PeakResidentBytes = max(p.usage.PeakResidentBytes, memory.RSS)

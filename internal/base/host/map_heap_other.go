@@ -1,0 +1,6 @@
+//go:build !linux
+
+package host
+
+// MapHeap does nothing.
+func MapHeap(int64) {}
