@@ -57,6 +57,8 @@ func (f *benchFlags) applyProfile(flags *pflag.FlagSet) (err error) {
 		return fmt.Errorf("profile is %.64q, expected %s or %s", f.profile, productionProfileName, fullSizeProfileName)
 	case flags.Changed("cache-fraction") && (f.profile == fullSizeProfileName || flags.Changed("cache-per-key")):
 		return errors.New("--cache-fraction excludes --cache-per-key and --profile " + fullSizeProfileName)
+	case flags.Changed("cache-per-key") && f.production.CacheBytesPerKey == 0:
+		return errors.New("cache-per-key is 0, expected a positive number")
 	case flags.Changed("file-system") && f.production.RealDisk == bench.RealDiskShared:
 		return errors.New("--file-system requires --real-disk leader or follower")
 	case f.production.RealDisk == bench.RealDiskFollower && f.local.Cluster.NodeCount < 2:

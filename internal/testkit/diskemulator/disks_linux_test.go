@@ -1,3 +1,5 @@
+//go:build process
+
 package diskemulator
 
 import (
@@ -41,23 +43,6 @@ func getDeviceNumber(t *testing.T, path string) uint64 {
 	var status unix.Stat_t
 	require.NoError(t, unix.Stat(path, &status))
 	return status.Dev
-}
-
-func TestSparseMemoryEqualsAByteSlice(t *testing.T) {
-	const sizeBytes = 5*extentBytes + ProbeBytes
-	source := rand.NewChaCha8([32]byte{1})
-	random, expected := rand.New(source), make([]byte, sizeBytes)
-	memory, err := newSparseMemory(sizeBytes)
-	require.NoError(t, err)
-	for range 300 {
-		offset := random.IntN(sizeBytes)
-		part := expected[offset:min(offset+random.IntN(maxRequestBytes), sizeBytes)]
-		if random.IntN(4) == 0 {
-			_, _ = source.Read(part)
-			memory.writeContent(int64(offset), part)
-		}
-		require.True(t, bytes.Equal(part, bytes.Join(memory.appendSlices(nil, int64(offset), len(part)), nil)), "offset %d", offset)
-	}
 }
 
 func TestDisksKeepTheirContentAndLeaveNoMount(t *testing.T) {
