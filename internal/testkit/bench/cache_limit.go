@@ -25,7 +25,7 @@ const (
 	maxExcessFraction = 0.01
 
 	// fixedLiveBytes is the live memory that a node needs at any size of its state: connections, memtables and the log's cache.
-	fixedLiveBytes = 768 << 20
+	fixedLiveBytes = 512 << 20
 )
 
 // storeCacheMetrics are the gauges by which a node declares the memory that holds parts of its state.

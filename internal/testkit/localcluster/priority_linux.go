@@ -27,12 +27,6 @@ func RaisePriority(processIDs []int) (restore func(), err error) {
 	if err != nil {
 		return func() {}, fmt.Errorf("read the priority: %w", err)
 	}
-	switch os.Getenv("XPRIO") {
-	case "none":
-		return func() {}, nil
-	case "rt":
-		raisedPriority = unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}
-	}
 	normalPriority = unix.SchedAttr{Policy: current.Policy, Nice: current.Nice, Priority: current.Priority}
 	hasRaisedPriority.Store(true)
 	setPriority := func(priority unix.SchedAttr) (err error) {
