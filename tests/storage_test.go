@@ -5,6 +5,7 @@ package tests
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -224,7 +225,7 @@ func TestForeignOrNewerDataIsRefused(t *testing.T) {
 
 	require.NoError(t, c.target.RestoreDisk())
 	editFile(t, filepath.Join(c.target.DataDirectory, "identity.json"), func(content []byte) []byte {
-		return bytes.Replace(content, []byte(`"format_version":2`), []byte(`"format_version":99`), 1)
+		return bytes.Replace(content, fmt.Appendf(nil, `"format_version":%d`, ledger.MaxClusterVersion), []byte(`"format_version":99`), 1)
 	})
 	requireRefusal(c.target.DataDirectory, "has format version 99, and this release reads 1")
 }

@@ -195,7 +195,7 @@ func (e *exchange) fillBody(reader *bodyReader, capacity int) (isEnd bool, failu
 		}
 		if err != nil {
 			e.closeAfterResponse()
-			return false, convertTransferError(err)
+			return false, e.convertTransferError(err)
 		}
 	}
 	return false, nil
@@ -261,22 +261,26 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 }
 
 // convertTransferError maps a failure to receive or parse an HTTP request.
-func convertTransferError(err error) *service.Error {
+func (e *exchange) convertTransferError(err error) *service.Error {
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 		return service.NewError(service.CodeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes)
 	}
 	if errors.Is(err, errTooManyLargeHeaders) {
 		return service.NewError(service.CodeOverloaded, "%v", errTooManyLargeHeaders)
 	}
-	var timeoutError interface{ Timeout() bool }
-	if errors.As(err, &timeoutError) && timeoutError.Timeout() {
+	if isTimeout(err) {
 		return service.NewError(service.CodeRequestTimeout, "the request was not received within the transfer timeout")
 	}
-	// An incomplete request says nothing about its transaction, so it is not refused. fasthttp wraps io.EOF only in some of its errors.
-	if _, isBroken := errors.AsType[*net.OpError](err); isBroken || strings.Contains(err.Error(), io.EOF.Error()) {
+	// An incomplete request says nothing about its transaction, so it is not refused.
+	if _, isBroken := errors.AsType[*net.OpError](err); isBroken || e.headers.hasInputEnded {
 		return service.NewError(service.CodeUnavailable, "the connection ended within the request; send the same request again: %.200q", err.Error())
 	}
 	return service.NewError(service.CodeInvalidRequest, "malformed HTTP request: %.200q", err.Error())
+}
+
+func isTimeout(err error) bool {
+	var timeoutError interface{ Timeout() bool }
+	return errors.As(err, &timeoutError) && timeoutError.Timeout()
 }
 
 // setError replaces the response with failure.

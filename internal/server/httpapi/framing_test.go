@@ -108,6 +108,13 @@ func TestNoTruncatedRequestCommits(t *testing.T) {
 }
 
 // An earlier attempt may have committed, and the next may, so a truncated one must not be called refused.
+// The parser quotes the request in its error.
+func TestMalformedRequestThatContainsEOFIsNotTakenForATruncatedOne(t *testing.T) {
+	t.Parallel()
+	response := startFixture(t).sendAndClose(t, formatRawRequest("PUT /v1/kv/a HTTP/1.1\nEOF\n\n"))
+	require.Contains(t, response, "HTTP/1.1 400 ")
+}
+
 func TestTruncatedRequestIsNotRefused(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

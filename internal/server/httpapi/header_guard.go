@@ -50,6 +50,8 @@ type headerGuard struct {
 	isRefused bool
 	// retainsBuffers is set if the next request may reuse the buffers of the header.
 	retainsBuffers bool
+	// hasInputEnded is set once a read has failed. fasthttp keeps the type of that failure only in some of its errors.
+	hasInputEnded bool
 }
 
 // readInput reads the plaintext of requests. It does not wait for input while uncharged fields occupy memory.
@@ -61,6 +63,7 @@ func (g *headerGuard) readInput(input io.Reader, buffer []byte) (int, error) {
 		return 0, errTooManyLargeHeaders
 	}
 	byteCount, err := input.Read(buffer)
+	g.hasInputEnded = g.hasInputEnded || err != nil
 	if g.hasManyFields = g.counter.scanInput(buffer[:byteCount]); g.phase == phaseChunkedBody && !g.chargeFields() {
 		return 0, errTooManyLargeHeaders
 	}

@@ -243,7 +243,7 @@ func (s *Server) handleExpect(ctx *fasthttp.RequestCtx) int {
 // parse. It may have been a write, so the body has an outcome.
 func (s *Server) handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
 	e := s.acquireExchange(ctx)
-	e.setError(convertTransferError(err), true)
+	e.setError(e.convertTransferError(err), true)
 	e.closeAfterResponse()
 	e.finishResponse()
 	freeHeader(&ctx.Request) // The client may never read the response.

@@ -136,7 +136,7 @@ func (s *stream) convertInputError(err error) *service.Error {
 	if cause := context.Cause(s.preemption); cause != nil {
 		return service.NewError(service.CodeUnavailable, "not executed, because the %v; continue in a new stream", cause)
 	}
-	if convertTransferError(err).Code == service.CodeRequestTimeout {
+	if isTimeout(err) {
 		return service.NewError(service.CodeUnavailable, "the stream was closed after %v without input", s.server.limits.idleTimeout)
 	}
 	return service.NewError(service.CodeUnavailable, "the stream was closed because its body is truncated or malformed: %.200q", err.Error())

@@ -106,7 +106,7 @@ func init() {
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
 		"client/outbox_sync_marker.go", " || syncedBytes > l.sizeBytes", "")
 	register("truncated-request-is-refused", httpapi, "TestTruncatedRequestIsNotRefused", "should not contain",
-		"internal/server/httpapi/exchange.go", "isBroken || strings.Contains(err.Error(), io.EOF.Error())", "isBroken")
+		"internal/server/httpapi/exchange.go", "isBroken || e.headers.hasInputEnded", "isBroken")
 	register("missing-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a missing log",
 		"client/outbox_log.go", "if !l.isLossAccepted() {", "if false {")
 	register("damaged-outbox-opens", "./client", "TestOutboxDropsOnlyAnUnsyncedTail", "An error is expected",
