@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -34,6 +35,7 @@ func TestCompareNamesFirstDifferingVersion(t *testing.T) {
 }
 
 func TestCompareNamesDamagedReplica(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	_, chunks := generateSmallChunks(t)
 	intact, damaged, chunk := writeChunks(t, chunks), writeChunks(t, chunks), chunks[1]
 	for offset := range chunk.content {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -26,6 +27,7 @@ func generateSmallChunks(t testing.TB) (*testLedger, []testChunk) {
 }
 
 func TestVerifyDetectsEverySingleByteChange(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	l, chunks := generateSmallChunks(t)
 	for _, chunk := range chunks {
 		t.Run(chunk.name.String(), func(t *testing.T) {

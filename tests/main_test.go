@@ -20,6 +20,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 const testTimeout = 3 * time.Minute
@@ -41,7 +42,10 @@ func runWithBinary(m *testing.M) int {
 	binaryPath = filepath.Join(directory, "ledgerkv")
 	build := exec.Command("go", "build", "-C", "..", "-o", binaryPath, "./cmd/ledgerkv")
 	// Releases have no cgo, and the runtime's threads and system calls differ with it.
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	// The default tier keeps the caller's setting, since another one would compile every package again.
+	if tier.IsFull {
+		build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	}
 	if output, err := build.CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build ledgerkv: %v\n%s", err, output)
 		return 1

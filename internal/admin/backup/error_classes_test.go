@@ -18,6 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -76,6 +77,7 @@ func (b *failingReadBucket) ReadObject(ctx context.Context, name string, offset,
 }
 
 func TestFailedReadOfARunRecordHidesNoFullHistory(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	location := newTestLocation(newTestLedger(t).extendLedger(14, 'a'))
 	bucket := &failingReadBucket{Bucket: openTestBucket(t, location.directory), failure: newRequestFailure(t)}

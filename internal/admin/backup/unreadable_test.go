@@ -15,6 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -52,6 +53,7 @@ func (b *badBlockBucket) ReadObject(ctx context.Context, name string, offset, le
 }
 
 func TestBackupReplacesAnUnreadableObjectAndKeepsItsFile(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	for _, pattern := range []string{"archive.json", "ledger/*", "tails/*"} {
 		t.Run(pattern, func(t *testing.T) {
@@ -75,6 +77,7 @@ func TestBackupReplacesAnUnreadableObjectAndKeepsItsFile(t *testing.T) {
 }
 
 func TestTransientReadErrorMovesNoObject(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	for name, fault := range map[string]struct {
 		nameSubstring string
@@ -103,6 +106,7 @@ func TestTransientReadErrorMovesNoObject(t *testing.T) {
 }
 
 func TestUnreadableBlockOfAnIncrementCostsOnlyItsRecords(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	const intactVersion = 11
 	for _, blockIndex := range []int64{0, 1} {

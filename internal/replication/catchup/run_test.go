@@ -24,6 +24,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/testkit/crashfs"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -58,6 +59,7 @@ func TestEveryReceivedManifestIsRestorable(t *testing.T) {
 }
 
 func TestH26CrashAtEveryWriteIsCompletedFromAnotherPeer(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	for name, scenario := range map[string]struct {
 		localFlushCount, peerFlushCount, repetitionStride int

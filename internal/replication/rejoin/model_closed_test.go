@@ -1,6 +1,10 @@
 package rejoin
 
-import "testing"
+import (
+	"testing"
+
+	"hubbard.example/ledgerkv/internal/testkit/tier"
+)
 
 // isReadOnly reports whether a node answers without storing anything, which it does until its own recovery query begins.
 func (m *model) isReadOnly(s *modelState, index int) bool {
@@ -26,6 +30,7 @@ func (m *model) copyLog(s *modelState, index, peer int) bool {
 }
 
 func TestSearchWithClosedReplicasFindsNoViolation(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	cases := map[string]bounds{
 		"3 nodes, copy":      {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010, 4: 0b100}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b100, copiers: 0b111},

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 var runLargeSearch = flag.Bool("large-search", false, "also search the large bounds, which takes minutes and gigabytes")
@@ -209,6 +211,7 @@ func requireNoViolation(t *testing.T, cases map[string]bounds) {
 }
 
 func TestSearchFindsNoViolation(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	requireNoViolation(t, map[string]bounds{
 		"3 nodes, 1 fault":   threeNodes,
@@ -246,6 +249,7 @@ func checkLargeBounds(t *testing.T) {
 }
 
 func TestSearchFindsViolationWithoutRule(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	fiveNodesDelayed := fiveNodesTwoTerms
 	fiveNodesDelayed.delayedSenders = 0b00100

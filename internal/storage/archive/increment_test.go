@@ -12,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -80,6 +81,7 @@ func (c *testCluster) requireArchiveComplete() {
 }
 
 func TestIncrementsOfAnyWritersCompleteTheArchive(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	for seed := range uint64(3) {
 		c, random := newTestCluster(t, 1024<<(2*seed), 300), rand.New(rand.NewPCG(seed, 0))
 		for range 60 {

@@ -18,6 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 // badRangeBucket has one object, whose bytes from badStart to badEnd are unreadable until recoveryTime, or always if that is zero.
@@ -112,6 +113,7 @@ func (b unreadablePrefixBucket) ReadObject(ctx context.Context, name string, off
 }
 
 func TestNodeTakesOnlyASingleUnreadableObjectForDamage(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	for _, isOutage := range []bool{false, true} {
 		t.Run(fmt.Sprint(isOutage), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/codec/codectest"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -260,6 +261,7 @@ func TestRunsOfEveryHeight(t *testing.T) {
 
 // TestMergePolicyOverAYear has 30,000 deletes a second, in scans of uneven size.
 func TestMergePolicyOverAYear(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	current, random := manifest{FirstVersion: 1}, rand.New(rand.NewPCG(7, 0))
 	var deleteCount, writtenCount uint64
 	var scanCount, runCountSum, maxRunCount int

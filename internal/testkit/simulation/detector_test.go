@@ -10,9 +10,11 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 func TestFaultsAreInvisibleToTerminals(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	const flapInterval, slowDiskLatency = 100 * time.Millisecond, 50 * time.Millisecond
 	for name, test := range map[string]struct {

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/sequencer"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -56,6 +57,7 @@ func TestF1ReadInOneTermAndVersionInTheNext(t *testing.T) {
 // so that a stray size would persist, and CheckInvariants then compares every
 // chunk and snapshot manifest with a recomputation from the committed records.
 func TestF2RollbackAtEachPositionOfBatch(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	// snapshotInterval is prime, so its points fall on varying positions.
 	const clusterCount, snapshotInterval = 25, 211

@@ -15,13 +15,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 const maxReportedFailures = 20
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestRandomSchedules")
-	seedCount   = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomSchedules")
+	seedCount   = flag.Uint64("seed-count", tier.Select[uint64](12, 200), "number of seeds of TestRandomSchedules")
 	printsTrace = flag.Bool("print-trace", false, "run only the first seed, and print every step")
 )
 
@@ -50,7 +52,7 @@ func TestRandomRebuilds(t *testing.T) {
 		chunkCount.Add(int64(result.Coverage["deferred chunk"]))
 		return result, err
 	})
-	require.True(t, chunkCount.Load() > 0 || *seedCount < 200 || testing.Short() || *printsTrace, "no seed deferred a chunk")
+	require.True(t, chunkCount.Load() > 0 || !tier.IsFull || testing.Short() || *printsTrace, "no seed deferred a chunk")
 }
 
 func checkSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (SeedResult, error)) {

@@ -1,5 +1,0 @@
-//go:build process
-
-package simulation
-
-const defaultSeedCount = 200

@@ -1,0 +1,6 @@
+//go:build process
+
+package tier
+
+// IsFull is true under the build tag process.
+const IsFull = true
