@@ -30,6 +30,9 @@ type MemberList struct {
 	// IsChanging is set until every learner is promoted and every replaced member removed.
 	IsChanging bool          `json:"changing"`
 	Members    []ledger.Node `json:"members"`
+	// FirstHeldVersions has the first version that each member may have on its disk, from cluster version 3 on.
+	// It omits a learner that has copied nothing.
+	FirstHeldVersions map[ledger.NodeID]ledger.Version `json:"first_held_versions,omitempty"`
 }
 
 // ListMembers returns the current members. It is linearizable.

@@ -1374,6 +1374,10 @@ components:
         leader_id: {type: integer, format: int64}
         cluster_version: {type: integer, description: The active cluster version.}
         changing: {type: boolean, description: True until every step of every change is complete.}
+        first_held_versions:
+          type: object
+          description: By node ID, the first version that a member may have on its disk. It omits a learner that has copied nothing.
+          additionalProperties: {$ref: "#/components/schemas/Version"}
         members:
           type: array
           items:

@@ -1,4 +1,4 @@
-# A replacement by nodes of an earlier release discards the last copy of a chunk (open)
+# A replacement by nodes of an earlier release discards the last copy of a chunk
 
 Case: `earlier_replacement_discards_last_copy`. It was known as a limit of [the check of a removal](bug-replacement_discards_last_copy_of_isolated_member.md), and a model developer reproduced it.
 
@@ -11,3 +11,5 @@ With current nodes it stays a voter. Release 0.1.0 was not tried, nor was a clus
 No peer message lets a follower refuse that step. The membership record commits like any other entry, and every later leader completes it.
 If the nodes of the earlier release are a majority, they need no upgraded node for it. Otherwise an upgraded follower could only withhold its acknowledgement or its signature, which stalls the cluster instead of cancelling the removal.
 Deposing every leader of an earlier release would avoid the decision only where an upgraded node can be elected first, so it is no guarantee either.
+
+**How it ended.** Nodes of 0.1.0 and 0.2.0-dev are now refused as peers, so none can take part in a removal. The case now runs release 0.2.0 in their place, with the same steps and the same check, and passes.

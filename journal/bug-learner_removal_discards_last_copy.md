@@ -1,4 +1,4 @@
-# The removal of a learner discards the last copy of a chunk (open)
+# The removal of a learner discards the last copy of a chunk
 
 Case: `learner_removal_discards_last_copy`. It was known as a limit of [the check of a removal](bug-replacement_discards_last_copy_of_isolated_member.md), and a model developer reproduced it.
 
@@ -12,3 +12,6 @@ Without the change that removal took 0.09 s. The check treats an unreachable nod
 
 **What a fix needs.** The members store nothing that distinguishes a learner that never started from one that copied chunks and stopped. A fix needs a durable record of what a learner has copied.
 Even with it, only a read of the other copies shows that a learner's file is not the last intact one, so the removal of such a learner would take as long as a voter's. A check of running learners alone was not tried; it would not cover the case.
+
+**How it ended.** From cluster version 3 on, a learner [declares its range](171-held-versions.md) before it copies, and every removal checks that range. The case passes.
+`TestRemovalOfAStoppedLearnerKeepsItsLastCopy` and `TestLearnerThatNeverStartedIsRemovedWithoutTheArchive` check both sides.

@@ -125,7 +125,7 @@ func (p *resultPrinter) printMembers(list client.MemberList) {
 		p.printJSON(list)
 		return
 	}
-	rows := [][]string{{"NODE", "ROLE", "PEER", "CLIENT", "NOTE"}}
+	rows := [][]string{{"NODE", "ROLE", "PEER", "CLIENT", "HOLDS FROM", "NOTE"}}
 	for _, member := range list.Members {
 		role, note := "voter", ""
 		switch {
@@ -134,12 +134,16 @@ func (p *resultPrinter) printMembers(list client.MemberList) {
 		case member.IsLearner:
 			role, note = "learner", "becomes a voter once it has caught up"
 		case member.ReplacedID != 0:
-			note = fmt.Sprintf("replaces node %d, which leaves once a majority is up without it", member.ReplacedID)
+			note = fmt.Sprintf("replaces node %d, which leaves once its chunks have other copies and a majority is up without it", member.ReplacedID)
 		}
 		if member.ID == list.LeaderID {
 			role = "leader"
 		}
-		rows = append(rows, []string{formatNodeID(member.ID), role, member.PeerAddress, member.ClientAddress, note})
+		heldFrom := "-"
+		if first, isDeclared := list.FirstHeldVersions[member.ID]; isDeclared {
+			heldFrom = fmt.Sprint(first)
+		}
+		rows = append(rows, []string{formatNodeID(member.ID), role, member.PeerAddress, member.ClientAddress, heldFrom, note})
 	}
 	p.printAlignedRows(rows)
 }

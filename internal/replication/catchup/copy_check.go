@@ -4,41 +4,46 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// surveyTimeout is how long a member has to say where its ledger starts.
-const surveyTimeout = 2 * time.Second
+const (
+	// surveyTimeout is how long a member has to say where its ledger starts.
+	surveyTimeout = 2 * time.Second
+	// SurveyInterval separates two such questions to one member.
+	SurveyInterval = time.Second
+)
 
 // ErrTooFewCopies reports a failed CopyCheck.
 var ErrTooFewCopies = errors.New("too few copies of the old chunks")
+
+// ErrSurveyObsolete ends a read of the archive for a silent member that has answered since, or may now hold less.
+var ErrSurveyObsolete = errors.New("a silent member has answered, or its held range has changed")
+
+// Member is a possible holder of chunks.
+type Member struct {
+	Holder
+	// GetFirstVersion returns the version from which the member may have every chunk if it does not answer.
+	GetFirstVersion func() ledger.Version
+}
 
 // CopyCheck is the rule by which a cluster does without one member's copy of a chunk: for the check, the archived
 // copy or those of RequiredCount other members were read and authenticated. A marker, a name or a size never counts.
 // Pruning, and the end of a deferred copy, are permanent without an operator's request, so they accept only the archive.
 type CopyCheck struct {
 	// Members keep their copies.
-	Members []Holder
-	// Leaving is the member whose copies go. It is nil if they are already lost, as after the wipe of a disk.
-	Leaving Holder
-	// IsLeavingConnected shows that a silent Leaving is only slow or partly cut off, so it may have every chunk.
-	IsLeavingConnected bool
-	// MayLeavingReconnect makes an unreachable Leaving a possible holder of every chunk after AcceptedLossVersion.
-	MayLeavingReconnect bool
-	// IsLeavingDiskLost is the operator's statement that an unreachable Leaving has no copies, so its removal needs no others.
-	IsLeavingDiskLost bool
-	RequiredCount     int
+	Members       []Member
+	RequiredCount int
 	// FirstAvailableVersion starts the ledger.
 	FirstAvailableVersion ledger.Version
-	// AcceptedLossVersion ends the versions that no member of an earlier release is assumed to have.
+	// AcceptedLossVersion is the setting accept_loss_through.
 	AcceptedLossVersion ledger.Version
 	// OwnDetached lists the detached versions of a caller that lacks old chunks, and so is not among Members.
 	OwnDetached []chunkstore.VersionRange
@@ -46,254 +51,130 @@ type CopyCheck struct {
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
 	WaitForBytes func(ctx context.Context, bytes int) error
-	// Silences, unless nil, makes a silent peer a possible holder of every chunk until it is lost, and then of those after AcceptedLossVersion.
-	Silences *SilenceTracker
 }
 
-// memberCopies is what is known of one member. With err, it may have more than Verified.
+// memberCopies is what is known of one member. With err, it may have every version from FirstVersion on.
 type memberCopies struct {
-	holder Holder
+	Member
 	chunkstore.Holding
-	err error
-	// isAwaited is set for a silent member that may soon answer or be lost.
-	isAwaited bool
-	// isAssumedHolder is set instead for a running member that has been silent for membership.SilentMemberTimeout.
-	// It may have every chunk, and only the archive or other members can replace those copies.
-	isAssumedHolder bool
-	// isUnreachable is set instead for a member that SilenceTracker.IsLost reports. It may only be stopped or partitioned,
-	// so it may have every chunk after AcceptedLossVersion.
-	isUnreachable bool
-	// lastAbsentVersion, for a member of an earlier release, ends the versions that it has shown to lack.
-	lastAbsentVersion ledger.Version
+	err      error
+	isSilent bool
 }
 
-func hasAwaitedMember(members []*memberCopies) bool {
-	return slices.ContainsFunc(members, func(member *memberCopies) bool { return member.isAwaited })
+func containsVersion(ranges []chunkstore.VersionRange, version ledger.Version) bool {
+	return slices.ContainsFunc(ranges, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
 }
 
-func (m *memberCopies) hasVerified(version ledger.Version) bool {
-	return slices.ContainsFunc(m.Verified, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
+// mayHave treats an error as no proof that the member lacks version.
+func (m *memberCopies) mayHave(version ledger.Version) bool {
+	return m.err != nil && version >= m.FirstVersion || containsVersion(slices.Concat(m.Verified, m.WellFormed, m.Unreadable), version)
 }
 
-func (m *memberCopies) hasWellFormed(version ledger.Version) bool {
-	return slices.ContainsFunc(m.WellFormed, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
+func (m *memberCopies) isObsolete(ctx context.Context) bool {
+	return m.isSilent && (m.GetFirstVersion() != m.FirstVersion || !surveyMember(ctx, m.Member).isSilent)
 }
 
-func (m *memberCopies) hasUnreadable(version ledger.Version) bool {
-	return slices.ContainsFunc(m.Unreadable, func(held chunkstore.VersionRange) bool { return held.First <= version && version <= held.Last })
-}
-
-func (m *memberCopies) isEarlierRelease() bool {
-	return errors.Is(m.err, errEarlierRelease)
-}
-
-func (m *memberCopies) isSilent() bool {
-	return m.FirstVersion == 0 && !m.isEarlierRelease()
-}
-
-// classifySilence records the survey, and sets isAwaited, isAssumedHolder or isUnreachable for a silent member.
-func (m *memberCopies) classifySilence(silences *SilenceTracker, peerID ledger.NodeID, now time.Time) {
-	silence := silences.recordSurvey(peerID, m.isSilent(), now)
-	hasAnswered := errors.Is(m.err, errPeerUnavailable)
-	if m.isSilent() && (hasAnswered || !silences.IsLost(peerID, now)) {
-		m.isAssumedHolder = silence >= membership.SilentMemberTimeout && silences.getRecentProbes(peerID, now).result == Reachable
-		m.isAwaited = !m.isAssumedHolder
-	} else {
-		m.isUnreachable = m.isSilent()
-	}
-}
-
-func (c *CopyCheck) surveyMembers(ctx context.Context, holders []Holder, last ledger.Version) []*memberCopies {
+func surveyMember(ctx context.Context, member Member) *memberCopies {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var members []*memberCopies
+	holding, err := queryHolding(ctx, member.Holder, HoldingQuery{})
+	if err != nil {
+		holding = chunkstore.Holding{FirstVersion: member.GetFirstVersion()}
+	}
+	return &memberCopies{Member: member, Holding: holding, err: err, isSilent: err != nil}
+}
+
+// Survey is a CopyCheck with the answers of its members. It serves one decision, and is not safe for concurrent use.
+type Survey struct {
+	CopyCheck
+	// surveyed is staying, followed by the leaving member if there is one.
+	surveyed, staying []*memberCopies
+}
+
+// SurveyMembers asks Members, and then leaving, where their files start.
+func (c CopyCheck) SurveyMembers(ctx context.Context, leaving ...Member) *Survey {
+	members := slices.Concat(c.Members, leaving)
+	surveyed := make([]*memberCopies, len(members))
 	var queries sync.WaitGroup
-	for _, holder := range holders {
-		member := &memberCopies{holder: holder}
-		members = append(members, member)
-		queries.Go(func() {
-			member.Holding, member.err = queryHolding(ctx, holder, HoldingQuery{})
-			peer, isPeer := holder.(Client)
-			if isPeer && member.isEarlierRelease() && c.VerifyArchive != nil && c.Leaving == nil && lacksVersion(ctx, peer, last) {
-				member.lastAbsentVersion = last
-			}
-			if isPeer && c.Silences != nil {
-				member.classifySilence(c.Silences, peer.PeerID, time.Now())
-			}
-		})
+	for index, member := range members {
+		queries.Go(func() { surveyed[index] = surveyMember(ctx, member) })
 	}
 	queries.Wait()
-	return members
+	return &Survey{CopyCheck: c, surveyed: surveyed, staying: surveyed[:len(c.Members)]}
 }
 
-// lacksVersion reports whether a peer of an earlier release serves its recent chunks, but not version. Such a peer does
-// not say where its files start, and serves pruned chunks from the archive. Its files are contiguous, so it lacks the earlier ones too.
-func lacksVersion(ctx context.Context, peer Client, version ledger.Version) bool {
-	if _, err := readChunkRange(ctx, peer, version, 0, nil); err == nil || readFrames(ctx, peer, chunkstore.VersionRange{First: version, Last: version}) == nil {
-		return false
-	}
-	stream, err := peer.OpenRecentStart(ctx)
-	if errors.Is(err, errEarlierRelease) {
-		stream, err = peer.OpenLedgerStart(ctx)
-	}
-	return err == nil && stream.Close() == nil
-}
-
-// FindFirstHeldVersion returns the version before which Members have pruned everything, so that only the
-// archive is left. isFinal is false while a silent member, which may have earlier chunks, is awaited.
-// last is the newest version that the caller lacks.
-func (c *CopyCheck) FindFirstHeldVersion(ctx context.Context, last ledger.Version) (first ledger.Version, isFinal bool) {
-	members := c.surveyMembers(ctx, c.Members, last)
-	return c.getFirstHeldVersion(members), !hasAwaitedMember(members)
-}
-
-// getFirstRequiredVersion returns the first version of the ledger after AcceptedLossVersion.
-func (c *CopyCheck) getFirstRequiredVersion() ledger.Version {
-	return max(c.FirstAvailableVersion, c.AcceptedLossVersion+1)
-}
-
-func (c *CopyCheck) getFirstHeldVersion(members []*memberCopies) ledger.Version {
-	first, hasPruned := ledger.Version(math.MaxUint64), false
-	for _, member := range members {
-		switch {
-		case member.err == nil:
-			first, hasPruned = min(first, member.FirstVersion), hasPruned || !member.IsDeferred
-		case member.isAssumedHolder:
-			return c.FirstAvailableVersion
-		case member.isUnreachable:
-			first = min(first, c.getFirstRequiredVersion())
-		case member.isEarlierRelease():
-			first, hasPruned = min(first, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1, member.lastAbsentVersion+1)), true
-		}
-	}
-	isUnknown := !hasPruned && slices.ContainsFunc(members, (*memberCopies).isSilent)
-	if c.VerifyArchive == nil || isUnknown || len(members) == 0 {
-		return c.FirstAvailableVersion
-	}
-	return first
-}
-
-// CheckVersions applies the rule to each chunk through version last of which some member may have a copy. Its error matches ErrTooFewCopies.
-func (c *CopyCheck) CheckVersions(ctx context.Context, last ledger.Version) error {
-	holders := c.Members
-	if c.Leaving != nil {
-		holders = append(slices.Clip(holders), c.Leaving)
-	}
-	members := c.surveyMembers(ctx, holders, last)
-	staying, versions := members[:len(c.Members)], chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
-	if c.VerifyArchive != nil && hasAwaitedMember(members) {
-		// A read of the whole archive must not outlast the wait that it replaces.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, membership.SilentMemberTimeout)
-		defer cancel()
-		versions.First = c.FirstAvailableVersion
-	}
-	var leaving *memberCopies
-	if c.Leaving != nil {
-		if leaving = members[len(staying)]; leaving.err == nil {
-			versions.First = max(leaving.FirstVersion, c.FirstAvailableVersion)
-		} else if leaving.isSilent() && c.isLeavingRunning(leaving) {
-			versions.First = min(versions.First, max(c.FirstAvailableVersion, c.AcceptedLossVersion+1))
-		} else if leaving.isSilent() {
-			if c.IsLeavingDiskLost {
-				return nil
-			}
-			versions.First = c.getFirstHeldVersion(slices.DeleteFunc(slices.Clone(staying), (*memberCopies).isEarlierRelease))
-			if c.MayLeavingReconnect {
-				versions.First = min(versions.First, c.getFirstRequiredVersion())
-			}
-		}
-	}
-	var verifications sync.WaitGroup
-	for _, member := range members {
-		verifications.Go(func() { c.verifyMember(ctx, member, versions) })
-	}
-	verifications.Wait()
-	for _, short := range c.listShortfalls(staying, leaving, versions) {
-		if err := c.findOtherCopies(ctx, staying, short); err != nil {
-			return err
-		}
-	}
-	if leaving == nil {
-		return c.checkDetachedFiles(ctx, staying, c.listPeerDetachedVersions(staying, last), c.listPossiblyDetachedVersions(last, staying...))
-	}
-	return c.checkDetachedFiles(ctx, staying, leaving.Detached, c.listPossiblyDetachedVersions(math.MaxUint64, leaving))
-}
-
-// isLeavingRunning distinguishes a silent leaving member that may have every chunk from a lost disk.
-func (c *CopyCheck) isLeavingRunning(leaving *memberCopies) bool {
-	return errors.Is(leaving.err, errPeerUnavailable) || c.IsLeavingConnected
-}
-
-// CheckArchivedCopies is for versions through AcceptedLossVersion. It requires the archived copy of each chunk through version
-// last that a member shows intact. It fails unless every member has answered in full, or one has and the others are lost.
-func (c *CopyCheck) CheckArchivedCopies(ctx context.Context, last ledger.Version) error {
-	members := slices.DeleteFunc(c.surveyMembers(ctx, c.Members, last), func(member *memberCopies) bool {
-		return member.isSilent() && !member.isAwaited && !member.isAssumedHolder
-	})
-	if len(members) == 0 || last > c.AcceptedLossVersion {
-		return fmt.Errorf("%w: %d members answer for version %d, and accept_loss_through is %d", ErrTooFewCopies, len(members), last, c.AcceptedLossVersion)
-	}
-	versions := chunkstore.VersionRange{First: c.getFirstHeldVersion(members), Last: last}
-	for _, member := range members {
-		c.verifyMember(ctx, member, versions)
-		member.WellFormed = nil // The accepted loss also prevents the authentication of their archived copies.
-	}
-	// No number of copies on members replaces the archived one.
-	for _, held := range (&CopyCheck{RequiredCount: math.MaxInt}).listShortfalls(members, nil, versions) {
-		if err := c.VerifyArchive(ctx, held.VersionRange); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// CheckPeerDetachedChunks applies the rule to the detached chunks of Members through version last, which the caller cannot copy.
-func (c *CopyCheck) CheckPeerDetachedChunks(ctx context.Context, last ledger.Version) error {
-	members := c.surveyMembers(ctx, c.Members, last)
-	if hasAwaitedMember(members) {
-		return fmt.Errorf("%w: a member did not list its detached chunks", ErrTooFewCopies)
-	}
-	return c.checkDetachedFiles(ctx, members, c.listPeerDetachedVersions(members, last), c.listPossiblyDetachedVersions(last, members...))
-}
-
-// listPeerDetachedVersions returns each version through last that is detached on one of members, once.
-// It omits OwnDetached, and an accepted loss, whose files stay detached permanently.
-func (c *CopyCheck) listPeerDetachedVersions(members []*memberCopies, last ledger.Version) (detached []chunkstore.VersionRange) {
-	first := max(c.FirstAvailableVersion, c.AcceptedLossVersion+1)
-	for _, member := range members {
-		for _, held := range member.Detached {
-			held = chunkstore.VersionRange{First: max(held.First, first), Last: min(held.Last, last)}
-			detached = append(detached, subtractVersionRanges(held, slices.Concat(c.OwnDetached, detached))...)
-		}
-	}
-	return detached
-}
-
-// listPossiblyDetachedVersions omits the same versions as listPeerDetachedVersions. Each range belongs to one file, so they may overlap.
-func (c *CopyCheck) listPossiblyDetachedVersions(last ledger.Version, members ...*memberCopies) (possible []chunkstore.VersionRange) {
-	for _, member := range members {
-		for _, held := range member.PossiblyDetached {
-			held = chunkstore.VersionRange{First: max(held.First, c.FirstAvailableVersion, c.AcceptedLossVersion+1), Last: min(held.Last, last)}
-			possible = append(possible, subtractVersionRanges(held, c.OwnDetached)...)
-		}
-	}
-	return possible
-}
-
-// checkDetachedFiles applies the rule to detached and possible. A file has records of only one chunk, and VerifyArchive
-// reads whole chunks, so the first version of a range of possible selects all that the archive must supply for it.
-func (c *CopyCheck) checkDetachedFiles(ctx context.Context, staying []*memberCopies, detached, possible []chunkstore.VersionRange) error {
-	if err := c.checkDetachedChunks(ctx, staying, detached); err != nil {
+// CheckRemoval applies the rule to each chunk through version last that leaving may have, and to all of its detached files.
+func (c CopyCheck) CheckRemoval(ctx context.Context, leaving Member, last ledger.Version) error {
+	survey := c.SurveyMembers(ctx, leaving)
+	holder := survey.surveyed[len(c.Members)]
+	versions := chunkstore.VersionRange{First: max(holder.FirstVersion, c.FirstAvailableVersion), Last: last}
+	survey.verifyMembers(ctx, survey.surveyed, versions)
+	if err := survey.checkShortfalls(ctx, holder, versions); err != nil {
 		return err
 	}
-	firstChunkCheck := *c
-	if c.VerifyArchive != nil {
-		firstChunkCheck.VerifyArchive = func(ctx context.Context, versions chunkstore.VersionRange) error {
-			return c.VerifyArchive(ctx, chunkstore.VersionRange{First: versions.First, Last: versions.First})
-		}
+	return survey.checkDetachedFiles(ctx, holder.Detached, c.trimVersionRanges(holder.PossiblyDetached, math.MaxUint64))
+}
+
+// GetFirstHeldVersion returns the start of the union of the members' ranges, before which only the archive is left.
+func (s *Survey) GetFirstHeldVersion() ledger.Version {
+	if s.VerifyArchive == nil || len(s.staying) == 0 {
+		return s.FirstAvailableVersion
 	}
-	return firstChunkCheck.checkDetachedChunks(ctx, staying, possible)
+	first := ledger.Version(math.MaxUint64)
+	for _, member := range s.staying {
+		first = min(first, member.FirstVersion)
+	}
+	return max(first, s.FirstAvailableVersion)
+}
+
+// CheckRebuild applies the rule to each chunk through version last that some member may have.
+func (s *Survey) CheckRebuild(ctx context.Context, last ledger.Version) error {
+	versions := chunkstore.VersionRange{First: s.GetFirstHeldVersion(), Last: last}
+	s.verifyMembers(ctx, s.staying, versions)
+	if err := s.checkShortfalls(ctx, nil, versions); err != nil {
+		return err
+	}
+	return s.CheckPeerDetachedChunks(ctx, last)
+}
+
+// CheckArchivedCopies is for versions through AcceptedLossVersion, of which the archive lacks some.
+// It requires the archived copy of each chunk through version last that a member shows intact, or may have.
+func (s *Survey) CheckArchivedCopies(ctx context.Context, last ledger.Version) error {
+	hasAnswer := slices.ContainsFunc(s.staying, func(member *memberCopies) bool { return !member.isSilent })
+	if !hasAnswer || last > s.AcceptedLossVersion {
+		return fmt.Errorf("%w: no member answers, or version %d follows accept_loss_through, which is %d", ErrTooFewCopies, last, s.AcceptedLossVersion)
+	}
+	versions := chunkstore.VersionRange{First: s.GetFirstHeldVersion(), Last: last}
+	s.verifyMembers(ctx, s.staying, versions)
+	for _, member := range s.staying {
+		member.WellFormed = nil // The accepted loss also prevents the authentication of their archived copies.
+	}
+	archiveOnly := *s
+	archiveOnly.RequiredCount = math.MaxInt
+	return archiveOnly.checkShortfalls(ctx, nil, versions)
+}
+
+// CheckPeerDetachedChunks applies the rule to the members' detached files through version last, which the caller cannot copy.
+// Those of a silent member are within its range.
+func (s *Survey) CheckPeerDetachedChunks(ctx context.Context, last ledger.Version) error {
+	var detached, possible []chunkstore.VersionRange
+	for _, member := range s.staying {
+		for _, held := range s.trimVersionRanges(member.Detached, last) {
+			detached = append(detached, subtractVersionRanges(held, detached)...)
+		}
+		// Each of these ranges belongs to one file, so they may overlap.
+		possible = append(possible, s.trimVersionRanges(member.PossiblyDetached, last)...)
+	}
+	return s.checkDetachedFiles(ctx, detached, possible)
+}
+
+// trimVersionRanges omits the versions after last, OwnDetached, and an accepted loss, whose files stay detached permanently.
+func (c CopyCheck) trimVersionRanges(ranges []chunkstore.VersionRange, last ledger.Version) (trimmed []chunkstore.VersionRange) {
+	for _, held := range ranges {
+		held = chunkstore.VersionRange{First: max(held.First, c.FirstAvailableVersion, c.AcceptedLossVersion+1), Last: min(held.Last, last)}
+		trimmed = append(trimmed, subtractVersionRanges(held, c.OwnDetached)...)
+	}
+	return trimmed
 }
 
 // subtractVersionRanges returns the nonempty parts of versions that are in none of excluded.
@@ -310,16 +191,18 @@ func subtractVersionRanges(versions chunkstore.VersionRange, excluded []chunksto
 	return []chunkstore.VersionRange{versions}
 }
 
-// checkDetachedChunks applies the rule to detached, which some member has in ledger.detached.
-func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCopies, detached []chunkstore.VersionRange) error {
-	for _, versions := range detached {
-		for _, member := range staying {
-			member.Verified = nil
-			c.verifyMember(ctx, member, versions)
-		}
+// checkDetachedFiles applies the rule to detached and possible. A file has records of only one chunk, and VerifyArchive
+// reads whole chunks, so the first version of a range of possible selects all that the archive must supply for it.
+func (s *Survey) checkDetachedFiles(ctx context.Context, detached, possible []chunkstore.VersionRange) error {
+	for index, versions := range slices.Concat(detached, possible) {
+		s.verifyMembers(ctx, s.staying, versions)
 		holder := &memberCopies{Holding: chunkstore.Holding{Verified: []chunkstore.VersionRange{versions}}}
-		for _, short := range c.listShortfalls(staying, holder, versions) {
-			if err := c.findOtherCopies(ctx, staying, short); err != nil {
+		for _, short := range s.listShortfalls(holder, versions) {
+			archived := short.VersionRange
+			if index >= len(detached) {
+				archived.Last = archived.First
+			}
+			if err := s.resolveShortfall(ctx, short, archived); err != nil {
 				return fmt.Errorf("%w; a member has them in ledger.detached", err)
 			}
 		}
@@ -327,25 +210,20 @@ func (c *CopyCheck) checkDetachedChunks(ctx context.Context, staying []*memberCo
 	return nil
 }
 
-// CheckReplacedMember applies the rule to the detached chunks of Leaving, which its replacement cannot copy.
-// If Leaving runs but does not list them, the rule applies to each chunk through version last.
-func (c *CopyCheck) CheckReplacedMember(ctx context.Context, last ledger.Version) error {
-	members := c.surveyMembers(ctx, append(slices.Clip(c.Members), c.Leaving), 0)
-	leaving := members[len(c.Members)]
-	if leaving.isAwaited {
-		return fmt.Errorf("%w: the replaced node did not answer: %w", ErrTooFewCopies, leaving.err)
-	} else if leaving.isAssumedHolder {
-		removal := *c
-		removal.IsLeavingConnected = true
-		return removal.CheckVersions(ctx, last)
+// verifyMembers replaces the members' verified ranges with those within versions.
+func (s *Survey) verifyMembers(ctx context.Context, members []*memberCopies, versions chunkstore.VersionRange) {
+	var verifications sync.WaitGroup
+	for _, member := range members {
+		verifications.Go(func() { s.verifyMember(ctx, member, versions) })
 	}
-	return c.checkDetachedFiles(ctx, members[:len(c.Members)], leaving.Detached, c.listPossiblyDetachedVersions(math.MaxUint64, leaving))
+	verifications.Wait()
 }
 
-func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {
+func (s *Survey) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {
+	member.Verified, member.WellFormed, member.Unreadable = nil, nil, nil
 	for query := (HoldingQuery{Versions: versions}); member.err == nil && query.Versions.First <= versions.Last; {
 		var step chunkstore.Holding
-		if step, member.err = queryHolding(ctx, member.holder, query); member.err != nil {
+		if step, member.err = queryHolding(ctx, member.Holder, query); member.err != nil {
 			return
 		}
 		for _, held := range step.Verified {
@@ -354,8 +232,8 @@ func (c *CopyCheck) verifyMember(ctx context.Context, member *memberCopies, vers
 		member.WellFormed = append(member.WellFormed, step.WellFormed...)
 		member.Unreadable = append(member.Unreadable, step.Unreadable...)
 		query.Versions.First, query.ReadBytes = step.LastExaminedVersion+1, query.ReadBytes+step.ReadBytes
-		if member.err = ctx.Err(); member.err == nil && c.WaitForBytes != nil {
-			member.err = c.WaitForBytes(ctx, int(step.ReadBytes))
+		if member.err = ctx.Err(); member.err == nil && s.WaitForBytes != nil {
+			member.err = s.WaitForBytes(ctx, int(step.ReadBytes))
 		}
 	}
 }
@@ -366,12 +244,16 @@ type shortfall struct {
 	copyCount int
 }
 
-// listShortfalls omits the versions that leaving is known to lack, and those that no member can supply.
-func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopies, versions chunkstore.VersionRange) (shortfalls []shortfall) {
+// listShortfalls omits the versions that leaving is known to lack or, if that is nil, those that every member lacks.
+func (s *Survey) listShortfalls(leaving *memberCopies, versions chunkstore.VersionRange) (shortfalls []shortfall) {
+	holders := s.staying
+	if leaving != nil {
+		holders = []*memberCopies{leaving}
+	}
 	starts := []ledger.Version{versions.First, versions.Last + 1}
-	for _, member := range append(slices.Clip(staying), leaving) {
-		if member == nil {
-			continue
+	for _, member := range slices.Concat(s.staying, holders) {
+		if member.err != nil {
+			starts = append(starts, member.FirstVersion)
 		}
 		for _, held := range slices.Concat(member.Verified, member.WellFormed, member.Unreadable) {
 			starts = append(starts, held.First, held.Last+1)
@@ -381,60 +263,60 @@ func (c *CopyCheck) listShortfalls(staying []*memberCopies, leaving *memberCopie
 	slices.Sort(starts)
 	starts = slices.Compact(starts)
 	for index := 0; index+1 < len(starts); index++ {
-		short, mayExist := shortfall{VersionRange: chunkstore.VersionRange{First: starts[index], Last: starts[index+1] - 1}}, false
-		// A file that leaving cannot authenticate as a whole still has readable records. Only such a file is replaced by others of its kind.
-		isWellFormed := leaving != nil && leaving.hasWellFormed(short.First)
+		short := shortfall{VersionRange: chunkstore.VersionRange{First: starts[index], Last: starts[index+1] - 1}}
+		// A file that cannot be authenticated as a whole still has readable records. Such files count only in place of others of their kind.
+		countsWellFormed := leaving != nil && containsVersion(leaving.WellFormed, short.First)
 		if leaving == nil {
-			// Unless a member authenticates the chunk, the well-formed files are its only copies.
-			isWellFormed = !slices.ContainsFunc(staying, func(member *memberCopies) bool { return member.hasVerified(short.First) })
+			countsWellFormed = !slices.ContainsFunc(holders, func(member *memberCopies) bool { return containsVersion(member.Verified, short.First) })
 		}
-		for _, member := range staying {
-			mayExist = mayExist || member.err != nil || member.hasUnreadable(short.First)
-			if member.hasVerified(short.First) || isWellFormed && member.hasWellFormed(short.First) {
-				short.copyCount, mayExist = short.copyCount+1, true
+		for _, member := range s.staying {
+			if containsVersion(member.Verified, short.First) || countsWellFormed && containsVersion(member.WellFormed, short.First) {
+				short.copyCount++
 			}
 		}
-		if leaving != nil && leaving.err == nil {
-			mayExist = leaving.hasVerified(short.First) || isWellFormed || leaving.hasUnreadable(short.First)
-		} else if leaving != nil {
-			// Only a member that gave no answer at all can count as a lost disk.
-			mayExist = mayExist || !leaving.isSilent() || c.isLeavingRunning(leaving) || c.MayLeavingReconnect && short.Last > c.AcceptedLossVersion
-		}
-		if mayExist && short.copyCount < c.RequiredCount {
+		if short.copyCount < s.RequiredCount && slices.ContainsFunc(holders, func(member *memberCopies) bool { return member.mayHave(short.First) }) {
 			shortfalls = append(shortfalls, short)
 		}
 	}
 	return shortfalls
 }
 
-// findOtherCopies reads the archive and, before a removal, the records of the members of an earlier release.
-func (c *CopyCheck) findOtherCopies(ctx context.Context, staying []*memberCopies, short shortfall) error {
-	var archiveReason string
-	if c.VerifyArchive != nil {
-		err := c.VerifyArchive(ctx, short.VersionRange)
-		if err == nil {
-			return nil
-		}
-		archiveReason = fmt.Sprintf(", and the archive did not supply them (%v)", err)
-	}
-	for _, member := range staying {
-		if peer, isPeer := member.holder.(Peer); isPeer && c.Leaving != nil && member.isEarlierRelease() && readFrames(ctx, peer, short.VersionRange) == nil {
-			if short.copyCount++; short.copyCount == c.RequiredCount {
-				return nil
-			}
+func (s *Survey) checkShortfalls(ctx context.Context, leaving *memberCopies, versions chunkstore.VersionRange) error {
+	for _, short := range s.listShortfalls(leaving, versions) {
+		if err := s.resolveShortfall(ctx, short, short.VersionRange); err != nil {
+			return err
 		}
 	}
-	return fmt.Errorf("%w: versions %d to %d have %d verified copies on other members, expected %d%s",
-		ErrTooFewCopies, short.First, short.Last, short.copyCount, c.RequiredCount, archiveReason)
+	return nil
 }
 
-// readFrames relies on the peer, which verifies each frame that it sends and aborts the stream at a damaged one.
-func readFrames(ctx context.Context, peer Peer, versions chunkstore.VersionRange) error {
-	stream, err := peer.OpenFrames(ctx, versions.First, versions.Last)
-	if err != nil {
+// resolveShortfall accepts short if the archive supplies the versions archived. Its error matches ErrTooFewCopies.
+func (s *Survey) resolveShortfall(ctx context.Context, short shortfall, archived chunkstore.VersionRange) error {
+	err := fmt.Errorf("%w: versions %d to %d have %d verified copies on other members, expected %d", ErrTooFewCopies, short.First, short.Last, short.copyCount, s.RequiredCount)
+	if s.VerifyArchive == nil {
 		return err
+	} else if archiveErr := s.ReadArchive(ctx, archived); archiveErr != nil {
+		return fmt.Errorf("%w, and the archive did not supply them (%w)", err, archiveErr)
 	}
-	defer stream.Close()
-	_, err = io.Copy(io.Discard, stream)
+	return nil
+}
+
+// ReadArchive is VerifyArchive until the survey is obsolete, because the range of a silent member can take hours to read.
+func (s *Survey) ReadArchive(ctx context.Context, versions chunkstore.VersionRange) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		for timing.SleepContext(ctx, SurveyInterval) {
+			if slices.ContainsFunc(s.surveyed, func(member *memberCopies) bool { return member.isObsolete(ctx) }) {
+				cancel(ErrSurveyObsolete)
+			}
+		}
+	})
+	err := s.VerifyArchive(ctx, versions)
+	if err != nil && errors.Is(context.Cause(ctx), ErrSurveyObsolete) {
+		return ErrSurveyObsolete
+	}
 	return err
 }

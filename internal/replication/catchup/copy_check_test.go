@@ -22,10 +22,23 @@ func (silentHolder) OpenHolding(context.Context, HoldingQuery) (io.ReadCloser, e
 	return nil, errors.New("connection refused")
 }
 
+func startUnavailableServer(t *testing.T) Holder {
+	return startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
+}
+
+// newMember returns a member that has declared first.
+func newMember(holder Holder, first ledger.Version) Member {
+	return Member{holder, func() ledger.Version { return first }}
+}
+
+func checkRebuild(t *testing.T, check CopyCheck, last ledger.Version) error {
+	return check.SurveyMembers(t.Context()).CheckRebuild(t.Context(), last)
+}
+
 // copyFixture is three open replicas of one ledger, behind HTTP.
 type copyFixture struct {
 	nodes   []*testNode
-	holders []Holder
+	holders []Member
 	sealed  []ledger.ChunkName
 	last    ledger.Version
 }
@@ -34,7 +47,7 @@ func newCopyFixture(t *testing.T) (f copyFixture) {
 	h := generateSmallHistory(t, 1, baseFlushCount)
 	for range 3 {
 		node := h.newNode(t, len(h.batches))
-		f.nodes, f.holders = append(f.nodes, node), append(f.holders, startServer(t, NewHandler(node.openSource(), func(error) {})))
+		f.nodes, f.holders = append(f.nodes, node), append(f.holders, newMember(startServer(t, NewHandler(node.openSource(), func(error) {})), 1))
 	}
 	f.sealed, f.last = f.nodes[0].chunks.ListSealedChunks(), f.nodes[0].chunks.GetLastSealedVersion()
 	return f
@@ -49,21 +62,21 @@ func TestOnlyAuthenticatedBytesCountAsACopy(t *testing.T) {
 			f := newCopyFixture(t)
 			var reported []error
 			local := LocalHolder{f.nodes[0].chunks, func(damage error) { reported = append(reported, damage) }}
-			rebuild := CopyCheck{Members: []Holder{local, f.holders[1]}, RequiredCount: 2, FirstAvailableVersion: 1}
-			removal := CopyCheck{Members: f.holders[:1], Leaving: f.holders[1], RequiredCount: 1, FirstAvailableVersion: 1}
-			require.NoError(t, errors.Join(rebuild.CheckVersions(t.Context(), f.last), removal.CheckVersions(t.Context(), f.last)))
+			rebuild := CopyCheck{Members: []Member{newMember(local, 1), f.holders[1]}, RequiredCount: 2, FirstAvailableVersion: 1}
+			removal := CopyCheck{Members: f.holders[:1], RequiredCount: 1, FirstAvailableVersion: 1}
+			require.NoError(t, errors.Join(checkRebuild(t, rebuild, f.last), removal.CheckRemoval(t.Context(), f.holders[1], f.last)))
 
 			path := f.nodes[0].getPath("ledger", f.sealed[4].String())
 			damageFile(f.nodes[0], path)
-			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
-			require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
+			require.ErrorIs(t, checkRebuild(t, rebuild, f.last), ErrTooFewCopies)
+			require.ErrorIs(t, removal.CheckRemoval(t.Context(), f.holders[1], f.last), ErrTooFewCopies)
 			require.ErrorContains(t, errors.Join(reported...), f.sealed[4].String())
 
 			// A chunk that no member has blocks nothing, unless a silent member may have it.
 			damageFile(f.nodes[1], path)
-			require.NoError(t, errors.Join(rebuild.CheckVersions(t.Context(), f.last), removal.CheckVersions(t.Context(), f.last)))
-			rebuild.Members = append(rebuild.Members, silentHolder{})
-			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
+			require.NoError(t, errors.Join(checkRebuild(t, rebuild, f.last), removal.CheckRemoval(t.Context(), f.holders[1], f.last)))
+			rebuild.Members = append(rebuild.Members, newMember(silentHolder{}, 1))
+			require.ErrorIs(t, checkRebuild(t, rebuild, f.last), ErrTooFewCopies)
 		})
 	}
 }
@@ -76,37 +89,33 @@ func TestRemovalKeepsAFileThatALostChunkAuthenticates(t *testing.T) {
 		}
 	}
 	require.Error(t, f.nodes[1].chunks.VerifyChunk(f.sealed[0].FirstVersion, nil))
-	removal := CopyCheck{Members: f.holders[:1], Leaving: f.holders[1], RequiredCount: 1, FirstAvailableVersion: 1}
-	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
+	removal := CopyCheck{Members: f.holders[:1], RequiredCount: 1, FirstAvailableVersion: 1}
+	require.NoError(t, removal.CheckRemoval(t.Context(), f.holders[1], f.last))
 
 	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[0].String()), 1000)
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "only the leaving member has an undamaged file")
+	require.ErrorIs(t, removal.CheckRemoval(t.Context(), f.holders[1], f.last), ErrTooFewCopies, "only the leaving member has an undamaged file")
 }
 
 func TestPrunedChunkCountsOnlyAfterAReadOfTheArchive(t *testing.T) {
 	f := newCopyFixture(t)
 	require.NoError(t, errors.Join(f.nodes[0].chunks.Prune(f.sealed[6].FirstVersion), f.nodes[1].chunks.Prune(f.sealed[2].FirstVersion)))
-	for _, check := range []CopyCheck{{Members: f.holders[:2], RequiredCount: 2}, {Members: f.holders[:1], Leaving: f.holders[1], RequiredCount: 1}} {
+	for _, check := range []CopyCheck{{Members: f.holders[:2], RequiredCount: 2}, {Members: f.holders[:1], RequiredCount: 1}} {
 		for _, archiveErr := range []error{nil, ledger.ErrCorrupt} {
 			var verified []chunkstore.VersionRange
 			check.FirstAvailableVersion, check.VerifyArchive = 1, func(_ context.Context, versions chunkstore.VersionRange) error {
 				verified = append(verified, versions)
 				return archiveErr
 			}
-			require.Equal(t, archiveErr != nil, errors.Is(check.CheckVersions(t.Context(), f.last), ErrTooFewCopies))
+			var err error
+			if len(check.Members) == 1 {
+				err = check.CheckRemoval(t.Context(), f.holders[1], f.last)
+			} else {
+				err = checkRebuild(t, check, f.last)
+			}
+			require.Equal(t, archiveErr != nil, errors.Is(err, ErrTooFewCopies))
 			require.Equal(t, []chunkstore.VersionRange{{First: f.sealed[2].FirstVersion, Last: f.sealed[5].LastVersion}}, verified)
 		}
 	}
-}
-
-func TestMemberOfAnEarlierReleaseCountsOnlyAfterItHasSentTheRecords(t *testing.T) {
-	f := newCopyFixture(t)
-	handler := http.NewServeMux()
-	handler.Handle(framesPath, NewHandler(NewSource(f.nodes[0].committed, f.nodes[0].chunks), func(error) {}))
-	removal := CopyCheck{Members: []Holder{startServer(t, handler)}, Leaving: f.holders[1], RequiredCount: 1, FirstAvailableVersion: 1}
-	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
-	require.NoError(t, f.nodes[0].options.FS.Remove(f.nodes[0].getPath("ledger", f.sealed[4].String())))
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies)
 }
 
 func TestReceiverWithAnArchiveOnlyDefersWhatItsSourceLacks(t *testing.T) {
@@ -145,24 +154,26 @@ func TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk(t *testing.T) {
 	lost := f.sealed[4]
 	require.NoError(t, f.nodes[0].options.FS.Remove(f.nodes[0].getPath("ledger", lost.String())))
 	missingVersion := lost.FirstVersion
-	check := CopyCheck{Members: []Holder{f.holders[0], silentHolder{}}, FirstAvailableVersion: 1, VerifyArchive: func(_ context.Context, versions chunkstore.VersionRange) error {
+	check := CopyCheck{Members: []Member{f.holders[0], newMember(silentHolder{}, f.last+1)}, FirstAvailableVersion: 1, VerifyArchive: func(_ context.Context, versions chunkstore.VersionRange) error {
 		if versions.First <= missingVersion && missingVersion <= versions.Last {
 			return ledger.ErrCorrupt
 		}
 		return nil
 	}}
-	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ErrTooFewCopies)
+	require.ErrorIs(t, check.SurveyMembers(t.Context()).CheckArchivedCopies(t.Context(), f.last), ErrTooFewCopies)
 	check.AcceptedLossVersion = f.last
-	require.NoError(t, check.CheckArchivedCopies(t.Context(), f.last))
+	require.NoError(t, check.SurveyMembers(t.Context()).CheckArchivedCopies(t.Context(), f.last))
 	missingVersion = f.last
-	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt)
+	require.ErrorIs(t, check.SurveyMembers(t.Context()).CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt)
 	missingVersion, check.Members = lost.FirstVersion, f.holders[:2]
-	require.ErrorIs(t, check.CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt, "a member has the chunk")
+	require.ErrorIs(t, check.SurveyMembers(t.Context()).CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt, "a member has the chunk")
+	check.Members = []Member{f.holders[0], newMember(silentHolder{}, lost.FirstVersion)}
+	require.ErrorIs(t, check.SurveyMembers(t.Context()).CheckArchivedCopies(t.Context(), f.last), ledger.ErrCorrupt, "a silent member may have the chunk")
 }
 
 func TestDamagedChunkOfAPeerIsNotVerified(t *testing.T) {
 	f := newCopyFixture(t)
-	peers := []Peer{f.holders[0].(Peer), f.holders[1].(Peer)}
+	peers := []Peer{f.holders[0].Holder.(Peer), f.holders[1].Holder.(Peer)}
 	require.True(t, HasVerifiedChunk(t.Context(), peers[:1], f.sealed[4]))
 	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[4].String()), 1000)
 	require.False(t, HasVerifiedChunk(t.Context(), peers[:1], f.sealed[4]), "a damaged chunk counts")
@@ -189,19 +200,15 @@ func TestErrorIsNoProofThatAMemberLacksAChunk(t *testing.T) {
 	holder := staying.newNode(t, len(staying.batches))
 	holder.reopenWithDeviceError(holder.getPath("ledger", f.sealed[0].String()))
 	defer holder.closeFiles()
-	removal := CopyCheck{Members: f.holders[:1], Leaving: LocalHolder{Chunks: holder.chunks}, RequiredCount: 1, FirstAvailableVersion: 1}
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the unreadable file may be intact")
-	rebuild := CopyCheck{Members: []Holder{f.holders[0], removal.Leaving}, RequiredCount: 2, FirstAvailableVersion: 1}
-	require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the unreadable file may be intact")
+	removal := CopyCheck{Members: f.holders[:1], RequiredCount: 1, FirstAvailableVersion: 1}
+	leaving := newMember(LocalHolder{Chunks: holder.chunks}, 1)
+	require.ErrorIs(t, removal.CheckRemoval(t.Context(), leaving, f.last), ErrTooFewCopies, "the unreadable file may be intact")
+	rebuild := CopyCheck{Members: []Member{f.holders[0], leaving}, RequiredCount: 2, FirstAvailableVersion: 1}
+	require.ErrorIs(t, checkRebuild(t, rebuild, f.last), ErrTooFewCopies, "the unreadable file may be intact")
 
-	removal.Leaving = startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(http.StatusServiceUnavailable)
-	}))
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "status 503 counts as a lost disk")
-	removal.Leaving = silentHolder{}
-	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
-	removal.IsLeavingConnected = true
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "a slow member counts as a lost disk")
+	require.ErrorIs(t, removal.CheckRemoval(t.Context(), newMember(startUnavailableServer(t), 1), f.last), ErrTooFewCopies, "status 503 counts as an empty disk")
+	require.ErrorIs(t, removal.CheckRemoval(t.Context(), newMember(silentHolder{}, 1), f.last), ErrTooFewCopies, "silence counts as an empty disk")
+	require.NoError(t, removal.CheckRemoval(t.Context(), newMember(silentHolder{}, f.sealed[1].FirstVersion), f.last))
 }
 
 func TestRebuildCountsTheFilesThatALostChunkAuthenticates(t *testing.T) {
@@ -212,33 +219,7 @@ func TestRebuildCountsTheFilesThatALostChunkAuthenticates(t *testing.T) {
 		}
 	}
 	rebuild := CopyCheck{Members: f.holders[:2], RequiredCount: 2, FirstAvailableVersion: 1}
-	require.NoError(t, rebuild.CheckVersions(t.Context(), f.last))
+	require.NoError(t, checkRebuild(t, rebuild, f.last))
 	f.nodes[0].flipByte(f.nodes[0].getPath("ledger", f.sealed[0].String()), 1000)
-	require.ErrorIs(t, rebuild.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "only one member has an undamaged file")
-}
-
-func TestSilentConnectedMemberMayHaveWhatTheOthersPruned(t *testing.T) {
-	f := newCopyFixture(t)
-	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
-	removal := CopyCheck{Members: f.holders[:1], Leaving: silentHolder{}, RequiredCount: 1, FirstAvailableVersion: 1}
-	removal.VerifyArchive = func(context.Context, chunkstore.VersionRange) error { return ledger.ErrCorrupt }
-	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
-	removal.IsLeavingConnected = true
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the pruned chunks are not checked")
-	removal.AcceptedLossVersion = f.sealed[3].LastVersion
-	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
-}
-
-func TestUnavailableMemberMayHaveWhatTheOthersPruned(t *testing.T) {
-	f := newCopyFixture(t)
-	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
-	removal := CopyCheck{Members: f.holders[:1], RequiredCount: 1, FirstAvailableVersion: 1}
-	removal.Leaving = startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(http.StatusServiceUnavailable)
-	}))
-	var archiveErr error
-	removal.VerifyArchive = func(context.Context, chunkstore.VersionRange) error { return archiveErr }
-	require.NoError(t, removal.CheckVersions(t.Context(), f.last))
-	archiveErr = ledger.ErrCorrupt
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), f.last), ErrTooFewCopies, "the pruned chunks are not checked")
+	require.ErrorIs(t, checkRebuild(t, rebuild, f.last), ErrTooFewCopies, "only one member has an undamaged file")
 }

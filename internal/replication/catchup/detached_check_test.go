@@ -31,17 +31,17 @@ func TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks(t *testing.T) {
 		"all own files":        {ownDetached: getVersions(0, 4)},
 	} {
 		check := CopyCheck{Members: f.holders[:2], RequiredCount: 2, FirstAvailableVersion: 1, AcceptedLossVersion: test.acceptedLoss, OwnDetached: test.ownDetached}
-		for _, runCheck := range []func(context.Context, ledger.Version) error{check.CheckVersions, check.CheckPeerDetachedChunks} {
+		for _, runCheck := range []func(*Survey, context.Context, ledger.Version) error{(*Survey).CheckRebuild, (*Survey).CheckPeerDetachedChunks} {
 			var verified []chunkstore.VersionRange
 			var archiveErr error
 			check.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
 				verified = append(verified, versions)
 				return archiveErr
 			}
-			require.NoError(t, runCheck(t.Context(), f.sealed[5].LastVersion), name)
+			require.NoError(t, runCheck(check.SurveyMembers(t.Context()), t.Context(), f.sealed[5].LastVersion), name)
 			require.Equal(t, test.expected, verified, "%s: versions read from the archive", name)
 			archiveErr = ledger.ErrCorrupt
-			require.Equal(t, test.expected != nil, errors.Is(runCheck(t.Context(), f.sealed[5].LastVersion), ErrTooFewCopies), name)
+			require.Equal(t, test.expected != nil, errors.Is(runCheck(check.SurveyMembers(t.Context()), t.Context(), f.sealed[5].LastVersion), ErrTooFewCopies), name)
 		}
 	}
 }
@@ -53,12 +53,12 @@ func TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions(t *testing.T) {
 	}}
 	var verified []chunkstore.VersionRange
 	check := CopyCheck{RequiredCount: 1, FirstAvailableVersion: 1, AcceptedLossVersion: 10}
-	check.Members = append(check.Members, holder)
+	check.Members = append(check.Members, newMember(holder, 1))
 	check.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
 		verified = append(verified, versions)
 		return ledger.ErrCorrupt
 	}
-	err := check.CheckPeerDetachedChunks(t.Context(), 100)
+	err := check.SurveyMembers(t.Context()).CheckPeerDetachedChunks(t.Context(), 100)
 	require.Equal(t, []chunkstore.VersionRange{{First: 11, Last: 11}}, verified, "versions read from the archive")
 	require.ErrorIs(t, err, ErrTooFewCopies)
 	require.ErrorContains(t, err, "versions 11 to 50", "end of the possibly detached range")
@@ -71,7 +71,7 @@ func TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk(t *testing.T) {
 		PossiblyDetached: []chunkstore.VersionRange{{First: 4, Last: 100}, {First: 25, Last: 100}},
 	}}
 	for lostFirst, isRequired := range map[ledger.Version]bool{1: true, 11: false, 21: true, 41: false} {
-		rebuild := CopyCheck{Members: []Holder{holder}, RequiredCount: 1, FirstAvailableVersion: 1}
+		rebuild := CopyCheck{Members: []Member{newMember(holder, 1)}, RequiredCount: 1, FirstAvailableVersion: 1}
 		rebuild.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
 			if versions.First < lostFirst+10 && lostFirst <= versions.Last {
 				return ledger.ErrCorrupt
@@ -79,9 +79,11 @@ func TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk(t *testing.T) {
 			return nil
 		}
 		removal := rebuild
-		removal.Members, removal.Leaving = nil, holder
-		for index, runCheck := range []func(context.Context, ledger.Version) error{rebuild.CheckVersions, rebuild.CheckPeerDetachedChunks, removal.CheckVersions, removal.CheckReplacedMember} {
-			require.Equal(t, isRequired, errors.Is(runCheck(t.Context(), 100), ErrTooFewCopies), "refusal of check %d without the chunk of version %d", index, lostFirst)
+		removal.Members = nil
+		for index, err := range []error{
+			checkRebuild(t, rebuild, 100), rebuild.SurveyMembers(t.Context()).CheckPeerDetachedChunks(t.Context(), 100), removal.CheckRemoval(t.Context(), rebuild.Members[0], 100),
+		} {
+			require.Equal(t, isRequired, errors.Is(err, ErrTooFewCopies), "refusal of check %d without the chunk of version %d", index, lostFirst)
 		}
 	}
 }

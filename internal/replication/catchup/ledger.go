@@ -37,6 +37,12 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 		if err := s.deferOldChunks(ctx); err != nil {
 			return err
 		}
+		if s.DeclareFirstVersion != nil && !s.hasDeclared {
+			if err := s.DeclareFirstVersion(ctx, s.chunks.GetFirstLocalVersion()); err != nil {
+				return newPeerError("%v", err)
+			}
+			s.hasDeclared = true
+		}
 	}
 	if first := s.chunks.GetLastID().Version + 1; first <= version {
 		s.startStep("copying ledger versions %d to %d", first, version)

@@ -53,6 +53,8 @@ type Options struct {
 	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
 	// chunks to CopyDeferredChunk, if that many peers have not deferred them.
 	MinChunkHolderCount int
+	// DeclareFirstVersion, unless nil, precedes the first copy of records, and receives the version at which the local files start.
+	DeclareFirstVersion func(ctx context.Context, first ledger.Version) error
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
@@ -88,6 +90,7 @@ type receiver struct {
 	unservedVersion ledger.Version
 	mustDefer       bool
 	hasLaggingPeer  bool
+	hasDeclared     bool
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex

@@ -3,120 +3,150 @@ package catchup
 import (
 	"context"
 	"errors"
-	"net/http"
+	"io"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestMemberIsLostOnlyAfterContinuousUnreachableProbes(t *testing.T) {
-	for name, interrupt := range map[string]func(*SilenceTracker, time.Time) time.Time{
-		"reachable": func(tracker *SilenceTracker, now time.Time) time.Time {
-			tracker.RecordProbe(1, Reachable, now)
-			return now
-		},
-		"unknown": func(tracker *SilenceTracker, now time.Time) time.Time {
-			tracker.RecordProbe(1, ReachabilityUnknown, now)
-			return now
-		},
-		"no probes": func(_ *SilenceTracker, now time.Time) time.Time { return now.Add(maxProbeGap) },
-	} {
-		var tracker SilenceTracker
-		now := time.Unix(1000, 0)
-		for range 2 {
-			for elapsed := time.Duration(0); elapsed <= membership.SilentMemberTimeout; elapsed += time.Second {
-				require.False(t, tracker.IsLost(1, now), "%s after %v", name, elapsed)
-				tracker.RecordProbe(1, Unreachable, now)
-				now = now.Add(time.Second)
+// The other member has pruned the first four chunks.
+func TestSilentMemberRequiresOtherCopiesOfExactlyItsDeclaredRange(t *testing.T) {
+	f := newCopyFixture(t)
+	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
+	lastPruned := f.sealed[3].LastVersion
+	for _, holder := range []Holder{silentHolder{}, startUnavailableServer(t)} {
+		for _, declared := range []ledger.Version{1, f.sealed[2].FirstVersion, lastPruned + 1, math.MaxUint64} {
+			for _, archiveErr := range []error{nil, ledger.ErrCorrupt} {
+				var expected, actual []chunkstore.VersionRange
+				if declared <= lastPruned {
+					expected = []chunkstore.VersionRange{{First: declared, Last: lastPruned}}
+				}
+				silent := newMember(holder, declared)
+				removal := CopyCheck{Members: f.holders[:1], RequiredCount: 1, FirstAvailableVersion: 1}
+				removal.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
+					actual = append(actual, versions)
+					return archiveErr
+				}
+				rebuild, isRefused := removal, expected != nil && archiveErr != nil
+				rebuild.Members = []Member{f.holders[0], silent}
+
+				require.Equal(t, isRefused, errors.Is(removal.CheckRemoval(t.Context(), silent, f.last), ErrTooFewCopies), "refusal of the removal of a possible holder")
+				require.Equal(t, expected, actual, "versions that the removal reads from the archive")
+				actual = nil
+				require.Equal(t, isRefused, errors.Is(checkRebuild(t, rebuild, f.last), ErrTooFewCopies), "refusal of the readiness")
+				require.Equal(t, expected, actual, "versions that the rebuild reads from the archive")
+				require.Equal(t, min(declared, lastPruned+1), rebuild.SurveyMembers(t.Context()).GetFirstHeldVersion(), "end of the copy")
 			}
-			require.True(t, tracker.IsLost(1, now), name)
-			require.False(t, tracker.IsLost(2, now), name)
-			now = interrupt(&tracker, now)
 		}
 	}
 }
 
-// The other members have pruned the first chunks, and the silent one has missed every survey for an hour.
-func TestSilentMemberIsAPossibleHolderUntilItIsLost(t *testing.T) {
-	f := newCopyFixture(t)
-	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
-	lastPruned, staying := f.sealed[3].LastVersion, LocalHolder{Chunks: f.nodes[0].chunks}
-	cutOff := Client{PeerID: 4, StallTimeout: time.Minute, Get: func(context.Context, ledger.NodeID, string, http.Header) (*http.Response, error) {
-		return nil, errors.New("connection refused")
-	}}
-	closedReplica := cutOff
-	closedReplica.Get = func(context.Context, ledger.NodeID, string, http.Header) (*http.Response, error) {
-		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+// The reference decides each version by itself.
+func TestCopyCheckMatchesAReferenceOnRandomHoldings(t *testing.T) {
+	const last = 12
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var members []Member
+		var mayHave, hasVerified [4][last + 1]bool
+		for index := range mayHave {
+			holding, isSilent := chunkstore.Holding{FirstVersion: 1 + ledger.Version(random.IntN(last+1)), LastVersion: last}, random.IntN(3) == 0
+			for version := holding.FirstVersion; version <= last; version++ {
+				if hasVerified[index][version] = !isSilent && random.IntN(8) > 0; hasVerified[index][version] {
+					holding.Verified = chunkstore.AppendVersionRange(holding.Verified, chunkstore.VersionRange{First: version, Last: version})
+				}
+				mayHave[index][version] = isSilent || hasVerified[index][version]
+			}
+			// The declaration of a member that answers has no effect.
+			if members = append(members, newMember(fixedHolder{holding: holding}, 1)); isSilent {
+				members[index] = newMember(silentHolder{}, holding.FirstVersion)
+			}
+		}
+		var expectedRemoval, expectedRebuild, actual []ledger.Version
+		check := CopyCheck{Members: members[:3], RequiredCount: 2, FirstAvailableVersion: 1}
+		check.VerifyArchive = func(_ context.Context, versions chunkstore.VersionRange) error {
+			for version := versions.First; version <= versions.Last; version++ {
+				actual = append(actual, version)
+			}
+			return nil
+		}
+		for version := ledger.Version(1); version <= last; version++ {
+			first, second, third := hasVerified[0][version], hasVerified[1][version], hasVerified[2][version]
+			if first && second || first && third || second && third {
+				continue
+			}
+			if mayHave[3][version] {
+				expectedRemoval = append(expectedRemoval, version)
+			}
+			if mayHave[0][version] || mayHave[1][version] || mayHave[2][version] {
+				expectedRebuild = append(expectedRebuild, version)
+			}
+		}
+		require.NoError(t, check.CheckRemoval(t.Context(), members[3], last))
+		require.Equal(t, expectedRemoval, actual, "seed %d: versions that the removal reads from the archive", seed)
+		actual = nil
+		require.NoError(t, checkRebuild(t, check, last))
+		require.Equal(t, expectedRebuild, actual, "seed %d: versions that the rebuild reads from the archive", seed)
 	}
-	for name, test := range map[string]struct {
-		member            Client
-		result            Reachability
-		isLost, isAwaited bool
-	}{
-		"reachable":          {member: cutOff, result: Reachable},
-		"closed replica":     {member: closedReplica, result: Reachable},
-		"no majority":        {member: cutOff, result: ReachabilityUnknown, isAwaited: true},
-		"answers after loss": {member: closedReplica, result: Unreachable, isAwaited: true},
-		"lost":               {member: cutOff, result: Unreachable, isLost: true},
-	} {
+}
+
+// returningHolder is silent until hasReturned is set.
+type returningHolder struct{ hasReturned atomic.Bool }
+
+func (h *returningHolder) OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadCloser, error) {
+	if h.hasReturned.Load() {
+		return fixedHolder{holding: chunkstore.Holding{FirstVersion: 100}}.OpenHolding(ctx, query)
+	}
+	return silentHolder{}.OpenHolding(ctx, query)
+}
+
+func TestArchiveReadEndsWhenTheSilentMemberIsRemovedOrAnswers(t *testing.T) {
+	for _, name := range []string{"removed", "answers", "unchanged"} {
 		t.Run(name, func(t *testing.T) {
-			// The series ends in the future, so that it is recent however slowly the test runs.
-			silences, now := new(SilenceTracker), time.Now()
-			silences.recordSurvey(test.member.PeerID, true, now.Add(-time.Hour))
-			for offset := -time.Hour; offset < time.Hour; offset += time.Second {
-				silences.RecordProbe(test.member.PeerID, test.result, now.Add(offset))
+			t.Parallel()
+			var declared atomic.Uint64
+			holder := new(returningHolder)
+			check := CopyCheck{Members: []Member{{holder, func() ledger.Version { return ledger.Version(declared.Load()) }}}}
+			timeout := map[bool]int{true: 3, false: 30}[name == "unchanged"]
+			check.VerifyArchive = func(ctx context.Context, _ chunkstore.VersionRange) error {
+				if holder.hasReturned.Store(name == "answers"); name == "removed" {
+					declared.Store(math.MaxUint64)
+				}
+				select {
+				case <-ctx.Done():
+					return ctx.Err()
+				case <-time.After(time.Duration(timeout) * SurveyInterval):
+					return nil
+				}
 			}
-			archiveErr := ledger.ErrCorrupt
-			rebuild := CopyCheck{Members: []Holder{staying, test.member}, RequiredCount: 1, FirstAvailableVersion: 1, Silences: silences}
-			rebuild.VerifyArchive = func(context.Context, chunkstore.VersionRange) error { return archiveErr }
-			replacement := rebuild
-			replacement.Members, replacement.Leaving = []Holder{staying}, test.member
-			acceptedLoss := rebuild
-			acceptedLoss.AcceptedLossVersion = lastPruned
-
-			first, isFinal := rebuild.FindFirstHeldVersion(t.Context(), lastPruned)
-			require.False(t, isFinal && first > lastPruned, "the copy ends without a read of the archive")
-			require.Equal(t, test.isAwaited, !isFinal, "the copy ends only after the member has answered or is lost")
-			require.ErrorIs(t, rebuild.CheckVersions(t.Context(), lastPruned), ErrTooFewCopies, "the rebuilt node is ready")
-			first, isFinal = acceptedLoss.FindFirstHeldVersion(t.Context(), lastPruned)
-			require.Equal(t, test.isLost, isFinal && first > lastPruned, "the copy ends after the accepted loss")
-			require.Equal(t, test.isLost, acceptedLoss.CheckVersions(t.Context(), lastPruned) == nil, "the rebuilt node is ready after the accepted loss")
-			require.Equal(t, test.isLost, replacement.CheckReplacedMember(t.Context(), f.last) == nil, "the replaced node may leave")
-			if !test.isAwaited {
-				require.Equal(t, test.isLost, acceptedLoss.CheckArchivedCopies(t.Context(), lastPruned) == nil, "the copy ends at the accepted loss")
-			}
-
-			archiveErr = nil
-			require.NoError(t, rebuild.CheckVersions(t.Context(), lastPruned))
-			require.Equal(t, !test.isAwaited, replacement.CheckReplacedMember(t.Context(), f.last) == nil, "an intact archive replaces the member's copies")
+			err := check.SurveyMembers(t.Context()).ReadArchive(t.Context(), chunkstore.VersionRange{First: 1, Last: 99})
+			require.Equal(t, name != "unchanged", errors.Is(err, ErrSurveyObsolete), "result of the archive read: %v", err)
 		})
 	}
 }
 
-func TestRemovalOfUnreachableMemberRequiresOtherCopiesOrLostDisk(t *testing.T) {
-	f := newCopyFixture(t)
-	require.NoError(t, f.nodes[0].chunks.Prune(f.sealed[4].FirstVersion))
-	unreachable := Client{PeerID: 4, StallTimeout: time.Minute, Get: func(context.Context, ledger.NodeID, string, http.Header) (*http.Response, error) {
-		return nil, errors.New("connection refused")
-	}}
-	archiveErr, last := ledger.ErrCorrupt, f.sealed[len(f.sealed)-1].LastVersion
-	removal := CopyCheck{
-		Members: []Holder{LocalHolder{Chunks: f.nodes[0].chunks}}, Leaving: unreachable, MayLeavingReconnect: true, RequiredCount: 1, FirstAvailableVersion: 1,
-		VerifyArchive: func(context.Context, chunkstore.VersionRange) error { return archiveErr },
-	}
-	require.ErrorIs(t, removal.CheckVersions(t.Context(), last), ErrTooFewCopies, "a possible holder of the last copy is removed")
+func TestReceiverDeclaresItsFirstVersionBeforeItCopies(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	node := h.newNode(t, 0)
+	options := node.getOptions(peer)
+	options.DeclareFirstVersion = func(context.Context, ledger.Version) error { return errors.New("no leader") }
+	require.ErrorIs(t, Run(t.Context(), options), ErrNoSource, "the copy precedes its declaration")
+	node.openFiles()
+	require.True(t, node.chunks.IsNew(), "the copy precedes its declaration")
+	node.closeFiles()
 
-	lostDisk, acceptedLoss := removal, removal
-	lostDisk.IsLeavingDiskLost, lostDisk.RequiredCount, acceptedLoss.AcceptedLossVersion = true, 2, f.sealed[3].LastVersion
-	require.NoError(t, lostDisk.CheckVersions(t.Context(), last), "the removal of a lost disk reduces no copy count")
-	lostDisk.IsLeavingConnected = true
-	require.ErrorIs(t, lostDisk.CheckVersions(t.Context(), last), ErrTooFewCopies, "IsLeavingDiskLost applies to a connected member")
-	require.NoError(t, acceptedLoss.CheckVersions(t.Context(), last))
-	archiveErr = nil
-	require.NoError(t, removal.CheckVersions(t.Context(), last))
+	var declared []ledger.Version
+	options.DeclareFirstVersion = func(_ context.Context, first ledger.Version) error {
+		declared = append(declared, first)
+		return nil
+	}
+	require.NoError(t, Run(t.Context(), options))
+	require.Equal(t, []ledger.Version{1}, declared)
+	node.requireEqual(source)
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -15,6 +16,9 @@ func CheckUpgrade(current *ledger.Membership, target ledger.ClusterVersion, getB
 	for _, node := range current.Nodes {
 		if err := getBuild(node.ID).CheckSupport(node.ID, target); err != nil {
 			reasons = append(reasons, err.Error())
+		} else if node.IsLearner && target >= ledger.ClusterVersion3 {
+			// From that version on, a learner without a declaration in HeldVersions counts as empty.
+			reasons = append(reasons, fmt.Sprintf("node %d is a learner, so wait for its promotion", node.ID))
 		}
 	}
 	if len(reasons) > 0 {

@@ -36,7 +36,7 @@ type archiveService struct {
 	// stopping ends the reads of pruned chunks when the node begins to stop, so that draining does not wait for them.
 	stopping         context.Context
 	transferredBytes *prometheus.CounterVec
-	traffic          fileCounters
+	traffic          countingBucket
 }
 
 func newArchiveService(stopping context.Context, n *Node) (*archiveService, error) {
@@ -52,7 +52,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 		Namespace: "ledgerkv", Name: "archive_processed_bytes_total", Help: "Bytes read, uploaded or downloaded for the archive, by kind.",
 	}, []string{"kind"})}
 	counting := newCountingBucket(bucket)
-	bucket, s.bucket, s.traffic = counting, counting, counting.fileCounters
+	bucket, s.bucket, s.traffic = counting, counting, counting
 	scrubLimiter := newLimiter(n.config.ScrubBytesPerSecond)
 	limiters := map[archive.Transfer]byteLimiter{
 		archive.TransferChunk:       n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
@@ -199,7 +199,7 @@ func (s *archiveService) listCollectors() []prometheus.Collector {
 	if s == nil {
 		return nil
 	}
-	collectors := []prometheus.Collector{s.transferredBytes, s.traffic.readBytes, s.traffic.writtenBytes}
+	collectors := []prometheus.Collector{s.transferredBytes, s.traffic.readBytes, s.traffic.writtenBytes, s.traffic.readRequests}
 	addGauge := func(name, help string, getValue func(*cluster.ArchiveStatus) float64) {
 		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Subsystem: "archive", Name: name, Help: help},
 			func() float64 { return getValue(s.getStatus()) }))

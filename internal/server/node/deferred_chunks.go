@@ -13,16 +13,13 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	// minChunkCopyBytesPerSecond is the rate of a copy of chunks while the node serves and its disk has no spare bandwidth.
-	minChunkCopyBytesPerSecond = 64 << 20
-	// surveyInterval separates a deferred copy's questions where the peers' ledgers start.
-	surveyInterval = time.Second
-)
+// minChunkCopyBytesPerSecond is the rate of a copy of chunks while the node serves and its disk has no spare bandwidth.
+const minChunkCopyBytesPerSecond = 64 << 20
 
 func (n *Node) newChunkCopyThrottle(ctx context.Context) pacing.Throttle {
 	limiter := n.governor.NewLimiter(catchUpBytesPerSecond, func(float64) float64 { return minChunkCopyBytesPerSecond })
@@ -32,15 +29,18 @@ func (n *Node) newChunkCopyThrottle(ctx context.Context) pacing.Throttle {
 // getMinChunkHolderCount returns catchup.Options.MinChunkHolderCount. With a majority, the old chunks survive
 // the loss of any minority of disks. A learner defers nothing, because its promotion can remove a holder.
 func (n *Node) getMinChunkHolderCount() int {
-	view := n.members.view.Load()
-	isVoter := slices.Contains(n.config.Genesis.GetMemberIDs(), n.config.NodeID)
-	if known := view.knownMembership.Current; known != nil {
-		isVoter = known.IsVoter(n.config.NodeID)
-	}
-	if !isVoter {
+	if !n.isVoter() {
 		return 0
 	}
-	return cluster.GetMajority(len(view.nodes))
+	return cluster.GetMajority(len(n.members.list()))
+}
+
+// isVoter uses the known membership, so it works while the replica is closed.
+func (n *Node) isVoter() bool {
+	if known := n.members.view.Load().knownMembership.Current; known != nil {
+		return known.IsVoter(n.config.NodeID)
+	}
+	return slices.Contains(n.config.Genesis.GetMemberIDs(), n.config.NodeID)
 }
 
 // attachChunkReader makes the versions before the local files of current readable until ctx ends.
@@ -56,8 +56,8 @@ func (n *Node) attachChunkReader(ctx context.Context, current *instance) {
 	}
 }
 
-// newPeerCopyCheck requires a majority, so that the deferred chunks survive the loss of any minority of disks.
-func (m *maintainer) newPeerCopyCheck() *catchup.CopyCheck {
+// surveyPeers requires a majority, so that the deferred chunks survive the loss of any minority of disks.
+func (m *maintainer) surveyPeers(ctx context.Context, verified *archive.VerifiedChunks) *catchup.Survey {
 	members := m.members.list()
 	var peerIDs []ledger.NodeID
 	for _, member := range members {
@@ -65,13 +65,11 @@ func (m *maintainer) newPeerCopyCheck() *catchup.CopyCheck {
 			peerIDs = append(peerIDs, member.ID)
 		}
 	}
-	check := m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)))
-	check.Silences = &m.current.peerSilences
-	cancelObsoleteArchiveReads(check, peerIDs, m.members.containsID, check.Silences)
+	check := m.newCopyCheck(m.current, peerIDs, cluster.GetMajority(len(members)), verified)
 	// After an error, OwnDetached is empty, which only makes the check stricter.
 	own, _ := m.current.replica.GetChunks().VerifyHolding(chunkstore.VersionRange{}, false, nil)
 	check.OwnDetached = own.Detached
-	return check
+	return check.SurveyMembers(ctx)
 }
 
 // confirmDeferredCopies lets the node report that it is ready, which tells an operator that the next disk may go.
@@ -79,10 +77,18 @@ func (m *maintainer) confirmDeferredCopies(ctx context.Context) {
 	chunks := m.current.replica.GetChunks()
 	var retries backoff
 	for chunks.IsIncomplete() {
+		if _, err := m.waitForMembers(ctx); err != nil {
+			if !timing.SleepContext(ctx, pollInterval) {
+				return
+			}
+			continue
+		}
 		startedAt := time.Now()
-		err := m.newPeerCopyCheck().CheckVersions(ctx, chunks.GetLastDeferredVersion())
+		err := m.surveyPeers(ctx, nil).CheckRebuild(ctx, chunks.GetLastDeferredVersion())
 		if m.current.hasConfirmedCopies.Store(err == nil); err == nil {
 			return
+		} else if errors.Is(err, catchup.ErrSurveyObsolete) {
+			continue
 		}
 		delay := retries.getNextDelay(maxRepairDelay)
 		if delay == 0 && ctx.Err() == nil {
@@ -109,6 +115,8 @@ type deferredCopier struct {
 	surveyDueAt time.Time
 	// firstHeldVersion starts the chunks that some peer has.
 	firstHeldVersion ledger.Version
+	// declaredVersion is the lowest that this copy has declared.
+	declaredVersion ledger.Version
 }
 
 // copyDeferredChunks restores the node's copy of each chunk that a peer has. With an archive,
@@ -122,7 +130,7 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 	if m.archive != nil {
 		m.archive.archiver.RestartAttestations()
 	}
-	copier := deferredCopier{maintainer: m}
+	copier := deferredCopier{maintainer: m, declaredVersion: membership.NoHeldVersion}
 	var retries backoff
 	var leaderID ledger.NodeID
 	var peers []catchup.Peer
@@ -133,10 +141,8 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 		}
 		switch {
 		case m.archive != nil && copier.mayOmitRest(ctx, err != nil):
-			if err = nil; m.waitForDetachedCopies(ctx) {
-				err = chunks.EndDeferral()
-			}
-		case chunks.GetLastDeferredVersion() < copier.firstHeldVersion:
+			err = chunks.EndDeferral()
+		case chunks.GetLastDeferredVersion() < copier.firstHeldVersion, !copier.declareNextChunk(ctx):
 			timing.SleepContext(ctx, pollInterval)
 		default:
 			err = m.copyDeferredChunk(ctx, peers, throttle)
@@ -174,70 +180,55 @@ func (m *maintainer) copyDeferredChunk(ctx context.Context, peers []catchup.Peer
 	return gapErr
 }
 
-// waitForDetachedCopies delays the end of the copy, which makes the node ready and lets the leader remove the replaced nodes.
-// It reports whether the peers' detached chunks have other copies, and otherwise returns after a delay.
-func (m *maintainer) waitForDetachedCopies(ctx context.Context) bool {
-	members := m.current.getStatus().Membership
-	var own ledger.Node
-	if members != nil {
-		own, _ = members.GetNode(m.config.NodeID)
-	}
-	if own.ID == 0 { // The node has not yet applied its own addition.
-		timing.SleepContext(ctx, pollInterval)
-		return false
-	}
-	chunks, replacedIDs := m.current.replica.GetChunks(), membership.ListReplacedIDs(members, own.ID)
-	voterIDs := slices.DeleteFunc(slices.Clone(members.GetVoterIDs()), func(id ledger.NodeID) bool { return slices.Contains(replacedIDs, id) })
-	for _, replacedID := range replacedIDs {
-		check := m.newCopyCheck(m.current, voterIDs, membership.GetRequiredCopyCount(len(voterIDs)))
-		check.Leaving, check.Silences = m.getHolder(m.current, replacedID), &m.current.peerSilences
-		if err := check.CheckReplacedMember(ctx, chunks.GetLastSealedVersion()); err != nil {
-			if ctx.Err() == nil {
-				m.logger.Warn("the replaced node must stay", "replaced_id", replacedID, "reason", err)
-				timing.SleepContext(ctx, maxRepairDelay)
-			}
+// declareNextChunk reports whether this node's declaration covers the next deferred chunk. It lowers it once for the whole copy.
+func (c *deferredCopier) declareNextChunk(ctx context.Context) bool {
+	if c.declaredVersion > c.current.replica.GetChunks().GetLastDeferredVersion() {
+		if c.declareThroughPeer(ctx, c.firstHeldVersion) != nil {
 			return false
 		}
+		c.declaredVersion = c.firstHeldVersion
 	}
-	err := m.newPeerCopyCheck().CheckPeerDetachedChunks(ctx, chunks.GetLastDeferredVersion())
-	if err != nil && ctx.Err() == nil {
-		m.logger.Warn("the copy of old chunks must wait for other copies of a peer's detached chunks", "reason", err)
-		timing.SleepContext(ctx, maxRepairDelay)
-	}
-	return err == nil
+	return true
 }
 
 // mayOmitRest reports whether each deferred chunk is on no peer, or has just been read from the archive.
+// The end of the copy makes the node ready, and lets the leader remove the nodes that it replaces.
 func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bool {
 	chunks := c.current.replica.GetChunks()
 	last := chunks.GetLastDeferredVersion()
 	if time.Now().Before(c.surveyDueAt) && last >= c.firstHeldVersion && !hasCopyFailed {
 		return false
 	}
-	var readErr error
-	defer func(startedAt time.Time) {
-		if errors.Is(readErr, context.Canceled) {
-			// The survey is obsolete, so no chunk is copied before the next one.
-			c.surveyDueAt, c.firstHeldVersion = time.Time{}, last+1
-			return
+	members, membersErr := c.waitForMembers(ctx)
+	startedAt, verified := time.Now(), new(archive.VerifiedChunks)
+	survey := c.surveyPeers(ctx, verified)
+	c.firstHeldVersion = survey.GetFirstHeldVersion()
+	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()
+	// A node that lags may not know its own addition, or the present declarations.
+	mayOmit := membersErr == nil && (last < c.firstHeldVersion || !isRetained || hasCopyFailed)
+	if mayOmit && last >= c.firstHeldVersion {
+		err := survey.ReadArchive(ctx, chunkstore.VersionRange{First: c.firstHeldVersion, Last: last})
+		if errors.Is(err, catchup.ErrSurveyObsolete) {
+			// No chunk is copied before the next survey.
+			c.firstHeldVersion = last + 1
+			return false
 		}
-		c.surveyDueAt = time.Now().Add(max(surveyInterval, 4*time.Since(startedAt)))
-	}(time.Now())
-	check := c.newPeerCopyCheck()
-	first, isFinal := check.FindFirstHeldVersion(ctx, last)
-	if c.firstHeldVersion = first; !isFinal {
+		mayOmit = err == nil || hasCopyFailed && survey.CheckArchivedCopies(ctx, last) == nil
+	}
+	c.surveyDueAt = time.Now().Add(max(catchup.SurveyInterval, 4*time.Since(startedAt)))
+	if !mayOmit {
 		return false
 	}
-	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()
-	if last < first {
-		return true
+	replaced := removal{members: members, leavingIDs: membership.ListReplacedIDs(members, c.config.NodeID), last: last, isLost: c.current.isLost, verified: verified}
+	message, err := "the replaced node must stay", c.checkRemoval(ctx, c.current, replaced)
+	if err == nil {
+		message, err = "the copy of old chunks must wait for other copies of a peer's detached chunks", survey.CheckPeerDetachedChunks(ctx, last)
 	}
-	if !isRetained || hasCopyFailed {
-		if readErr = check.VerifyArchive(ctx, chunkstore.VersionRange{First: first, Last: last}); readErr == nil {
-			return true
-		}
+	if err != nil && ctx.Err() == nil {
+		c.logger.Warn(message, "reason", err)
+		timing.SleepContext(ctx, maxRepairDelay)
 	}
-	return hasCopyFailed && check.CheckArchivedCopies(ctx, last) == nil
+	return err == nil
 }
 
 // reportMissingChunks starts the repair of the files that were gone at the start, which a scrub may reach only after days.

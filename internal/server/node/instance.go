@@ -14,7 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
@@ -45,7 +45,8 @@ type instance struct {
 	inboxBytes atomic.Int64
 	// hasConfirmedCopies is set once the deferred chunks have passed a catchup.CopyCheck.
 	hasConfirmedCopies atomic.Bool
-	peerSilences       catchup.SilenceTracker
+	// unreachableSince maps a ledger.NodeID to a time.Time, for isLost.
+	unreachableSince   sync.Map
 	interruptedRemoval atomic.Pointer[interruptedRemoval]
 	lostMemberCheck    atomic.Pointer[lostMemberCheck]
 
@@ -73,7 +74,10 @@ func (n *Node) getReplicaOptions() replica.Options {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:])
 	storeOptions := n.getStoreOptions()
-	storeOptions.SystemObserver = n.security.getSystemObserver()
+	storeOptions.SystemObserver = func(items []transaction.Item, version ledger.Version) {
+		n.security.applySystemItems(items, version)
+		n.applyDeclarations(items)
+	}
 	return replica.Options{
 		Signer:            n.config.Signer,
 		Store:             storeOptions,

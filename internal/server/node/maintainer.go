@@ -64,8 +64,8 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.runScrubs,
 		maintenance.compareStates, maintenance.confirmCopiedStore, maintenance.acceptCopyIfNobodyServes, maintenance.leadIfNobodyCan, maintenance.pollClocksOfFirstRelease,
 		maintenance.checkKnownMemberships, maintenance.copyDeferredChunks, maintenance.maintainScanStates,
-		maintenance.confirmDeferredCopies, maintenance.reportMissingChunks, maintenance.limitRetainedFiles, maintenance.probeHolders,
-		maintenance.checkLostMembers,
+		maintenance.confirmDeferredCopies, maintenance.reportMissingChunks, maintenance.limitRetainedFiles, maintenance.trackLostMembers,
+		maintenance.checkLostMembers, maintenance.maintainDeclaration,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

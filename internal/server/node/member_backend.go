@@ -33,6 +33,7 @@ func (b memberBackend) describeMembers(status replica.Status) service.MemberList
 	list := service.MemberList{
 		LedgerID: b.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
 		ClusterVersion: status.ClusterVersion, LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
+		FirstHeldVersions: b.listFirstHeldVersions(status.Membership),
 	}
 	for _, node := range status.Membership.Nodes {
 		list.Members = append(list.Members, b.config.ResolveAddresses(node))
@@ -71,7 +72,7 @@ func (b memberBackend) checkChange(ctx context.Context, change membership.Change
 		return 0, err
 	}
 	status := current.getStatus()
-	if err = b.checkRemoval(ctx, current, status.Membership, change.Node.ID, change.IsDiskLost); err != nil && status.IsChanging {
+	if err = b.checkRequestedRemoval(ctx, current, status.Membership, change.Node.ID, change.IsDiskLost); err != nil && status.IsChanging {
 		// The change in progress may be an earlier attempt of this one, so a refusal is not final.
 		err = fmt.Errorf("%w: the members are changing", cluster.ErrUnavailable)
 	}

@@ -77,6 +77,7 @@ type Node struct {
 	// probes holds the rejoin probes that arrive while no replica is open.
 	probes       chan peerProbe
 	loggedAdmins loggedAdminCache
+	declarations atomic.Pointer[declarations]
 	// ledgerClock belongs to the loop of the open replica. It keeps the agreed time for the next one.
 	ledgerClock *ledgerclock.Clock
 

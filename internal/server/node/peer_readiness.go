@@ -13,12 +13,14 @@ const (
 	peerReadinessTimeout = 400 * time.Millisecond
 )
 
-// addReadinessRoute serves this node's readiness to the other members, and passes the rest to routes.
+// addReadinessRoute serves this node's readiness, connections and declarations to the other members, and passes the rest to routes.
 func (n *Node) addReadinessRoute(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.URL.Path == peerConnectionPath:
-			n.newConnectionProber().serveConnectionState(writer, request)
+			n.serveConnectionState(writer, request)
+		case request.URL.Path == heldVersionPath:
+			n.serveDeclaration(writer, request)
 		case request.URL.Path != peerReadinessPath:
 			routes.ServeHTTP(writer, request)
 		case n.GetStatus().Ready:

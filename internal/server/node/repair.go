@@ -160,6 +160,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
 		HasArchive:          s.archive != nil,
 		Archive:             s.archive.getChunkSource(),
+		DeclareFirstVersion: s.declareThroughPeer,
 		StoreDamaged:        s.repairs.needsRebuild(),
 		Throttle:            newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
 		WaitForPeer:         newSourceWait(ctx),

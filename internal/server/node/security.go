@@ -23,7 +23,6 @@ import (
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -110,14 +109,10 @@ func (s security) describeExpiredCertificate() string {
 	return fmt.Sprintf("its TLS certificate, or the CA of that, expired at %s; run ledgerkv renew-certificate", s.identity.GetExpiry().Format(time.RFC3339))
 }
 
-func (s security) getSystemObserver() store.SystemObserver {
-	if s.identity == nil {
-		return nil
-	}
-	return s.applySystemItems
-}
-
 func (s security) applySystemItems(items []transaction.Item, version ledger.Version) {
+	if s.identity == nil {
+		return
+	}
 	if err := s.principals.ApplyItems(items, version); err != nil {
 		s.logger.Error("treating an invalid principal record as revoked", "error", err)
 	}
@@ -220,6 +215,9 @@ func (s security) fetchPrincipals(ctx context.Context, peers *transport.Transpor
 // countUserKeys excludes the system keys from the store's keyCount.
 func (n *Node) countUserKeys(keyCount uint64) uint64 {
 	if n.getExpiry().ManifestVersion != 0 {
+		keyCount -= min(keyCount, 1)
+	}
+	if !n.getDeclarations().id.IsZero() {
 		keyCount -= min(keyCount, 1)
 	}
 	if n.config.Insecure {

@@ -23,6 +23,8 @@ type MemberList struct {
 	// IsChanging is set until every step of every change is complete.
 	IsChanging bool          `json:"changing"`
 	Members    []ledger.Node `json:"members"`
+	// FirstHeldVersions has the membership.HeldVersions of each member that may hold records.
+	FirstHeldVersions map[ledger.NodeID]ledger.Version `json:"first_held_versions,omitempty"`
 }
 
 // MemberBackend lists and changes the members, under the rules of Backend.

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -150,7 +151,8 @@ func checkAuthors(source audit.Source) error {
 				}
 				records[string(name)] = changed
 			}
-			if string(write.Key) == ledger.DeletionIndexKey && string(record.Principal) == ledger.ExpiryPrincipal {
+			if string(write.Key) == ledger.DeletionIndexKey && string(record.Principal) == ledger.ExpiryPrincipal ||
+				string(write.Key) == membership.HeldVersionsKey && string(record.Principal) == membership.HeldVersionsPrincipal {
 				continue
 			}
 			isSystem, right := transaction.IsSystemKey(write.Key), access.Write

@@ -11,7 +11,7 @@ func init() {
 		replaceText("storage/archive/deferred.go", "next <= versions.Last;", "false;"),
 		replaceText("storage/archive/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
 	register("skip-what-a-peer-holds", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes", "has skipped the damaged chunk",
-		replaceText("server/node/deferred_chunks.go", "if last < first {", "if last < first+last {"))
+		replaceText("server/node/deferred_chunks.go", "= survey.GetFirstHeldVersion()", "= survey.GetFirstHeldVersion() + last"))
 	register("ready-without-copies", processes, "TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies", "the next wipe would lose a chunk",
 		replaceText("server/node/deferred_chunks.go", "!current.hasConfirmedCopies.Load()", "false"))
 	register("remove-without-verification", processes, "TestRemovalVerifiesTheRemainingCopies", "the last intact copy was removed",
@@ -20,25 +20,31 @@ func init() {
 		replaceText("replication/membership/change.go", "!slices.Contains(lostIDs, node.ReplacedID)", "false"))
 	register("remove-a-node-that-is-silent-towards-the-leader", "./internal/testkit/simulation", "TestLeaderKeepsAReplacedNodeUntilItIsLost", "a running holder is removed",
 		replaceText("replication/replica/member_changes.go", " && r.options.IsMemberLost(node.ID, r.now)", ""))
-	register("lose-a-reachable-member", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost/reachable", "the copy ends",
-		replaceText("replication/catchup/silence.go", "series.result == Unreachable && ", ""))
-	register("lose-a-member-by-survey-silence", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost", "the copy ends",
-		replaceText("replication/catchup/copy_check.go", "!silences.IsLost(peerID, now)", "silence < membership.SilentMemberTimeout"))
-	register("omit-the-chunks-of-an-unreachable-member", catchup, "TestSilentMemberIsAPossibleHolderUntilItIsLost/lost", "without a read of the archive",
-		replaceText("replication/catchup/copy_check.go", "m.isUnreachable = m.isSilent()", "m.isUnreachable = false"))
-	register("remove-an-unreachable-holder", catchup, "TestRemovalOfUnreachableMemberRequiresOtherCopiesOrLostDisk", "a possible holder of the last copy is removed",
-		replaceText("replication/catchup/copy_check.go", "if c.MayLeavingReconnect {", "if false {"))
+	register("remove-a-silent-holder", catchup, "TestSilentMemberRequiresOtherCopiesOfExactlyItsDeclaredRange", "versions that the removal reads from the archive",
+		replaceText("replication/catchup/copy_check.go", "FirstVersion: member.GetFirstVersion()}", "FirstVersion: math.MaxUint64}"))
+	register("copy-before-declaring", catchup, "TestReceiverDeclaresItsFirstVersionBeforeItCopies", "the copy precedes its declaration",
+		replaceText("replication/catchup/ledger.go", "&& !s.hasDeclared", "&& s.hasDeclared"))
+	register("copy-old-chunks-before-declaring", processes, "TestNewMemberDeclaresTheOldChunksThatItCopies", "the declaration omits its files",
+		replaceText("server/node/deferred_chunks.go", ", !copier.declareNextChunk(ctx):", ":"),
+		replaceText("server/node/maintainer.go", " maintenance.maintainDeclaration,", ""))
+	register("remove-a-learner-unchecked", processes, "TestRemovalOfAStoppedLearnerKeepsItsLastCopy", "the holder of the last copy is removed",
+		replaceText("server/node/removal_check.go", "!isMember || slices.Equal", "!isMember || !members.IsVoter(removedID) || slices.Equal"))
+	register("declaration-omits-detached-files", "./internal/server/node", "TestDeclarationCoversDetachedFiles", "first held version",
+		replaceText("server/node/held_versions.go", "first = min(first, detached.First)", "_ = detached"))
+	register("declarations-survive-a-restore", "./internal/server/node", "TestDeclarationsFromBeforeARestoreAreIgnored", "declaration of another disk",
+		replaceText("server/node/held_versions.go", "held = nil", "_ = held"))
+	register("upgrade-beside-an-undeclared-learner", "./internal/replication/membership", "TestUpgradeWaitsForLearnersThatCouldNotDeclare", "counts as empty",
+		replaceText("replication/membership/upgrade.go", "node.IsLearner &&", "false &&"))
+	register("disk-lost-applies-to-a-cut-off-member", processes, "TestLostDiskOfAConnectedMemberIsNotBelieved", "the holder of the last copy is removed",
+		replaceText("server/node/lost_members.go", "if <-answers {", "if <-answers && false {"))
 	register("replace-an-unreachable-holder", processes, "TestUnreachableHolderStaysUntilItReconnectsOrItsDiskIsLost/reconnects", "the holder of the last copy is removed",
-		replaceText("server/node/instance.go", "current.isLostAndRemovable,", "current.peerSilences.IsLost,"),
-		replaceText("server/node/lost_member_check.go", "m.getHolder(m.current, lostID), true", "m.getHolder(m.current, lostID), false"))
+		replaceText("server/node/removal_check.go", "isLost: m.current.isLost}); err == nil {", "isLost: m.current.isLost}); err == nil || true {"))
 	register("removal-waits-for-copying-voters", "./internal/testkit/simulation", "TestDownVoterIsRemovedWhileOtherVotersCopyOldChunks", "the removal waits for the copies",
 		replaceText("replication/replica/member_changes.go", "hasCheckEnded && request.IsRemoval", "false && request.IsRemoval"))
-	register("obsolete-archive-read-continues", "./internal/server/node", "TestArchiveReadEndsWhenTheLostMemberIsRemovedOrReachable/removed", "result of the archive read",
-		replaceText("server/node/lost_member_check.go", "!isMember(id) || ", ""))
-	register("lose-a-member-without-a-majority", "./internal/server/node", "TestProbeFindsAnyPathToAMember/minority", "reachability of node 3",
-		replaceText("server/node/peer_connection.go", "answerCount < cluster.GetMajority(voterCount)", "answerCount < 0"))
+	register("obsolete-archive-read-continues", catchup, "TestArchiveReadEndsWhenTheSilentMemberIsRemovedOrAnswers/removed", "result of the archive read",
+		replaceText("replication/catchup/copy_check.go", "m.GetFirstVersion() != m.FirstVersion || ", ""))
 	register("ignore-a-detached-chunk-of-a-peer", catchup, "TestRebuildRequiresOtherCopiesOfAPeersDetachedChunks", "versions read from the archive",
-		replaceText("replication/catchup/copy_check.go", "c.listPeerDetachedVersions(staying, last)", "nil"))
+		replaceText("replication/catchup/copy_check.go", "return s.CheckPeerDetachedChunks(ctx, last)", "return nil"))
 	register("check-only-the-last-replaced-node", "./internal/replication/membership", "TestReplacedIDsIncludeThoseOfAnUnfinishedReplacement", "removed without a check",
 		replaceText("replication/membership/change.go", "!slices.Contains(replacedIDs, node.ReplacedID)", "len(replacedIDs) == 0"))
 	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
@@ -105,13 +111,13 @@ func init() {
 	register("prune-an-unreadable-chunk-on-an-attestation", "./internal/storage/archive", "TestDamagedChunkIsPrunedOnlyIfItsArchivedCopyIsAuthentic", "retention of the damaged chunk",
 		replaceText("storage/archive/pruner.go", "reader.authenticateChunk(objectstore.WithDurableReads(ctx), own)", "reader.archive.verifyChunk(ctx, own, p.throttle)"))
 	register("truncate-possibly-detached-range", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "end of the possibly detached range",
-		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached {", "range member.PossiblyDetached {\nheld.Last = min(held.Last, c.getFirstRequiredVersion())"))
+		replaceText("replication/catchup/copy_check.go", "(member.PossiblyDetached, last)", "(member.PossiblyDetached, s.AcceptedLossVersion+1)"))
 	register("skip-possibly-detached-chunk", catchup, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist: possibly detached",
 		replaceText("replication/catchup/lost_chunks.go", "holding.Detached, holding.PossiblyDetached)", "holding.Detached)"))
 	register("ignore-possibly-detached-versions", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "versions read from the archive",
-		replaceText("replication/catchup/copy_check.go", "range member.PossiblyDetached", "range member.PossiblyDetached[:0]"))
+		replaceText("replication/catchup/copy_check.go", "(member.PossiblyDetached, last)", "(nil, last)"))
 	register("require-later-chunks-for-a-damaged-file", catchup, "TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk", "refusal of check",
-		replaceText("replication/catchup/copy_check.go", "First: versions.First, Last: versions.First}", "First: versions.First, Last: versions.Last}"))
+		replaceText("replication/catchup/copy_check.go", "index >= len(detached)", "index < 0"))
 	ignorePrunedRoots := replaceText("storage/chunkstore/pruned_roots.go", "bytes.Contains(roots, root[:])", "bytes.Contains(roots, nil)")
 	register("trust-an-unknown-root", archive, "TestAttestationsOfAnotherHistoryBeforeALostChunkAuthenticateNothing", "another history is returned", ignorePrunedRoots)
 	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",

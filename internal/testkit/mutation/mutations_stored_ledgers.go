@@ -44,17 +44,13 @@ func init() {
 		catchupPackage, "TestNewReplicaSkipsNoDamagedChunk", "the damaged file has intact records")
 	register("chunk-skipped-without-every-statement", "replication/catchup/lost_chunks.go", "absenceCount < len(peers)", "absenceCount == 0",
 		catchupPackage, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist")
-	register("well-formed-file-discarded", "replication/catchup/copy_check.go", "leaving != nil && leaving.hasWellFormed(short.First)", "false",
+	register("well-formed-file-discarded", "replication/catchup/copy_check.go", "(m.Verified, m.WellFormed, m.Unreadable)", "(m.Verified, m.Unreadable)",
 		catchupPackage, "TestRemovalKeepsAFileThatALostChunkAuthenticates", "only the leaving member has an undamaged file")
 	register("last-file-unreadable-counts-as-absent", "storage/chunkstore/holding.go", "!isInvalid(err)", "false",
 		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "may be intact")
-	register("last-file-holder-unavailable", "replication/catchup/copy_check.go", "errors.Is(leaving.err, errPeerUnavailable)", "false",
-		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "counts as a lost disk")
-	register("last-file-holder-slow-beside-pruned", "replication/catchup/copy_check.go", "&& c.isLeavingRunning(leaving)", "&& false",
-		catchupPackage, "TestSilentConnectedMemberMayHaveWhatTheOthersPruned", "the pruned chunks are not checked")
-	register("last-file-holder-slow", "replication/catchup/copy_check.go", "|| c.IsLeavingConnected", "",
-		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "a slow member")
-	register("last-file-ignored-by-rebuild", "replication/catchup/copy_check.go", "isWellFormed = !slices", "isWellFormed = false && !slices",
+	register("last-file-holder-unavailable", "replication/catchup/copy_check.go", "m.err != nil && version >= m.FirstVersion || ", "",
+		catchupPackage, "TestErrorIsNoProofThatAMemberLacksAChunk", "counts as an empty disk")
+	register("last-file-ignored-by-rebuild", "replication/catchup/copy_check.go", "(m.Verified, m.WellFormed, m.Unreadable)", "(m.Verified, m.Unreadable)",
 		catchupPackage, "TestRebuildCountsTheFilesThatALostChunkAuthenticates", "only one member has")
 	register("repair-source-unchecked-history", "storage/chunkstore/repair.go", "case openSuccessor != nil:", "case false:",
 		catchupPackage, "TestRepairInstallsOnlyAuthenticatedChunksFromTheArchive", "another history is installed")
@@ -80,7 +76,7 @@ func init() {
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "still authenticates earlier records")
 	register("deferred-gap-despite-silent-peer", "replication/catchup/lost_chunks.go", "case queryErr != nil:", "case queryErr != nil: absenceCount++; case false:",
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "the silent peer may have the chunk")
-	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > c.AcceptedLossVersion", "",
+	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > s.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
 	register("peers-not-asked", "server/node/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",
 		"./internal/server/node", "TestDeferredChunkIsReadFromAnySourceThatHasIt", "the archive fails to")

@@ -1,10 +1,10 @@
-"""A node of release 0.2.0-dev accepts a removal that discards the last intact file of a chunk.
+"""A node of release 0.2.0 accepts a removal that discards the last intact file of a chunk.
 
-Input: three nodes with an archive, of which node 1 still runs 0.2.0-dev. Node 2 leads. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
+Input: three nodes with an archive, of which node 1 still runs 0.2.0. Node 2 leads. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
 Node 1 gets "member remove 3".
 Expected: the removal is refused (docs/membership.md#refusals).
-Actual: node 3 is removed, and no member returns the first write.
-The case needs LEDGERKV_TEST_VERSION_2_BINARY. CASE_CONTROL=1 upgrades node 1 too."""
+Actual with 0.2.0-dev, which is now refused: node 3 is removed, and no member returns the first write.
+The case needs LEDGERKV_TEST_PREVIOUS_BINARY. CASE_CONTROL=1 upgrades node 1 too."""
 import os
 import sys
 
@@ -13,9 +13,9 @@ from rebuild_ignores_cut_off_holder import IS_CONTROL, start_cluster_with_holder
 
 
 def start_mixed_cluster(upgraded_ids, leader_id):
-    """Returns the cluster and the first write's ID of start_cluster_with_holders. The nodes outside upgraded_ids run 0.2.0-dev."""
-    current_binary, sys.argv[1] = sys.argv[1], os.environ.get("LEDGERKV_TEST_VERSION_2_BINARY")
-    harness.require_setup(sys.argv[1], "LEDGERKV_TEST_VERSION_2_BINARY", "it is unset")
+    """Returns the cluster and the first write's ID of start_cluster_with_holders. The nodes outside upgraded_ids run 0.2.0."""
+    current_binary, sys.argv[1] = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(sys.argv[1], "LEDGERKV_TEST_PREVIOUS_BINARY", "it is unset")
     cluster, _, first_id = start_cluster_with_holders(3, (3,))
     sys.argv[1] = current_binary
     for node_id in upgraded_ids:

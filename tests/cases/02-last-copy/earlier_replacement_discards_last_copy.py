@@ -1,10 +1,10 @@
-"""A leader and a replacement of release 0.2.0-dev remove a stopped node that has the last intact file of a chunk.
+"""A leader and a replacement of release 0.2.0 remove a stopped node that has the last intact file of a chunk.
 
-Input: three nodes with an archive, of which node 1 still runs 0.2.0-dev, and leads. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
-"member replace 3" follows. Node 3 stops, and node 4 starts with 0.2.0-dev. Node 3 starts again once the replacement has ended, or after 10 s.
+Input: three nodes with an archive, of which node 1 still runs 0.2.0, and leads. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
+"member replace 3" follows. Node 3 stops, and node 4 starts with 0.2.0. Node 3 starts again once the replacement has ended, or after 10 s.
 Expected: node 3 stays a voter until other copies are verified (docs/membership.md#add-or-replace-a-node).
-Actual: node 3 is removed, and no member returns the first write.
-The case needs LEDGERKV_TEST_VERSION_2_BINARY. With CASE_CONTROL=1 all nodes run the current binary."""
+Actual with 0.2.0-dev, which is now refused: node 3 is removed, and no member returns the first write.
+The case needs LEDGERKV_TEST_PREVIOUS_BINARY. With CASE_CONTROL=1 all nodes run the current binary."""
 import os
 import sys
 
@@ -17,7 +17,7 @@ def check_behavior():
     cluster.run_client("member", "replace", 3, "--cluster-dir", cluster.config_directory, *cluster.reserve_address_flags(4))
     cluster.stop_nodes(3)
     current_binary = sys.argv[1]
-    sys.argv[1] = current_binary if IS_CONTROL else os.environ["LEDGERKV_TEST_VERSION_2_BINARY"]
+    sys.argv[1] = current_binary if IS_CONTROL else os.environ["LEDGERKV_TEST_PREVIOUS_BINARY"]
     cluster.start_nodes(4)
     sys.argv[1] = current_binary
     result = harness.run_command("member", "list", "--wait=10s", *cluster.get_endpoint_flags(2), check=False)

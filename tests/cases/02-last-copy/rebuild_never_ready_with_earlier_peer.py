@@ -1,9 +1,9 @@
-"""Input: three nodes of commit 1ef112a with an archive. The first chunk is pruned everywhere and lost, and accept_loss_through ends the alarm.
+"""Input: three nodes of release 0.2.0 with an archive. The first chunk is pruned everywhere and lost, and accept_loss_through ends the alarm.
 During a rolling upgrade, node 3 starts the new binary with an empty data directory.
 Expected: node 3 becomes ready, since "a chunk that no member has blocks neither a rebuild nor a removal".
-Actual: it stays not ready and never ends its deferred copy, for as long as one peer runs the earlier build.
+Actual with 0.2.0-dev, which is now refused: it stays not ready and never ends its deferred copy, for as long as one peer runs the earlier build.
 CASE_CONTROL=1 upgrades nodes 1 and 2 first. CASE_FAULT=none leaves the archive intact, and CASE_FAULT=outage unmounts it instead.
-The case needs LEDGERKV_TEST_VERSION_2_BINARY."""
+The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import os
 import shutil
 import sys
@@ -43,8 +43,8 @@ def restart_nodes(cluster, *node_ids):
 
 
 def check_rebuild():
-    new_binary, earlier_binary, fault = sys.argv[1], os.environ.get("LEDGERKV_TEST_VERSION_2_BINARY"), os.environ.get("CASE_FAULT", "loss")
-    require_setup(earlier_binary, "the path of commit 1ef112a in LEDGERKV_TEST_VERSION_2_BINARY", earlier_binary)
+    new_binary, earlier_binary, fault = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY"), os.environ.get("CASE_FAULT", "loss")
+    require_setup(earlier_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", earlier_binary)
     sys.argv[1] = earlier_binary
     archive_directory = create_directory("objects")
     cluster = Cluster(3, "--insecure", "--archive", archive_directory, "--local-retention=128KiB", "--chunk-size=64KiB", "--snapshot-interval=100")

@@ -71,6 +71,7 @@ def check_read():
         cluster.put_value("counter", str(index).zfill(500))
     require_setup(wait_until(lambda: all(get_archive_status(cluster, node_id).get("archived_version", 0) >= version for node_id in cluster.node_ids), 30),
                   f"version {version} is archived within 30 s", cluster.get_status())
+    time.sleep(2)  # A node lets its peers defer the archived chunks one poll after it has found them.
     if not os.environ.get("CASE_CONTROL"):
         archive_directory.rename(archive_directory.with_name("unmounted"))
     routes = []

@@ -1,13 +1,13 @@
 """Wipes discard the intact records that release 0.2.0-dev has left in ledger.damaged.
 
-Input: five nodes with an archive. Nodes 4 and 5 run 0.2.0-dev, and are down while the others prune. They have the only intact copies of a write, in their open chunk
-and no longer in their WAL. One byte of that file's header is inverted before they start. After their upgrade, node 4 is wiped, and node 5 once node 4 is ready.
+Input: five nodes with an archive. Nodes 4 and 5 are down while the others prune. They have the only intact copies of a write, in their open chunk
+and no longer in their WAL. One byte of that file's header is inverted before they start. They restart without
+their links to it in ledger.detached, which 0.2.0-dev did not create. Node 4 is then wiped, and node 5 once node 4 is ready.
 Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
 Actual: 0.2.0-dev moved the file to ledger.damaged and skipped to recent chunks, so no node listed it. No member had the write.
-The case needs LEDGERKV_TEST_VERSION_2_BINARY. CASE_CONTROL=1 upgrades nodes 4 and 5 before they start with the damaged file."""
+CASE_CONTROL=1 keeps the links."""
 import os
 import shutil
-import sys
 import time
 
 import harness
@@ -22,17 +22,11 @@ def list_intact_copies(cluster):
 
 
 def check_behavior():
-    current_binary, earlier_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_VERSION_2_BINARY")
-    harness.require_setup(earlier_binary, "LEDGERKV_TEST_VERSION_2_BINARY", "it is unset")
-    sys.argv[1] = earlier_binary
     archive_directory = harness.create_directory("objects")
     cluster = harness.Cluster(5, "--insecure", "--archive", archive_directory, "--local-retention=128KiB", "--chunk-size=4MiB", "--snapshot-interval=100")
     for path in cluster.config_directory.glob("node-*/config.toml"):
         path.write_text('wal_retention = "1 MiB"\n' + path.read_text().replace("[archive]\n", f"[archive]\naccept_loss_through = {ACCEPTED_LOSS_VERSION}\n"))
-    cluster.start_nodes(4, 5)
-    sys.argv[1] = current_binary
-    cluster.start_nodes(1, 2, 3)
-    cluster.require_ready(*cluster.node_ids)
+    cluster.start_all_nodes()
     cluster.import_rows("first", 20, 1000)
     transaction_id = cluster.put_value("container", VALUE.decode())
     cluster.put_value("container", "held by the second owner")
@@ -55,12 +49,14 @@ def check_behavior():
     for node_id in (4, 5):
         path, = cluster.get_data_directory(node_id).glob("ledger/*.open")
         harness.invert_byte(path, harness.FIRST_CHUNK_HEADER_BYTES - 20)
-    sys.argv[1] = current_binary if os.environ.get("CASE_CONTROL") else earlier_binary
     cluster.start_nodes(4, 5)
-    sys.argv[1] = current_binary
     cluster.require_ready(*cluster.node_ids)
     harness.require_setup(harness.wait_until(lambda: not any(cluster.get_status(node_id).get("alarms") for node_id in (4, 5)), 20), "the copies end", None)
     cluster.stop_nodes(4, 5)
+    links = list(cluster.config_directory.glob("node-*/data/ledger.detached/*.damaged"))
+    harness.require_setup(len(links) >= 2, "two links in ledger.detached", links)
+    for path in [] if os.environ.get("CASE_CONTROL") else links:
+        path.unlink()
     cluster.start_nodes(4, 5)
     cluster.require_ready(4, 5)
     copies = list_intact_copies(cluster)

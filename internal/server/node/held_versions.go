@@ -1,0 +1,195 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	heldVersionPath = "/held-version"
+	// declarationTimeout bounds one wait for the leader, or for a peer that waits for it.
+	declarationTimeout = 3 * time.Second
+	// declarationInterval separates a member's comparisons of its files with its declaration.
+	declarationInterval = time.Second
+)
+
+// declarations is the newest value of membership.HeldVersionsKey that this process has applied.
+type declarations struct {
+	// id is zero while the key is absent.
+	id   ledger.TransactionID
+	held membership.HeldVersions
+}
+
+func (n *Node) getDeclarations() declarations {
+	if latest := n.declarations.Load(); latest != nil {
+		return *latest
+	}
+	return declarations{}
+}
+
+// applyDeclarations is part of the store.SystemObserver. The declarations from before a restore describe other disks.
+func (n *Node) applyDeclarations(items []transaction.Item) {
+	for _, item := range items {
+		if string(item.Key) != membership.HeldVersionsKey || item.ID.Version <= n.getDeclarations().id.Version {
+			continue
+		}
+		held, err := membership.DecodeHeldVersions(item.Value)
+		if err != nil {
+			n.logger.Error("ignoring the members' declarations", "transaction_id", item.ID, "error", err)
+		} else if item.ID.Version < n.config.Genesis.GetID().Version {
+			held = nil
+		}
+		n.declarations.Store(&declarations{item.ID, held})
+	}
+}
+
+// getFirstHeldVersion returns the declaration of member id, as far as this node has applied the log.
+func (n *Node) getFirstHeldVersion(members *ledger.Membership, id ledger.NodeID) ledger.Version {
+	firstAvailable := n.config.Genesis.GetFirstAvailableVersion()
+	if members == nil {
+		return firstAvailable
+	}
+	return n.getDeclarations().held.GetFirstVersion(members, id, firstAvailable)
+}
+
+// listFirstHeldVersions omits the learners that have copied nothing, and every member before cluster version 3.
+func (n *Node) listFirstHeldVersions(members *ledger.Membership) map[ledger.NodeID]ledger.Version {
+	versions := map[ledger.NodeID]ledger.Version{}
+	for _, node := range members.Nodes {
+		if first := n.getFirstHeldVersion(members, node.ID); first != membership.NoHeldVersion && n.GetClusterVersion() >= ledger.ClusterVersion3 {
+			versions[node.ID] = first
+		}
+	}
+	return versions
+}
+
+// waitForMembers returns the members once this node has applied every earlier change and declaration.
+func (n *Node) waitForMembers(ctx context.Context) (*ledger.Membership, error) {
+	ctx, cancel := context.WithTimeout(ctx, declarationTimeout)
+	defer cancel()
+	current, err := n.waitUntilCurrent(ctx)
+	if err == nil {
+		err = current.waitForStatus(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return current.getStatus().Membership, nil
+}
+
+// declareFirstVersion commits first as the declaration of member id, unless isSufficient accepts the present one.
+// Before cluster version 3 nobody declares, because a member of release 0.2.0 would not lower its declaration.
+func (n *Node) declareFirstVersion(ctx context.Context, id ledger.NodeID, first ledger.Version, isSufficient func(declared ledger.Version) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, declarationTimeout)
+	defer cancel()
+	for n.GetClusterVersion() >= ledger.ClusterVersion3 {
+		members, err := n.waitForMembers(ctx)
+		if err != nil {
+			return err
+		}
+		previous := n.getDeclarations()
+		if isSufficient(previous.held.GetFirstVersion(members, id, n.config.Genesis.GetFirstAvailableVersion())) {
+			break
+		}
+		condition := transaction.Condition{Kind: transaction.IDEquals, Key: []byte(membership.HeldVersionsKey), ID: previous.id}
+		if previous.id.IsZero() {
+			condition.Kind = transaction.KeyAbsent
+		}
+		var results [1]transaction.Result
+		clientBackend{n}.SubmitRequests(ctx, []transaction.Request{{
+			Principal: []byte(membership.HeldVersionsPrincipal), Conditions: []transaction.Condition{condition},
+			Writes: []transaction.Write{{Key: condition.Key, Value: previous.held.AddDeclaration(members, id, first).Encode()}},
+		}}, results[:], false)
+		if code := results[0].Code; code == transaction.Committed {
+			_, err = n.waitForMembers(ctx)
+			return err
+		} else if code != transaction.ConditionFailed {
+			return fmt.Errorf("%w: the declaration of version %d for node %d has result code %d", cluster.ErrUnavailable, first, id, code)
+		}
+	}
+	return nil
+}
+
+// serveDeclaration lowers the declaration of a member that is about to copy. That member cannot do so itself: its replica
+// may be closed or cut off from the leader, and its own copy of the declarations may be outdated.
+func (n *Node) serveDeclaration(writer http.ResponseWriter, request *http.Request) {
+	id, idErr := strconv.ParseUint(request.URL.Query().Get("node_id"), 10, 63)
+	parsed, firstErr := strconv.ParseUint(request.URL.Query().Get("first"), 10, 63)
+	first := max(ledger.Version(parsed), n.config.Genesis.GetFirstAvailableVersion())
+	if err := errors.Join(idErr, firstErr); err != nil {
+		http.Error(writer, "parameters node_id and first: "+err.Error(), http.StatusBadRequest)
+	} else if n.getReplicaStatus().LeaderID == 0 {
+		http.Error(writer, "this node knows no leader", http.StatusServiceUnavailable)
+	} else if err := n.declareFirstVersion(request.Context(), ledger.NodeID(id), first, func(declared ledger.Version) bool { return declared <= first }); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// declareThroughPeer precedes a copy of the versions from first on. A voter copies even if no peer reaches
+// a leader, because the cluster may need that voter to elect one. maintainDeclaration then corrects its declaration.
+func (n *Node) declareThroughPeer(ctx context.Context, first ledger.Version) error {
+	for _, peer := range n.listPeers(0) {
+		client, _ := peer.(catchup.Client)
+		status := n.queryPeer(ctx, client.PeerID, fmt.Sprintf("%s?node_id=%d&first=%d", heldVersionPath, n.config.NodeID, first), declarationTimeout)
+		// A peer of release 0.2.0 lacks the route, and shows that the cluster version is below 3.
+		if status == http.StatusOK || status == http.StatusNotFound {
+			return nil
+		}
+	}
+	if n.isVoter() {
+		return nil
+	}
+	return fmt.Errorf("no peer has committed the declaration that this learner holds the versions from %d", first)
+}
+
+// maintainDeclaration raises this node's declaration after pruning. It lowers one that
+// omits a file, as after a start from an old disk, or a copy that needed no catch-up.
+func (m *maintainer) maintainDeclaration(ctx context.Context) {
+	chunks := m.current.replica.GetChunks()
+	// comparedVersion is the last declaration that was found to cover the detached files too.
+	var comparedVersion ledger.Version
+	for ok := true; ok; ok = timing.SleepUntilTick(ctx, declarationInterval) {
+		declared := m.getFirstHeldVersion(m.current.getStatus().Membership, m.config.NodeID)
+		// A deferred copy has lowered the declaration ahead of the files.
+		isIncomplete, first := chunks.IsIncomplete(), chunks.GetFirstLocalVersion()
+		isSufficient := func(declared ledger.Version) bool {
+			return declared <= max(first, m.config.Genesis.GetFirstAvailableVersion()) && (isIncomplete || !membership.ShouldRaise(declared, first, chunks.GetLastID().Version))
+		}
+		if m.GetClusterVersion() < ledger.ClusterVersion3 || declared == comparedVersion && isSufficient(declared) {
+			continue
+		}
+		holding, err := chunks.VerifyHolding(chunkstore.VersionRange{}, false, nil)
+		if first = getFirstFileVersion(holding, m.getAcceptedLossVersion()); err == nil && isSufficient(declared) {
+			comparedVersion = declared
+		} else if err == nil {
+			err = m.declareFirstVersion(ctx, m.config.NodeID, first, isSufficient)
+		}
+		if err != nil {
+			m.logger.Debug("cannot declare the first held version", "error", err)
+		}
+	}
+}
+
+// getFirstFileVersion includes the detached files, except those of an accepted loss, which stay permanently.
+func getFirstFileVersion(holding chunkstore.Holding, acceptedLoss ledger.Version) ledger.Version {
+	first := holding.FirstVersion
+	for _, detached := range slices.Concat(holding.Detached, holding.PossiblyDetached) {
+		if detached.Last > acceptedLoss {
+			first = min(first, detached.First)
+		}
+	}
+	return first
+}
