@@ -273,7 +273,7 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	before := readTree(t, backup)
 	output, err := exec.CommandContext(ctx, oldBinary, listBackupArguments(c, backup)...).CombinedOutput()
 	require.Error(t, err, "a backup job of the previous release")
-	require.Contains(t, string(output), "upgrade the backup command")
+	require.Contains(t, string(output), "upgrade the backup command", "a backup job of the previous release")
 	require.Equal(t, before, readTree(t, backup), "the refused job changed its location")
 	runClient(binaryPath, "backup", backup)
 	// The previous release still restores the versions before the finalize step.
