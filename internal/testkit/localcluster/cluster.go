@@ -305,7 +305,7 @@ func (c *Cluster) Close() error {
 		failures = append(failures, node.Kill())
 	}
 	if c.Network != nil {
-		c.Network.closeLinks()
+		c.Network.CloseLinks()
 	}
 	c.ports.releaseAll()
 	return errors.Join(append(failures, os.RemoveAll(c.runtimeDirectory))...)

@@ -83,7 +83,19 @@ func (l *Link) startAtFreeAddress(ports *portAllocator) (address string, err err
 	return address, l.startProxy(address)
 }
 
-func (n *Network) closeLinks() {
+// StartProxy returns a new loopback address that leads to targetAddress as node from reaches node to. It needs Sites.
+func (n *Network) StartProxy(from, to ledger.NodeID, targetAddress string) (address string, err error) {
+	link := &Link{From: from, To: to, network: n, targetAddress: targetAddress}
+	link.setSiteRoutes(n.Sites.Topology.GetSite(from))
+	if err := link.startProxy("127.0.0.1:0"); err != nil {
+		return "", err
+	}
+	n.links = append(n.links, link)
+	return link.listener.Addr().String(), nil
+}
+
+// CloseLinks ends every proxy and its connections.
+func (n *Network) CloseLinks() {
 	for _, link := range slices.Concat(n.links, n.terminalLinks) {
 		link.closeProxy()
 	}

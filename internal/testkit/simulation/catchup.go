@@ -40,7 +40,7 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 		switch {
 		case !p.runInterruptibly(func() { _, isSuspended = resume() }):
 		case isSuspended:
-			p.rounds.addAction(c.drawLatency(2*c.config.NetworkLatency), advance)
+			p.rounds.addAction(c.drawLatency(2*c.config.NetworkLatency)+p.catchUpSiteDelay, advance)
 		case errors.Is(err, catchup.ErrNoSource):
 			c.recordEvent("catch-up without a source", fmt.Sprintf("%v: %v", p.node, err))
 			p.rounds.addAction(reopenDelay, p.openReplica)
@@ -70,11 +70,14 @@ type peerConnection struct {
 	receiver *process
 	peer     *Node
 	yield    func(struct{}) bool
+	// readBytes is the size of the last read of a stream, which the next round trip pays for.
+	readBytes int
 }
 
 // waitForPeer lets one round trip pass, and returns the process that answers.
 func (c *peerConnection) waitForPeer() (*process, error) {
 	network, receiver := &c.receiver.cluster.network, c.receiver.node
+	c.receiver.catchUpSiteDelay, c.readBytes = network.exchangeBytes(receiver.ID, c.peer.ID, c.readBytes), 0
 	if c.receiver.ended || !c.yield(struct{}{}) || c.peer.GetReplica() == nil || c.peer.process.paused ||
 		!network.isReachable(receiver, c.peer) || !network.isReachable(c.peer, receiver) ||
 		!c.receiver.negotiateVersion(c.peer, c.peer.process.GetMinClusterVersion()) {
@@ -139,5 +142,7 @@ func (s *peerStream) Read(buffer []byte) (int, error) {
 	if sender, _ := s.connection.waitForPeer(); sender != s.sender {
 		return 0, errPeerUnreachable
 	}
-	return s.ReadCloser.Read(buffer[:min(len(buffer), windowBytes)])
+	byteCount, err := s.ReadCloser.Read(buffer[:min(len(buffer), windowBytes)])
+	s.connection.readBytes = byteCount
+	return byteCount, err
 }

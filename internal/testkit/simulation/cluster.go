@@ -23,6 +23,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/checker"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
+	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	WALRetentionBytes int64
 	RequestLimits     requesttable.Limits
 
+	// Sites, unless nil, adds its links to NetworkLatency until HealFaults. It also gives the default of NodeCount.
+	Sites *sitenet.Topology
 	// Latencies are means. Each sample is between a half and one and a half of its mean.
 	NetworkLatency time.Duration
 	DiskLatency    time.Duration
@@ -77,6 +80,9 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.ClusterVersion = cmp.Or(c.ClusterVersion, ledger.MaxClusterVersion)
+	if c.Sites != nil {
+		c.NodeCount = cmp.Or(c.NodeCount, len(c.Sites.NodeSites))
+	}
 	c.NodeCount = cmp.Or(c.NodeCount, 5)
 	c.ChunkSizeBytes = cmp.Or(c.ChunkSizeBytes, 4<<10)
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, 1000)
@@ -140,6 +146,10 @@ func NewCluster(reporter Reporter, config Config) *Cluster {
 		savedMinVersions: map[*memdisk.Disk]ledger.ClusterVersion{},
 	}
 	c.network = network{cluster: c, deliveryAt: map[streamKey]time.Duration{}, changesByLogEnd: map[cluster.LogPosition]changeIndexes{}}
+	if config.Sites != nil {
+		c.network.sites, c.network.siteStreams = sitenet.NewNetwork(config.Sites, config.Seed), map[streamKey]*siteStream{}
+		c.network.sites.ApplyConditions()
+	}
 	reporter.Cleanup(c.closeProcesses)
 	if err := c.createNodes(); err != nil {
 		reporter.Fatalf("create the cluster: %v", err)

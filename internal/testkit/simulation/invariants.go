@@ -21,6 +21,9 @@ const settleDuration = 20 * time.Millisecond
 func (c *Cluster) HealFaults() {
 	c.trace("* healing")
 	c.network.faults, c.config.SpikeProbability = NetworkFaults{}, 0
+	if c.network.sites != nil {
+		c.network.sites.RemoveConditions()
+	}
 	for _, rule := range slices.Clone(c.network.rules) {
 		rule.Remove()
 	}

@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -55,6 +56,9 @@ type network struct {
 	// Each message from or to one of distantNodes takes linkDelay longer.
 	distantNodes []*Node
 	linkDelay    time.Duration
+	// sites is nil without Config.Sites.
+	sites       *sitenet.Network
+	siteStreams map[streamKey]*siteStream
 	// resetCounts counts the calls of resetDataStream.
 	resetCounts     map[streamKey]int
 	changesByLogEnd map[cluster.LogPosition]changeIndexes
@@ -80,11 +84,11 @@ func (c *Cluster) DelayLinks(delay time.Duration, nodes ...*Node) {
 	c.network.distantNodes, c.network.linkDelay = nodes, delay
 }
 
-// isCongested approximates transport.Transport.IsCongested for the streams of LimitLinkRate.
+// isCongested approximates transport.Transport.IsCongested for the streams of LimitLinkRate and those between sites.
 func (p *process) isCongested(peerID ledger.NodeID) bool {
 	const congestionDelay = 750 * time.Millisecond
-	c := p.node.cluster
-	return len(c.network.slowNodes) > 0 && c.network.deliveryAt[streamKey{p.node.ID, peerID, cluster.DataStream}]-c.timeline.now >= congestionDelay
+	c, link := p.node.cluster, streamKey{p.node.ID, peerID, cluster.DataStream}
+	return len(c.network.slowNodes) > 0 && c.network.deliveryAt[link]-c.timeline.now >= congestionDelay || c.network.getSiteQueueDelay(link) >= congestionDelay
 }
 
 func (p *process) resetDataStream(peerID ledger.NodeID) {
@@ -93,6 +97,7 @@ func (p *process) resetDataStream(peerID ledger.NodeID) {
 		c.network.resetCounts = map[streamKey]int{}
 	}
 	c.network.resetCounts[link]++
+	c.network.discardUnsentMessages(link)
 	c.network.deliveryAt[link] = c.timeline.now
 	c.network.reportConnect(p.node, c.GetNode(peerID))
 }
@@ -149,16 +154,16 @@ func (n *network) transmitMessage(message *Message) {
 		n.deliveryAt[link] = max(n.deliveryAt[link], n.cluster.timeline.now) + time.Duration(len(message.payload))*time.Second/time.Duration(n.linkBytesPerSecond)
 	}
 	resetCount := n.resetCounts[link]
-	n.scheduleInOrder(link, func() {
+	n.sendInOrder(link, len(message.payload), func() {
 		if n.resetCounts[link] == resetCount {
 			n.deliverMessage(message)
 		}
 	})
 }
 
-func (n *network) scheduleInOrder(link streamKey, deliver func()) {
+func (n *network) scheduleInOrder(link streamKey, siteDelay time.Duration, deliver func()) {
 	c := n.cluster
-	delay := c.drawLatency(c.config.NetworkLatency) + c.drawRetransmissionDelay(link)
+	delay := siteDelay + c.drawLatency(c.config.NetworkLatency) + c.drawRetransmissionDelay(link)
 	if containsID(n.distantNodes, link.from) || containsID(n.distantNodes, link.to) {
 		delay += n.linkDelay
 	}
@@ -209,7 +214,7 @@ func (n *network) isReachable(from, to *Node) bool {
 
 // reportConnect tells both ends of a new connection, if one is possible.
 func (n *network) reportConnect(from, to *Node) {
-	n.scheduleInOrder(streamKey{from.ID, to.ID, cluster.DataStream}, func() {
+	n.sendInOrder(streamKey{from.ID, to.ID, cluster.DataStream}, 0, func() {
 		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) && (!from.knowsAddress(to.ID) || !to.refusesPeer(from)) {
 			from.postAction(func(open *replica.Replica) { open.HandleConnect(to.ID) })
 			to.postAction(func(open *replica.Replica) { open.HandleConnect(from.ID) })
@@ -219,7 +224,7 @@ func (n *network) reportConnect(from, to *Node) {
 
 func (n *network) reportDisconnect(from, to *Node) {
 	if n.isReachable(from, to) {
-		n.scheduleInOrder(streamKey{from.ID, to.ID, cluster.ControlStream}, func() {
+		n.sendInOrder(streamKey{from.ID, to.ID, cluster.ControlStream}, 0, func() {
 			to.postAction(func(open *replica.Replica) { open.HandleDisconnect(from.ID) })
 		})
 	}

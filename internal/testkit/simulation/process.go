@@ -47,6 +47,8 @@ type process struct {
 	status    replica.Status
 	// stopCatchUp, unless nil, ends a suspended catch-up.
 	stopCatchUp func()
+	// catchUpSiteDelay is what the links between sites add to the exchange that a suspended catch-up waits for.
+	catchUpSiteDelay time.Duration
 
 	ended, paused, resigning, hasFullDisk bool
 	// interruptible is set while product code runs, and not during checks.

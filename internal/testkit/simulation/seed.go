@@ -57,7 +57,7 @@ func RunFullDiskSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{fillsDisks: true})
 }
 
-type operatorTasks struct{ replacesDisks, fillsDisks, changesMembers, upgrades, expiresRows bool }
+type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, expiresRows bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (SeedResult, error) {
 	return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSchedule(reporter, seed, trace, tasks) })
@@ -89,6 +89,10 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 	}
 	if tasks.changesMembers {
 		config.NodeCount, config.MaxMessageCount = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7), 3*maxSeedMessageCount
+	}
+	if tasks.usesSites {
+		config.Sites = drawTopology(random)
+		config.NodeCount, config.MaxMessageCount = len(config.Sites.NodeSites), 3*maxSeedMessageCount
 	}
 	if tasks.upgrades {
 		config.ClusterVersion = previousBuild.MaxClusterVersion
@@ -130,6 +134,10 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 	if tasks.fillsDisks {
 		faults.faults = append(faults.faults, slices.Repeat([]fault{(*faultSchedule).rebootWithFullDisk}, 1+len(faults.faults)/3)...)
 	}
+	if tasks.usesSites {
+		// Elections and commits take longer between sites, and dense faults would allow few of them.
+		faults.faults, faults.meanInterval = append(faults.faults, slices.Repeat(siteFaults, 1+len(faults.faults)/len(siteFaults)/2)...), 3*faults.meanInterval
+	}
 	faults.scheduleNextFault()
 	if tasks.expiresRows {
 		faults.workload.scheduleHorizonChange()
@@ -143,6 +151,9 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		faults.operator.removals = map[ledger.NodeID]bool{}
 		faults.scheduleNextChange(drawMultiple(random, time.Millisecond, 20, 50, 100))
 		c.RunFor(faultPhaseDuration)
+	}
+	if tasks.usesSites {
+		c.RunFor(2 * faultPhaseDuration)
 	}
 	c.RunFor(faultPhaseDuration)
 	faults.stopped, faults.workload.stopped = true, true

@@ -3,7 +3,7 @@
 //
 // It describes what TCP gives an application: an ordered stream that a lost packet delays,
 // and whose sender waits while the bottleneck's queue is full. It has no congestion window.
-// journal/180-site-model-against-tcp.md compares it with the kernel's TCP.
+// journal/180 compares it with the kernel's TCP.
 package sitenet
 
 import (
@@ -103,14 +103,18 @@ func (p *Path) sendSegment(now time.Duration, payloadBytes int) (arrivalAt, resu
 	retransmissionCount, recoveryCount := p.drawLosses(packetCount)
 	wireBytes := packetBytes + retransmissionCount*packetBytes/packetCount
 	p.sentBytes += uint64(wireBytes)
-	p.idleAt = max(p.idleAt, now) + time.Duration(float64(wireBytes)/conditions.GetBytesPerSecond()*float64(time.Second))
+	departureAt := max(p.idleAt, now) + time.Duration(float64(wireBytes)/conditions.GetBytesPerSecond()*float64(time.Second))
+	if conditions.Mbit > 0 {
+		// A path without a limit has no queue, so a segment that an earlier path has delayed holds up no other stream.
+		p.idleAt = departureAt
+	}
 
 	// A sender detects a loss after a round trip and a reordering window of a quarter of one (RFC 8985).
 	delay := conditions.RoundTrip/2 + time.Duration(recoveryCount)*conditions.RoundTrip*5/4
 	if conditions.Jitter > 0 {
 		delay += time.Duration(p.random.Int64N(int64(conditions.Jitter) + 1))
 	}
-	return p.idleAt + delay, p.idleAt - cmp.Or(conditions.Queue, DefaultQueue)
+	return departureAt + delay, departureAt - cmp.Or(conditions.Queue, DefaultQueue)
 }
 
 // drawLosses returns the number of retransmissions of all packets, and the highest number of one packet.
@@ -126,10 +130,10 @@ func (p *Path) drawLosses(packetCount int) (totalCount, maxCount int) {
 	return totalCount, maxCount
 }
 
-// Route lists the paths that a stream crosses, in order.
+// Route lists the paths that a stream crosses, in order. No limited path may follow one with a delay, since a queue takes segments in the order of time.
 type Route []*Path
 
-// SendSegment queues at most GetSegmentBytes of a stream. The caller delivers them at arrivalAt or after
+// SendSegment queues bytes of a stream; more than GetSegmentBytes delay other streams unfairly. The caller delivers them at arrivalAt or after
 // the stream's previous segment, whichever is later, and sends the stream's next segment no earlier than resumeAt.
 func (r Route) SendSegment(now time.Duration, payloadBytes int) (arrivalAt, resumeAt time.Duration) {
 	arrivalAt, resumeAt = now, now
