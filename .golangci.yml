@@ -140,7 +140,7 @@ linters:
               desc: its calls by method name keep the linker from removing unused methods
         engine:
           list-mode: lax
-          files: ["$all", "!**/internal/storage/engine/**", "!**/experiments/**", "!$test"]
+          files: ["$all", "!**/internal/storage/engine/**", "!**/internal/storage/migrate/**", "!**/experiments/**", "!$test"]
           allow:
             - github.com/cockroachdb/pebble/v2/vfs
           deny:

@@ -11,3 +11,5 @@ A model tester found this. The case is `tests/cases/09-disks/damaged_pebble_mani
 **Tests.** The case, and `engine/TestCheckpointOfADamagedPebbleManifestIsDamage`.
 
 **Cost.** None.
+
+**How it ended.** No node [runs Pebble](163-migration-of-old-stores.md) any more, so the case and its test are gone. `tests/TestNodeWithADamagedPebbleManifestRebuildsAfterTheMigration` and `migrate/TestCorruptPebbleManifestIsDamageOrAnEarlierState` cover the same damage.

@@ -11,3 +11,5 @@ Case: `tests/cases/09-disks/failed_ingest_link_removal_ends_process.py`. A model
 **Tests.** `engine/TestIngestReplacesALinkThatWasNotRemoved`.
 
 **Cost.** One more system call per flush at cluster version 1.
+
+**How it ended.** No node [runs Pebble](163-migration-of-old-stores.md) any more, so no such link exists, and the case and its test are gone. `migrate/TestFullDiskAtEveryWriteOfAConversionLosesNothing` fails each removal of one of Pebble's files.

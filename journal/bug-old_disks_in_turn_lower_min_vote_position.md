@@ -1,4 +1,4 @@
-# Old disks on a majority, in turn, lower the minimum vote position past a committed write (K16) (open)
+# Old disks on a majority, in turn, lower the minimum vote position past a committed write (K16)
 
 [Journal 11](11-simulator.md) admitted this, and a model reproduced it on real processes. The case is `tests/cases/04-elections/old_disks_in_turn_lower_min_vote_position.py`.
 
@@ -13,3 +13,5 @@
 **Tests.** The case, which is expected to fail.
 
 **Cost.** None.
+
+**How it ended.** It is a stated limit of the fault model, with its proof in [journal 166](166-old-disks-in-turn.md). The case `old_disks_in_turn_keep_promises` replaces this one.

@@ -1,4 +1,4 @@
-# `recover` accepts the erased end of a log of an earlier release (open)
+# `recover` accepts the erased end of a log of an earlier release
 
 Case: `recover_accepts_erased_end_of_old_log`. Found by a model tester, and reproduced by a model developer.
 
@@ -19,3 +19,5 @@ A current log had one such state, with zeros from the padding of a group with me
 **Cost.** A node of an earlier release that stopped while its ledger was ahead of its log, as during a copy from a peer, needs the flag too.
 
 **Rejected, not attempted.** Refusing every log without an end marker. Each recovery of an intact old cluster would need `--accept-loss`, which also accepts the losses that the command can detect.
+
+**How it ended.** `recover` now fails and names `--accept-unmarked-log` if a log without an end marker may hold the only copy of a write; see [journal 165](165-unmarked-logs.md). The case uses stored directories of 0.1.0 and passes. Tests: `backup/TestLogWithoutEndMarkerNeedsConsent`, `backup/TestConsentToAnUnmarkedLogAcceptsNoDetectedLoss`.

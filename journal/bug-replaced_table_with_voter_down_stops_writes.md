@@ -1,4 +1,4 @@
-# A replaced table stops writes while a voter is down (open)
+# A replaced table stops writes while a voter is down
 
 Case: `replaced_table_with_voter_down_stops_writes`. A model developer found it, as what remains after [the fix for two swapped tables](bug-swapped_tables_with_voter_down_stop_writes.md).
 
@@ -8,3 +8,5 @@ Case: `replaced_table_with_voter_down_stops_writes`. A model developer found it,
 By reading, the same holds for a rotation of three names, for two swaps, and for a swap under a `MANIFEST` whose hash omits the hash trees.
 
 **Why it is open.** Accepting an unexplained mismatch would serve a forged value again. A hash for each table would identify the replaced one, but changes the format of the `MANIFEST`. That has not been tried.
+
+**How it ended.** With a [hash for each delta](164-table-hashes.md), the mismatch is ordinary damage, and the node rebuilds from its matching deltas. The case passes.

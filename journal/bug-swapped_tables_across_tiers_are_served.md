@@ -14,3 +14,5 @@ For those, the engine's first invariant says that an earlier run holds a newer w
 The new build also opened intact stores that 0.1.0 and 0.2.0-dev had left when killed under load, with up to three tiers, and reported no damage.
 
 **Limit.** The checks are still no hash. Two files of similar key range and size can pass if one has no metadata row, or if they are in different tiers and a compaction has consumed that row from one. This follows from the code, and no case shows it. Only the verification of the state finds such a swap.
+
+**How it ended.** These checks and their tests are now in package [`migrate`](163-migration-of-old-stores.md). The case removes the hashes from a current store instead of running 0.2.0-dev.

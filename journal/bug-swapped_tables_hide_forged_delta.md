@@ -14,3 +14,5 @@ Forbidding the rebuild after a swap was not implemented, because an only voter w
 
 **Limit.** A crash or an error between the three renames leaves a missing table, which is ordinary damage and permits the rebuild. So does a swap in a store without the hash.
 Whoever forges a delta can still [invert a byte of a table or of the `MANIFEST`](bug-damaged_table_hides_forged_table.md) instead.
+
+**How it ended.** The [lists of hashes](164-table-hashes.md) replaced this fix and its Go tests. The case still passes, and `store/TestRebuildUsesNoReplacedFileWhateverElseIsDamaged` covers the new rule.

@@ -14,3 +14,5 @@ Within a tier, the log index in the metadata row never rises from a newer run to
 **Cost.** Such a start reads the top index and the first block of each table, and looks up its metadata row. It was not measured on a large store. At cluster version 2 that ends with the first flush or compaction.
 
 **Limit.** The checks are not a hash. Two files pass if each covers the other's listed keys, both fit the other's run, and the log indexes stay in order within each tier and [across tiers](bug-swapped_tables_across_tiers_are_served.md). Only the verification of the state finds that swap.
+
+**How it ended.** These checks and their tests are now in package [`migrate`](163-migration-of-old-stores.md). The case removes the hashes from a current store instead of running 0.2.0-dev.

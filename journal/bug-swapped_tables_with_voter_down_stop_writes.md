@@ -13,3 +13,5 @@ so the node repaired the store like any other that does not open. It now [restor
 **Tests.** The case, and `engine/TestSwappedTablesAreAManifestMismatchOnlyBesideAForgery`. Mutations: `local-fault/swap-hides-forged-table` and `local-fault/swap-counts-as-forgery`.
 
 **Cost.** An opening that finds a mismatch also reads the first and last key of each table, and computes at most 4,096 more hashes. [Any other replacement of a table](bug-replaced_table_with_voter_down_stops_writes.md) still counts as a forgery.
+
+**How it ended.** The [lists of hashes](164-table-hashes.md) replaced this fix and its Go tests. The case still passes, and `store/TestRebuildUsesNoReplacedFileWhateverElseIsDamaged` covers the new rule.

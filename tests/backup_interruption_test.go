@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -137,18 +136,10 @@ func TestEveryStepOfABackupWithoutHistoryLeavesTheEarlierOneRestorable(t *testin
 
 func TestEveryStepOfABackupLeavesTheSnapshotOfTheFirstReleaseRestorable(t *testing.T) {
 	t.Parallel()
-	oldBinary := getOldBinary(t)
-	ctx := newContext(t)
-	cluster := startCluster(ctx, t, localcluster.Options{Binary: oldBinary, NodeCount: 1, ChunkSizeBytes: 4 << 10, SnapshotInterval: 40})
-	last := writeDocuments(ctx, t, cluster, 41)
-	var location string
-	waitUntil(ctx, t, "a backup has a snapshot", func() bool {
-		location = t.TempDir()
-		require.NoError(t, exec.CommandContext(ctx, oldBinary, listBackupArguments(cluster, location, "--skip-history")...).Run())
-		paths, _ := filepath.Glob(filepath.Join(location, "*", "snapshots", "*"))
-		return len(paths) > 0
-	})
-	replaceBinaries(ctx, t, cluster, binaryPath, cluster.Nodes...)
+	ctx, directory := newContext(t), loadScenario(t, "0.1.0-backup-without-history")
+	location := filepath.Join(directory, "backup")
+	cluster := startMigratedCluster(ctx, t, localcluster.Options{Directory: directory, NodeCount: 1})
+	const last = 1104 // The version of last_transaction_id in answers.json.
 	backUpWithRestores(ctx, t, cluster, location, true, backup.RestoreOptions{Target: backup.Target{AcceptUnsignedState: true}}, last)
 	runCommand(ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
 }

@@ -83,11 +83,19 @@ func (m expiryModel) requireHistories(ctx context.Context, t *testing.T, c *loca
 func TestHistoryOutlivesTheTombstonesOfAnUpgradedCluster(t *testing.T) {
 	t.Parallel()
 	ctx, model, random := newContext(t), expiryModel{}, rand.New(rand.NewPCG(1, 0))
-	c := startCluster(ctx, t, localcluster.Options{NodeCount: 3, Binary: getOldBinary(t), SnapshotInterval: 3})
+	// Release 0.2.0 runs a ledger of 0.1.0 at cluster version 1, whose tombstones never expire.
+	directory := loadScenario(t, "0.1.0-never-started")
+	c := startStoredCluster(ctx, t, localcluster.Options{Binary: getPreviousBinary(t), Directory: directory, NodeCount: 3})
 	lastVersion := model.writeAndDeleteKeys(ctx, t, c, random)
-	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
-	require.NoError(t, c.AddSetting("tombstone_limit", expiryTombstoneLimit))
-	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
+	require.Equal(t, ledger.ClusterVersion1, getStatus(ctx, t, c.Nodes[0]).ClusterVersion)
+	require.NoError(t, errors.Join(c.Stop(ctx), c.AddSetting("tombstone_limit", expiryTombstoneLimit)))
+	for _, node := range c.Nodes {
+		runCommand(ctx, t, listMigrateArguments(directory, node.ID)...)
+		node.SetBinary(binaryPath)
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, c.WaitUntilReady(ctx))
+	waitForClusterVersion2(ctx, t, c)
 	finalizeUpgrade(ctx, t, c)
 	waitForHorizon(ctx, t, c, lastVersion)
 	waitForHorizon(ctx, t, c, model.writeAndDeleteKeys(ctx, t, c, random))

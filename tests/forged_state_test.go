@@ -22,6 +22,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -114,9 +115,12 @@ func forgeNodeFiles(t *testing.T, node *localcluster.Node, id ledger.Transaction
 	require.Fail(t, "no delta has the row")
 }
 
-// forgeManifests makes the store and the bases of node accept any tables.
+// forgeManifests makes the store and the bases of node accept any tables and deltas.
 func forgeManifests(t *testing.T, node *localcluster.Node) {
 	t.Helper()
+	for _, name := range snapshot.FileHashesNames {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.GetSnapshotDirectory(), name)))
+	}
 	for _, pattern := range []string{"../store/MANIFEST", "base-*/MANIFEST"} {
 		paths, err := filepath.Glob(filepath.Join(node.GetSnapshotDirectory(), pattern))
 		require.NoError(t, err)

@@ -12,12 +12,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -37,9 +39,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			checkRelease(t, content)
+			checkRelease(t, loadRelease(t, strings.TrimSuffix(filepath.Base(path), ".zip")))
 		})
 	}
 }
@@ -47,21 +47,18 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 func TestDataOfThisBuildOpens(t *testing.T) {
 	t.Parallel()
 	content := writeRelease(t)
-	checkRelease(t, content)
+	checkRelease(t, extractRelease(t, content))
 	if *releaseOutputPath != "" {
 		require.NoFileExists(t, *releaseOutputPath)
 		require.NoError(t, os.WriteFile(*releaseOutputPath, content, 0o600))
 	}
 }
 
-// checkRelease audits, serves and restores the result of writeRelease.
-func checkRelease(t *testing.T, content []byte) {
-	ctx, directory := newContext(t), extractRelease(t, content)
+// checkRelease audits, serves and restores the extracted result of writeRelease.
+func checkRelease(t *testing.T, directory string) {
+	ctx := newContext(t)
 	getPath := func(name string) string { return filepath.Join(directory, name) }
-	var answers releaseAnswers
-	encoded, err := os.ReadFile(getPath("answers.json"))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(encoded, &answers))
+	answers := readReleaseAnswers(t, directory)
 
 	trust := getPath("config/trust.json")
 	runCommand(ctx, t, "receipt", "verify", getPath("receipt.json"), "--trust", trust)
@@ -71,15 +68,18 @@ func checkRelease(t *testing.T, content []byte) {
 	auditLedger(getPath("node-3/ledger"))
 	runCommand(ctx, t, "audit", "verify", "--archive", getPath("backup"), "--trust", trust, "--child", getPath("restored/config/trust.json"))
 
-	c, err := localcluster.StartCluster(ctx, localcluster.Options{
-		Binary: binaryPath, Directory: directory, NodeCount: releaseNodeCount, IsInitialized: true, UseProxies: true, UseTLS: true,
-	})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, c.Close()) }()
+	// The unmigrated directories are survivors, whose last writes are only in their logs.
+	recovery := runJSONCommand[backup.RecoverResult](ctx, t, "recover", getPath("node-1"), getPath("node-3"), "--history", getPath("archive"), "--accept-unmarked-log",
+		"--trust", trust, "--output-dir", getPath("recovered"), "--dry-run")
+	for _, request := range answers.Requests {
+		require.False(t, request.ID.IsAfter(recovery.Parent.TransactionID), "recover keeps transaction %s", request.ID)
+	}
+
+	c := startMigratedCluster(ctx, t, localcluster.Options{Directory: directory, NodeCount: releaseNodeCount, UseTLS: true})
 	clerk := connectAsPrincipal(t, c, getPath("clerk"))
 	requireReleaseState(ctx, t, clerk, answers.Requests)
 	requireReleaseHistory(ctx, t, clerk, answers.Requests)
-	_, err = connectAsPrincipal(t, c, getPath("revoked")).Get(ctx, answers.Requests[0].Key)
+	_, err := connectAsPrincipal(t, c, getPath("revoked")).Get(ctx, answers.Requests[0].Key)
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	for _, request := range answers.Requests[len(answers.Requests)-20:] {
 		result, err := clerk.Commit(ctx, request.getTransaction())
@@ -100,9 +100,7 @@ func checkRelease(t *testing.T, content []byte) {
 		require.NotRegexp(t, `msg="[^"]*(damage|repair|rebuilt)`, string(log), "a node must open its own files, not replace them")
 	}
 
-	restored, err := localcluster.StartCluster(ctx, localcluster.Options{Binary: binaryPath, Directory: getPath("restored"), NodeCount: 1, IsInitialized: true, UseProxies: true})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, restored.Close()) }()
+	restored := startMigratedCluster(ctx, t, localcluster.Options{Directory: getPath("restored"), NodeCount: 1})
 	requireReleaseState(ctx, t, newClient(t, restored.GetEndpoints()...), answers.Requests[:answers.BackedUpCount])
 	finalizeUpgrade(ctx, t, restored)
 	stopAndAudit(ctx, t, restored)
@@ -111,8 +109,22 @@ func checkRelease(t *testing.T, content []byte) {
 	requireReleaseState(ctx, t, connectAsPrincipal(t, child, getPath("clerk")), answers.Requests[:answers.BackedUpCount])
 }
 
-// extractRelease returns a directory with the files of content, ready to be served.
-func extractRelease(t *testing.T, content []byte) string {
+func readReleaseAnswers(t *testing.T, directory string) (answers releaseAnswers) {
+	encoded, err := os.ReadFile(filepath.Join(directory, "answers.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &answers))
+	return answers
+}
+
+// loadRelease is extractRelease for a file in testdata/releases.
+func loadRelease(t *testing.T, name string) string {
+	content, err := os.ReadFile(filepath.Join("testdata/releases", name+".zip"))
+	require.NoError(t, err)
+	return extractRelease(t, content)
+}
+
+// extractFiles returns a directory with the files of the ZIP file content.
+func extractFiles(t *testing.T, content []byte) string {
 	directory := t.TempDir()
 	files, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
 	require.NoError(t, err)
@@ -123,7 +135,12 @@ func extractRelease(t *testing.T, content []byte) string {
 		}
 		return os.Chmod(filepath.Join(directory, name), 0o700)
 	}))
+	return directory
+}
 
+// extractRelease returns a directory with the files of content, ready to be served.
+func extractRelease(t *testing.T, content []byte) string {
+	directory := extractFiles(t, content)
 	// Certificates expire, so a new CA replaces them, after a check of their names.
 	configDirectory := filepath.Join(directory, "config")
 	genesis, err := config.LoadGenesis(configDirectory)

@@ -224,14 +224,8 @@ func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 
 func TestHistoryOfALedgerThatTheFirstReleaseRestoredIsIncomplete(t *testing.T) {
 	t.Parallel()
-	content, err := os.ReadFile("testdata/releases/0.1.0.zip")
-	require.NoError(t, err)
 	ctx, location := newContext(t), t.TempDir()
-	restored, err := localcluster.StartCluster(ctx, localcluster.Options{
-		Binary: binaryPath, Directory: filepath.Join(extractRelease(t, content), "restored"), NodeCount: 1, IsInitialized: true, UseProxies: true,
-	})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, restored.Close()) }()
+	restored := startMigratedCluster(ctx, t, localcluster.Options{Directory: filepath.Join(loadRelease(t, "0.1.0"), "restored"), NodeCount: 1})
 	runCommand(ctx, t, listBackupArguments(restored, location)...)
 	genesis, err := config.LoadGenesis(restored.GetConfigDirectory())
 	require.NoError(t, err)

@@ -37,14 +37,6 @@ var variants = []variant{
 		insertAfter("internal/replication/sequencer/evaluate.go", "evaluateNextRequest(builder *batchBuilder) {", lockFence)),
 	newLockVariant("lock-per-batch", "a fence mutex, held for each batch",
 		insertAfter(sequencerPath, "proposeBatch(now time.Time, wallTime ledger.Timestamp) error {", lockFence)),
-	{
-		name: "pebble-levels", description: "Pebble's leveled compactions maintain the store at every cluster version",
-		replacements: []overlay.Replacement{
-			{Path: "internal/storage/store/store.go", Old: "CreatesPebble: ", New: "CreatesPebble: true || "},
-			{Path: "internal/storage/store/delta.go", Old: "if isForPebble {", New: "if isForPebble || true {"},
-			{Path: "internal/storage/store/flush.go", Old: "if delta.ClusterVersion >= ledger.ClusterVersion2 {", New: "if false {"},
-		},
-	},
 	newEditVariant("no-fingerprints", "tables have no fingerprint blocks", "internal/storage/engine/fingerprint.go", "minFingerprintGain = ", "minFingerprintGain = 1<<20 + "),
 	newEditVariant("starved-drops-entries", "a follower without enough CPU time stops replicating", "internal/replication/consensus/inbound.go", "case raftpb.MsgTimeoutNow:",
 		"case raftpb.MsgApp: if n.detector.IsStarved() { n.detector.RecordMessage(peerID, term, report); return nil }\ncase raftpb.MsgTimeoutNow:"),

@@ -30,12 +30,14 @@ Each record need be intact in only one directory, or in --history.`,
 	}
 	flags := addNewLedgerFlags(command)
 	acceptLoss := command.Flags().Bool("accept-loss", false, "keep the records before damage that hides later ones")
+	acceptUnmarkedLog := command.Flags().Bool("accept-unmarked-log", false, "take the log of a release before 0.2.0 for whole, although nothing marks its end")
 	includeUnsigned := command.Flags().Bool("include-unsigned", false, "also keep the last records of --history or --archive, which no checkpoint covers and no survivor has")
 	acceptEmptyArchive := command.Flags().Bool("accept-empty-archive", false, "confirm that an empty --archive is new, and not unmounted")
 	preferredDirectory := command.Flags().String("prefer", "", "the `DATA_DIR` whose log is kept if the survivors' logs conflict")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		options := backup.RecoverOptions{
-			Directories: arguments, AcceptLoss: *acceptLoss, IncludeUnsigned: *includeUnsigned, AcceptEmptyArchive: *acceptEmptyArchive, PreferredDirectory: *preferredDirectory,
+			Directories: arguments, AcceptLoss: *acceptLoss, AcceptUnmarkedLog: *acceptUnmarkedLog, IncludeUnsigned: *includeUnsigned,
+			AcceptEmptyArchive: *acceptEmptyArchive, PreferredDirectory: *preferredDirectory,
 		}
 		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
 			return err

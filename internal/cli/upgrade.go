@@ -27,7 +27,7 @@ keeps its formats and behaviour, and any node can go back, until you finalize.`,
 		Args: cobra.NoArgs,
 		RunE: refuseMissingSubcommand,
 	}
-	command.AddCommand(newUpgradeStatusCommand(), newUpgradeFinalizeCommand())
+	command.AddCommand(newUpgradeStatusCommand(), newUpgradeFinalizeCommand(), newUpgradeMigrateCommand())
 	return command
 }
 

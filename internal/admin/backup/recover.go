@@ -33,6 +33,8 @@ type RecoverOptions struct {
 	Directories []string
 	// AcceptLoss keeps the records before damage that hides later ones.
 	AcceptLoss bool
+	// AcceptUnmarkedLog takes a log without an end marker for whole. AcceptLoss implies it.
+	AcceptUnmarkedLog bool
 	// IncludeUnsigned allows the records of a location that no checkpoint covers and no survivor has.
 	IncludeUnsigned bool
 	// AcceptEmptyArchive confirms that the new cluster's archive is new if it has no object of the ledger.
@@ -53,7 +55,7 @@ type RecoverResult struct {
 	CommittedID ledger.TransactionID `json:"committed_transaction_id"`
 	// MissingIDs are the voters without an intact directory.
 	MissingIDs []ledger.NodeID `json:"missing_node_ids"`
-	// MayLoseWrites is set if the missing voters are a majority, or a survivor's log conflicts.
+	// MayLoseWrites is set if the missing voters are a majority, a survivor's log conflicts, or a log may have lost its end.
 	MayLoseWrites bool `json:"may_lose_writes"`
 }
 
@@ -345,7 +347,7 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 		local := &ledgerCopies{copies: slices.DeleteFunc(slices.Clone(r.copies.copies), func(candidate chunkCopy) bool { return candidate.isUntrusted })}
 		return r.parent.examineDamagedChunks(ctx, local, merged.lastID.Version, merged.lastID.Version+1, math.MaxUint64)
 	}
-	return nil
+	return r.checkUnmarkedLogs(voterSets)
 }
 
 // findTailLoss returns nil unless a run record or a snapshot shows records after version, or damaged increments may hide some.

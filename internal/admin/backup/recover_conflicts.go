@@ -16,6 +16,8 @@ import (
 // errLogsConflict reports uncommitted entries in two logs, either of which the lost nodes may have committed.
 var errLogsConflict = errors.New("the survivors' logs conflict")
 
+var errUnmarkedLog = errors.New("a release before 0.2.0 wrote these survivors' logs without an end marker, so the erasure of their last writes cannot be detected")
+
 // orderSurvivors puts the preferred survivor first, and orders the others as an election does.
 func (r *recovery) orderSurvivors() error {
 	r.candidates = slices.Clone(r.result.Survivors)
@@ -56,14 +58,41 @@ func (r *recovery) findLogLoss(voterIDs []ledger.NodeID) (loss error) {
 				errRecordsUnreadable, survivor.Directory, survivor.log.End.Index, survivor.Damage))
 		}
 	}
-	missingIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool {
-		// A second directory of a node with a short log may be an older copy.
-		return !slices.Contains(shortIDs, id) && slices.ContainsFunc(r.candidates, func(s *Survivor) bool { return s.NodeID == id && s.Damage == "" })
-	})
-	if len(missingIDs) < cluster.GetMajority(len(voterIDs)) {
-		return nil // Every majority includes an intact log.
+	if r.hasIntactLogInEveryMajority(voterIDs, shortIDs) {
+		return nil
 	}
 	return loss
+}
+
+// hasIntactLogInEveryMajority counts no directory of shortIDs, since a second directory of a node with a short log may be an older copy.
+func (r *recovery) hasIntactLogInEveryMajority(voterIDs, shortIDs []ledger.NodeID) bool {
+	missingIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool {
+		return !slices.Contains(shortIDs, id) && slices.ContainsFunc(r.candidates, func(s *Survivor) bool { return s.NodeID == id && s.Damage == "" })
+	})
+	return len(missingIDs) < cluster.GetMajority(len(voterIDs))
+}
+
+// checkUnmarkedLogs asks for consent if a write may be in no other log than those of releases before 0.2.0.
+// Such a log has no end marker, so one whose last writes were erased equals one that never had them.
+func (r *recovery) checkUnmarkedLogs(voterSets [][]ledger.NodeID) error {
+	var unmarkedIDs []ledger.NodeID
+	var directories []string
+	for _, survivor := range r.result.Survivors {
+		if !survivor.log.HasEndMarker && !survivor.hasUnknownLogEnd {
+			unmarkedIDs, directories = append(unmarkedIDs, survivor.NodeID), append(directories, survivor.Directory)
+		}
+	}
+	if len(unmarkedIDs) == 0 || !slices.ContainsFunc(voterSets, func(voterIDs []ledger.NodeID) bool { return !r.hasIntactLogInEveryMajority(voterIDs, unmarkedIDs) }) {
+		return nil
+	}
+	err := fmt.Errorf("%w: %q", errUnmarkedLog, directories)
+	lastID := r.parent.store.GetPosition().LastID
+	if !r.AcceptUnmarkedLog && !r.AcceptLoss {
+		return fmt.Errorf("%w\nthe last record is %s; if no client has a later transaction ID, or you accept its loss, add --accept-unmarked-log", err, lastID)
+	}
+	r.result.MayLoseWrites = true
+	r.parent.addWarning("any writes after %s are lost: %v", lastID, err)
+	return nil
 }
 
 // listVoterSets returns each set of voters whose majority may have committed the last writes. A node uses the

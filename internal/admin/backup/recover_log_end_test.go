@@ -124,14 +124,53 @@ func TestMissingLogNeedsAcceptLossWithoutALedger(t *testing.T) {
 	require.ErrorContains(t, err, "--accept-loss")
 }
 
-func TestLedgerRevealsTheLostEndOfALogWithoutEndMarkers(t *testing.T) {
-	source := newTestLedger(t).extendLedger(2, 'a')
+// writeUnmarkedSurvivor returns a directory whose log has one write, as a release before 0.2.0 leaves it.
+func writeUnmarkedSurvivor(t *testing.T, source *testLedger) string {
 	directory := source.writeLoggingSurvivor(0, loggedWrite{2, "shared"})
 	editFirstSegment(t, directory, func(content []byte) { clear(content[2*iofault.BlockBytes:]) })
 	manifestPath := filepath.Join(directory, "wal", "MANIFEST")
 	manifest, err := os.ReadFile(manifestPath)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(manifestPath, bytes.ReplaceAll(manifest, []byte("LKVEND01"), make([]byte, 8)), 0o600))
+	return directory
+}
+
+func TestLogWithoutEndMarkerNeedsConsent(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	directory := writeUnmarkedSurvivor(t, source)
+	_, err := source.recoverDirectories(RecoverOptions{}, directory)
+	require.ErrorIs(t, err, errUnmarkedLog)
+	require.ErrorContains(t, err, "--accept-unmarked-log")
+	require.ErrorContains(t, err, directory)
+	for _, options := range []RecoverOptions{{AcceptUnmarkedLog: true}, {AcceptLoss: true}} {
+		result, err := source.recoverDirectories(options, directory)
+		require.NoError(t, err)
+		require.EqualValues(t, 22, result.Parent.TransactionID.Version)
+		require.True(t, result.MayLoseWrites)
+		require.Contains(t, strings.Join(result.Warnings, "\n"), errUnmarkedLog.Error())
+	}
+}
+
+func TestConsentToAnUnmarkedLogAcceptsNoDetectedLoss(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	damaged := source.writeLoggingSurvivor(0, loggedWrite{2, "acknowledged"})
+	require.NoError(t, os.RemoveAll(filepath.Join(damaged, "wal")))
+	_, err := source.recoverDirectories(RecoverOptions{AcceptUnmarkedLog: true}, damaged, writeUnmarkedSurvivor(t, source))
+	require.ErrorContains(t, err, "--accept-loss")
+}
+
+func TestUnmarkedLogNeedsNoConsentBesideAMarkedLogInEveryMajority(t *testing.T) {
+	r := recovery{}
+	for id := ledger.NodeID(1); id <= 3; id++ {
+		r.candidates = append(r.candidates, &Survivor{NodeID: id, log: &wal.Salvage{HasEndMarker: id != 1}})
+	}
+	r.result.Survivors = r.candidates
+	require.NoError(t, r.checkUnmarkedLogs([][]ledger.NodeID{{1, 2, 3}}))
+	require.False(t, r.result.MayLoseWrites)
+}
+
+func TestLedgerRevealsTheLostEndOfALogWithoutEndMarkers(t *testing.T) {
+	directory := writeUnmarkedSurvivor(t, newTestLedger(t).extendLedger(2, 'a'))
 	for version, isLossExpected := range map[ledger.Version]bool{21: false, 22: false, 23: true} {
 		survivor := &Survivor{Directory: directory, CommittedID: ledger.TransactionID{Term: 2, Version: version}}
 		require.NoError(t, survivor.readLog(vfs.Default))

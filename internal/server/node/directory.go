@@ -49,6 +49,9 @@ func openDataDirectory(options Options) (_ *dataDirectory, err error) {
 	if err := d.identity.CheckOrCreate(); err != nil && !durable.IsDiskFull(err) {
 		return nil, err
 	}
+	if err := checkMigrated(options.DataDirectory, d.identity); err != nil {
+		return nil, err
+	}
 	// The first members of a restored ledger start with data, so an empty disk is a lost one.
 	genesis := options.Config.Genesis
 	isRestored := genesis.Parent != nil && slices.Contains(genesis.GetMemberIDs(), options.Config.NodeID)

@@ -24,7 +24,6 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/cosign"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -119,9 +118,8 @@ func (s *supervisor) loadDamageMarker() error {
 }
 
 func (s *supervisor) recordStoreDamage(cause error) {
-	// Any other damage replaces a digest mismatch. Only a manifest mismatch replaces that damage, to forbid the local rebuild.
-	isNewManifestMismatch := engine.IsManifestMismatch(cause.Error()) && !s.repairs.hasManifestMismatch()
-	if s.repairs.needsRebuild() && !s.repairs.hasDigestMismatch() && !isNewManifestMismatch {
+	// Any other damage replaces a digest mismatch.
+	if s.repairs.needsRebuild() && !s.repairs.hasDigestMismatch() {
 		return
 	}
 	if s.repairs.needsRebuild() && !store.IsDigestMismatch(cause.Error()) {

@@ -25,16 +25,10 @@ const (
 	localRebuildDelayFactor = 10
 )
 
-// hasManifestMismatch reports whether a table may have been rewritten together with the snapshot files that link to it.
-func (s *repairState) hasManifestMismatch() bool {
-	damage := s.storeDamage.Load()
-	return damage != nil && engine.IsManifestMismatch(*damage)
-}
-
-// isLocalRebuildDue is false after a digest mismatch or a manifest mismatch, which the node's own deltas would repeat.
+// isLocalRebuildDue is false after a digest mismatch, which the node's own deltas would repeat.
 func (s *repairState) isLocalRebuildDue() bool {
 	retryAt := s.localRebuildRetryAt.Load()
-	return !s.hasDigestMismatch() && !s.hasManifestMismatch() && (retryAt == nil || time.Now().After(*retryAt))
+	return !s.hasDigestMismatch() && (retryAt == nil || time.Now().After(*retryAt))
 }
 
 // prefersLocalRebuild is true for the only voter, which may have no peer.
@@ -63,9 +57,7 @@ func (m *maintainer) hasOnlyPeersBehindLog(ctx context.Context) bool {
 func (s *supervisor) canFallBackToLocalRebuild(cause error) bool {
 	_, isTableError := errors.AsType[*engine.TableError](cause)
 	isSameKind := errors.Is(cause, errRebuildDue) || engine.IsRejectedBlock(cause.Error()) || isTableError && !s.hasOpenedReplica.Load()
-	// An open table that is rewritten as a whole also has rejected blocks, but a delta that links to it passes its verification.
-	// Only the next opening, which compares each table with the manifest, tells that from damage.
-	if isSameKind && s.wasDamagedAtOpen && s.repairs.canRepairRejectedBlockLocally() {
+	if isSameKind && s.repairs.canRepairRejectedBlockLocally() {
 		return true
 	}
 	damage := s.repairs.storeDamage.Load()

@@ -82,7 +82,6 @@ func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
 		}
 		s.recordStoreDamage(checksumMismatch)
 		s.hasOpenedReplica.Store(true)
-		s.wasDamagedAtOpen = true
 		for _, cause := range []error{errRebuildDue, checksumMismatch, fmt.Errorf("read another table: %w", checksumMismatch)} {
 			require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(cause), "the local rebuild after earlier_damage=%v and cause=%v", earlierDamage, cause)
 		}
@@ -90,14 +89,11 @@ func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
 	}
 }
 
-func TestLocalRebuildAfterARejectedBlockNeedsAnotherOpening(t *testing.T) {
+func TestLocalRebuildFollowsARejectedBlock(t *testing.T) {
 	alteredBlock := fmt.Errorf("%w: offset 0: block contradicts the table's hash tree", store.ErrDamaged)
 	s := newUnstartedSupervisor(t.TempDir())
 	s.hasOpenedReplica.Store(true)
 	s.recordStoreDamage(alteredBlock)
-	require.False(t, s.canFallBackToLocalRebuild(alteredBlock), "the local rebuild before an opening has compared the tables with the manifest")
-
-	s.wasDamagedAtOpen = true
 	require.True(t, s.canFallBackToLocalRebuild(alteredBlock))
 	require.True(t, s.canFallBackToLocalRebuild(errRebuildDue))
 	otherTableError := &engine.TableError{Path: "000001.sst", Err: fmt.Errorf("%w: bad magic number", store.ErrDamaged)}
@@ -105,33 +101,4 @@ func TestLocalRebuildAfterARejectedBlockNeedsAnotherOpening(t *testing.T) {
 
 	s.hasOpenedReplica.Store(false)
 	require.True(t, s.canFallBackToLocalRebuild(otherTableError))
-	require.False(t, s.canFallBackToLocalRebuild(fmt.Errorf("%w: a table in store is not the file that the manifest lists under its name", store.ErrDamaged)))
-}
-
-func TestManifestMismatchForbidsTheLocalRebuild(t *testing.T) {
-	mismatch := fmt.Errorf("%w: a table in store is not the file that the manifest lists under its name", store.ErrDamaged)
-	alteredBlock := fmt.Errorf("%w: offset 0: block contradicts the table's hash tree", store.ErrDamaged)
-	for _, causes := range [][]error{{mismatch}, {alteredBlock, mismatch}, {mismatch, alteredBlock}} {
-		s := newSupervisorWithLog(t)
-		for _, cause := range causes {
-			s.recordStoreDamage(cause)
-		}
-		require.False(t, s.canRebuildLocally(), "the local rebuild after causes=%v on the only voter", causes)
-
-		restarted := newUnstartedSupervisor(s.options.DataDirectory)
-		require.NoError(t, restarted.loadDamageMarker())
-		restarted.wasDamagedAtOpen = true
-		for _, cause := range causes {
-			require.False(t, restarted.canFallBackToLocalRebuild(cause), "the local rebuild after causes=%v and a restart", causes)
-		}
-	}
-}
-
-func TestManifestMismatchForbidsUnconfirmedFiles(t *testing.T) {
-	s := newUnstartedSupervisor(t.TempDir())
-	s.recordStoreDamage(store.ErrDamaged)
-	require.NoError(t, s.recordUnconfirmedCopy(0))
-	s.recordStoreDamage(fmt.Errorf("%w: a table in store is not the file that the manifest lists under its name", store.ErrDamaged))
-	require.ErrorIs(t, s.recordUnconfirmedCopy(0), store.ErrDamaged, "the use of a file of this node")
-	require.ErrorIs(t, s.recordUnconfirmedCopy(3), store.ErrDamaged, "the use of a file of a peer")
 }

@@ -16,7 +16,6 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -153,14 +152,10 @@ func (s *supervisor) newReplacementCheck() catchup.ReplacementCheck {
 }
 
 // readRequiredIndex returns a log index after which the WAL holds all that the store may hold.
-// It records a manifest mismatch, since its opening of the store is the last one before a rebuild.
 func (s *supervisor) readRequiredIndex() (cluster.LogIndex, error) {
 	committed, err := store.Open(s.getStoreOptions())
 	if err == nil {
 		return committed.GetDurableIndex(), committed.Close()
-	}
-	if engine.IsManifestMismatch(err.Error()) {
-		s.recordStoreDamage(err)
 	}
 	contents, err := snapshot.NewDirectory(s.fileSystem, s.getDataPath(datadir.SnapshotsDirectoryName)).ListContents()
 	if err != nil {

@@ -57,12 +57,8 @@ func (s *supervisor) loadUnconfirmedMarker() error {
 	return err
 }
 
-// recordUnconfirmedCopy precedes the use of a file of sourceID that an absent voter could contradict. After a manifest mismatch it rejects the file.
+// recordUnconfirmedCopy precedes the use of a file of sourceID that an absent voter could contradict.
 func (n *Node) recordUnconfirmedCopy(sourceID ledger.NodeID) error {
-	if n.repairs.hasManifestMismatch() {
-		// This node's own file may be rewritten, and sourceID may hold an unconfirmed copy of it.
-		return fmt.Errorf("%w: %w", store.ErrDamaged, errWitnessMissing)
-	}
 	if sourceID == 0 {
 		return nil // The file is this node's own.
 	}

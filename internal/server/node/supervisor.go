@@ -37,8 +37,6 @@ var irregularSnapshotPattern = regexp.MustCompile(`kind \d+ is not valid at vers
 // supervisor is the one goroutine that opens replicas, and repairs the data directory while none is open.
 type supervisor struct {
 	*Node
-	// wasDamagedAtOpen is true if store damage was recorded before the last attempt to open the replica.
-	wasDamagedAtOpen           bool
 	reopenBackoff, diskBackoff backoff
 }
 
@@ -72,7 +70,6 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 		if err == nil {
 			go s.observeLoadUntilOpen(ctx)
 			s.hasOpenedReplica.Store(false)
-			s.wasDamagedAtOpen = s.repairs.needsRebuild()
 			err = s.runReplica(ctx)
 		}
 		if err != nil {

@@ -17,13 +17,13 @@ func TestOpenResumesACompactionBacklog(t *testing.T) {
 	for range 4 * options.Shape.RunsPerTier {
 		require.NoError(t, e.Ingest("/table"))
 	}
-	require.True(t, e.isBehind())
+	require.Positive(t, e.countExcessRuns(behindFactor))
 	require.NoError(t, e.Close())
 
 	options.Deterministic = false
 	e = openTestEngine(t, options)
 	e.workers.Wait()
-	require.False(t, e.isBehind())
+	require.False(t, e.countExcessRuns(behindFactor) > 0)
 }
 
 func TestViewCountsTheTablesThatWereReplaced(t *testing.T) {

@@ -87,7 +87,7 @@ func TestReplacedTableIsDamage(t *testing.T) {
 
 	older := writeUniformTable(t, options.FS, "/older", 1)
 	for _, directory := range []string{"/store", "/base"} {
-		require.NoError(t, durable.ReplaceFile(options.FS, options.FS.PathJoin(directory, formatTableName(1)), older))
+		require.NoError(t, durable.ReplaceFile(options.FS, options.FS.PathJoin(directory, FormatTableName(1)), older))
 	}
 	_, err := Open(options, "/store")
 	require.ErrorIs(t, err, ErrDamaged)

@@ -26,7 +26,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
@@ -51,14 +50,8 @@ type Options struct {
 	// ShortLivedKeysEnd bounds the keys that are few, and soon deleted. Steps merge them directly into
 	// the bottom run, so that a scan of them passes no deleted rows beyond those of the first tier.
 	ShortLivedKeysEnd []byte
-	// DecodeSequence, unless nil, returns a number from a value of SequenceKey that no later write of that key lowers.
-	// Open uses it to check the order of the tables if the manifest has no hash of them.
-	DecodeSequence func(value []byte) (sequence uint64, isValid bool)
-	SequenceKey    []byte
-	// RestoresTableNames makes Open rename two tables whose exchange gives the manifest's hash, instead of returning ErrDamaged.
-	RestoresTableNames bool
-	// CreatesPebble makes a new directory a Pebble database, which release 0.1.0 can open.
-	CreatesPebble bool
+	// Migrator, unless nil, lets Open and OpenView accept the directories of earlier releases.
+	Migrator Migrator
 	// Deterministic runs all work in the calling goroutine, without pacing.
 	Deterministic bool
 	Logger        *slog.Logger
@@ -82,9 +75,7 @@ type Engine struct {
 	tailMutex sync.Mutex
 
 	// mutex serializes changes of the layout, and guards the fields below.
-	mutex sync.Mutex
-	// pebble is nil unless Pebble maintains the directory.
-	pebble     *pebbleDatabase
+	mutex      sync.Mutex
 	lastNumber uint64
 	sweeps     [maxTierCount]sweep
 	// ingestInterval ended at ingestedAt. Both serve only to pace steps.
@@ -101,20 +92,12 @@ func newEngine(options Options, directory string) *Engine {
 	return e
 }
 
-// Open opens the tables in directory, or creates it. Corrupt or missing files give an error that wraps ErrDamaged.
+// Open opens the tables in directory, or creates it. It converts the directory of an earlier release, without rewriting a table.
+// Corrupt or missing files give an error that wraps ErrDamaged.
 func Open(options Options, directory string) (*Engine, error) {
 	e := newEngine(options, directory)
 	e.mutex.Lock()
 	err := e.recoverDirectory()
-	if swap, isSwap := errors.AsType[*swappedTablesError](err); isSwap && options.RestoresTableNames {
-		// recoverDirectory syncs the directory, and compares the hash again.
-		if err = e.restoreTableNames(swap); err == nil {
-			err = e.recoverDirectory()
-		}
-	}
-	if err == nil {
-		err = e.verifyUnhashedTables(&e.current.Load().layout)
-	}
 	e.mutex.Unlock()
 	if err = cmp.Or(e.GetWriteFailure(), err); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", directory, errors.Join(e.CheckError(ClassifyParseError(err)), e.Close()))
@@ -130,9 +113,7 @@ func (e *Engine) resumeBacklog() {
 	e.waitForTailGate()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.pebble == nil {
-		e.startSteps()
-	}
+	e.startSteps()
 }
 
 func (e *Engine) recoverDirectory() error {
@@ -145,15 +126,16 @@ func (e *Engine) recoverDirectory() error {
 		return err
 	}
 	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, TableSuffix) })
-	stored, lastNumber, err := readManifest(fs, e.directory)
+	stored, lastNumber, isMigrated, err := e.readLayout()
 	switch {
-	case errors.Is(err, os.ErrNotExist) && (hasTables || e.options.CreatesPebble):
-		return e.startPebble(names, hasTables)
-	case errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, os.ErrNotExist) && !isMigrated && !hasTables:
 		err = writeManifest(fs, e.directory, layout{}, 0)
 	case err == nil:
 		// A killed process may have left the manifest's directory entry unsynced.
 		err = durable.SyncDirectory(fs, e.directory)
+	}
+	if err == nil && !stored.hasTablesHash() && e.options.Migrator != nil {
+		err = e.options.Migrator.VerifyInventory(fs, e.directory, stored.describeInventory())
 	}
 	if err == nil {
 		err = e.openTables(stored)
@@ -161,16 +143,24 @@ func (e *Engine) recoverDirectory() error {
 	if err != nil {
 		return err
 	}
+	if isMigrated {
+		stored.measureRuns()
+	}
 	e.lastNumber = lastNumber
 	e.publishLayout(stored)
+	if isMigrated {
+		if err := writeManifest(fs, e.directory, stored, lastNumber); err != nil {
+			return err
+		}
+	}
 	return e.removeUnlistedFiles()
 }
 
-// removeUnlistedFiles removes what a crash or Pebble has left. No step may be running.
+// removeUnlistedFiles removes what a crash or a conversion has left. No step may be running.
 func (e *Engine) removeUnlistedFiles() error {
-	isListed := map[string]bool{manifestName: true}
+	isListed := map[string]bool{ManifestName: true}
 	for _, listed := range e.current.Load().tables {
-		isListed[formatTableName(listed.number)] = true
+		isListed[FormatTableName(listed.number)] = true
 	}
 	names, err := e.options.FS.List(e.directory)
 	slices.Sort(names)
@@ -188,9 +178,7 @@ func (e *Engine) Ingest(paths ...string) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	err := e.GetWriteFailure()
-	if err == nil && e.pebble != nil {
-		err = e.ingestIntoPebble(paths)
-	} else if err == nil {
+	if err == nil {
 		err = e.addRun(paths)
 	}
 	e.RecordFailure(err)
@@ -232,7 +220,7 @@ func (e *Engine) allocateNumber() uint64 {
 }
 
 func (e *Engine) getTablePath(number uint64) string {
-	return e.options.FS.PathJoin(e.directory, formatTableName(number))
+	return e.options.FS.PathJoin(e.directory, FormatTableName(number))
 }
 
 // commitLayout makes next durable and current, and removes the tables that it no longer uses.
@@ -282,19 +270,11 @@ func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
 func (e *Engine) WriteCheckpoint(path string) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.pebble != nil {
-		// Pebble reads its manifest again, and does not mark an invalid record as corruption.
-		err := e.pebble.Checkpoint(path)
-		if record.IsInvalidRecord(err) {
-			err = MarkDamage(err)
-		}
-		return e.CheckError(err)
-	}
 	fs, view := e.options.FS, e.current.Load()
 	err := fs.MkdirAll(path, directoryMode)
 	for _, listed := range view.tables {
 		if err == nil {
-			err = vfs.LinkOrCopy(fs, listed.path, fs.PathJoin(path, formatTableName(listed.number)))
+			err = vfs.LinkOrCopy(fs, listed.path, fs.PathJoin(path, FormatTableName(listed.number)))
 		}
 	}
 	if err != nil {
@@ -307,9 +287,8 @@ func (e *Engine) WriteCheckpoint(path string) error {
 func (e *Engine) Close() error {
 	e.mutex.Lock()
 	e.stopBackground()
-	err := e.stopPebble()
 	e.mutex.Unlock()
 	e.workers.Wait()
 	e.current.Swap(e.newView(layout{})).Release()
-	return err
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -107,7 +107,7 @@ func requireRows(t *testing.T, expected model, view *View, random *rand.Rand, ke
 	}
 }
 
-func TestRowsMatchTheModelAcrossCompactionsRestartsAndConversion(t *testing.T) {
+func TestRowsMatchTheModelAcrossCompactionsAndRestarts(t *testing.T) {
 	var maxUsedTier atomic.Int64
 	t.Cleanup(func() { require.GreaterOrEqual(t, maxUsedTier.Load(), int64(2)) })
 	for seed := range uint64(40) {
@@ -117,20 +117,18 @@ func TestRowsMatchTheModelAcrossCompactionsRestartsAndConversion(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, options := rand.New(rand.NewPCG(seed, 0)), newTestOptions(vfs.NewMem())
-			options.Deterministic, options.CreatesPebble, options.MemoryBytes = seed%2 == 0, seed%5 < 2, 1<<random.IntN(22)
+			options.Deterministic, options.MemoryBytes = seed%2 == 0, 1<<random.IntN(22)
 			options.Shape = Shape{RunsPerTier: 2 + random.IntN(4), StepBytes: 256 << random.IntN(6), BottomRatio: 0.5 + 3*random.Float64()}
 			if seed%3 == 0 {
 				options.ShortLivedKeysEnd = []byte(formatKey(10 * int(seed)))
 			}
 			e, expected, keyCount := openTestEngine(t, options), model{}, 20<<random.IntN(9)
 			oldView, oldExpected := e.AcquireView(), expected
-			for index := range 400 {
+			for range 400 {
 				changes := drawChanges(random, keyCount)
 				require.NoError(t, ingestChanges(t, e, options.FS, changes))
 				expected = expected.applyChanges(changes)
 				switch {
-				case index == 100:
-					require.NoError(t, e.ConvertFromPebble())
 				case random.IntN(40) == 0:
 					require.NoError(t, e.Close())
 					e = openTestEngine(t, options)
@@ -167,15 +165,11 @@ func TestPowerLossAtEveryWriteKeepsEachIngest(t *testing.T) {
 		}
 		return nil
 	})))
-	options.CreatesPebble = true
 	e, expected := openTestEngine(t, options), model{}
-	for index := range 60 {
-		if index == 5 {
-			mutex.Lock()
-			isRecording = true
-			mutex.Unlock()
-			require.NoError(t, e.ConvertFromPebble())
-		}
+	mutex.Lock()
+	isRecording = true
+	mutex.Unlock()
+	for range 60 {
 		changes, previous := drawChanges(random, keyCount), expected
 		require.NoError(t, ingestChanges(t, e, memory, changes))
 		expected = expected.applyChanges(changes)
@@ -299,83 +293,56 @@ func corruptEveryByte(t *testing.T, create func(vfs.FS, string) (TableWriter, er
 }
 
 func TestBlockedCompactionsDelayIngestsAndEndAtClose(t *testing.T) {
-	for _, createsPebble := range []bool{false, true} {
-		memory, random := vfs.NewMem(), rand.New(rand.NewPCG(5, 0))
-		var blocked atomic.Pointer[Engine]
-		options := newTestOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if e := blocked.Load(); e != nil && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, TableSuffix) {
-				<-e.background.Done()
-			}
-			return nil
-		})))
-		options.Deterministic, options.CreatesPebble, options.Shape = false, createsPebble, DefaultShape
-		e, expected := openTestEngine(t, options), model{}
-		blocked.Store(e)
-		for e.GetIngestDelay() < time.Second {
-			changes := drawChanges(random, 100).applyChanges(model{"a": "first", "z": "last"})
-			require.NoError(t, ingestChanges(t, e, memory, changes))
-			expected = expected.applyChanges(changes)
-		}
-		require.True(t, e.isBehind())
-		require.NoError(t, e.Close())
-		require.NoError(t, e.GetWriteFailure())
-		blocked.Store(nil)
-		requireRows(t, expected, openTestEngine(t, options).AcquireView(), random, 100)
-	}
-}
-
-// Release 0.1.0 used Pebble's snapshots, which make a compaction keep deletes and old versions in one table.
-func TestOldVersionsInPebbleTablesStayHidden(t *testing.T) {
-	options, random, expected := newTestOptions(vfs.NewMem()), rand.New(rand.NewPCG(6, 0)), model{}
-	options.CreatesPebble = true
-	e := openTestEngine(t, options)
-	for index := range 60 {
-		if index == 20 {
-			require.NoError(t, e.ConvertFromPebble())
-		}
-		var retained *pebble.Snapshot
-		if e.pebble != nil {
-			retained = e.pebble.NewSnapshot()
-		}
-		changes := drawChanges(random, 50)
-		require.NoError(t, ingestChanges(t, e, options.FS, changes))
-		if expected = expected.applyChanges(changes); retained != nil {
-			require.NoError(t, errors.Join(e.pebble.Compact(t.Context(), []byte{0}, []byte{0xff}, false), retained.Close()))
-		}
-		requireRows(t, expected, e.AcquireView(), random, 50)
-	}
-}
-
-// Pebble expects a failed MANIFEST sync to end the process. It retries the
-// compaction otherwise, and a move to the next level needs no new file.
-func TestPebbleCompactionIsNotRepeatedInTheManifestAfterAFailedSync(t *testing.T) {
-	memory, expected := vfs.NewMem(), model{"key": "value"}
-	var failsNextSync atomic.Bool
+	memory, random := vfs.NewMem(), rand.New(rand.NewPCG(5, 0))
+	var blocked atomic.Pointer[Engine]
 	options := newTestOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, manifestPrefix) && failsNextSync.Swap(false) {
-			return syscall.ENOSPC
+		if e := blocked.Load(); e != nil && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, TableSuffix) {
+			<-e.background.Done()
 		}
 		return nil
 	})))
-	options.CreatesPebble, options.Shape = true, DefaultShape
-	e := openTestEngine(t, options)
-	for e.GetMetrics().FirstTierRunCount == 0 {
-		require.NoError(t, ingestChanges(t, e, memory, expected))
+	options.Deterministic, options.Shape = false, DefaultShape
+	e, expected := openTestEngine(t, options), model{}
+	blocked.Store(e)
+	for e.GetIngestDelay() < time.Second {
+		changes := drawChanges(random, 100).applyChanges(model{"a": "first", "z": "last"})
+		require.NoError(t, ingestChanges(t, e, memory, changes))
+		expected = expected.applyChanges(changes)
 	}
+	require.Positive(t, e.countExcessRuns(behindFactor))
 	require.NoError(t, e.Close())
+	require.NoError(t, e.GetWriteFailure())
+	blocked.Store(nil)
+	requireRows(t, expected, openTestEngine(t, options).AcquireView(), random, 100)
+}
 
-	// With smaller levels, the level below L0 is empty, so the compaction is a move.
-	options.Shape.StepBytes >>= 20
-	e = openTestEngine(t, options)
-	failsNextSync.Store(true)
-	for range 2 {
-		require.ErrorIs(t, e.pebble.Compact(t.Context(), []byte{0}, []byte{0xff}, false), syscall.ENOSPC)
+// After a successful Ingest the store drops its memtable, so a view without the table would give old rows.
+func TestIngestFailsIfTheViewCannotOpenItsTable(t *testing.T) {
+	for _, openError := range []error{syscall.EMFILE, os.ErrNotExist} {
+		memory := vfs.NewMem()
+		var isFailing atomic.Bool
+		e := openTestEngine(t, newTestOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, TableSuffix) {
+				return openError
+			}
+			return nil
+		}))))
+		isFailing.Store(true)
+		err := ingestChanges(t, e, memory, model{"key": "value"})
+		require.ErrorIs(t, err, openError)
+		require.Equal(t, errors.Is(openError, os.ErrNotExist), errors.Is(err, ErrDamaged))
+		require.ErrorIs(t, errors.Join(e.GetDamage(), e.GetWriteFailure()), openError)
 	}
-	_ = e.Close() // It may repeat the error.
+}
 
-	e = openTestEngine(t, options)
-	require.Zero(t, e.GetMetrics().FirstTierRunCount, "the first move is in the MANIFEST")
-	require.Equal(t, expected, readModel(t, e.current.Load(), KeyRange{}))
+func TestTablesWithoutAManifestAreDamage(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	e := openTestEngine(t, options)
+	require.NoError(t, errors.Join(ingestChanges(t, e, options.FS, model{"key": "value"}), e.Close(), options.FS.Remove("/store/"+ManifestName)))
+	_, err := Open(options, "/store")
+	require.ErrorIs(t, err, ErrDamaged)
+	_, err = options.FS.Stat(e.getTablePath(1))
+	require.NoError(t, err)
 }
 
 func FuzzManifest(f *testing.F) {

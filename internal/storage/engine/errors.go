@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -48,14 +47,6 @@ var rejectedBlockPattern = regexp.MustCompile(`(` + BlockChecksumMismatchText + 
 // It takes a text because damage markers store one.
 func IsRejectedBlock(message string) bool {
 	return rejectedBlockPattern.MatchString(message)
-}
-
-const manifestMismatchText = "is not the file that the manifest lists under its name"
-
-// IsManifestMismatch reports whether message is that of tables that all open, but differ from the manifest's hash of them by more than one swap.
-// A table may then have been rewritten with valid checksums, which also alters each delta or base that links to it.
-func IsManifestMismatch(message string) bool {
-	return strings.Contains(message, manifestMismatchText)
 }
 
 // firstError retains the first error that it is given.

@@ -96,7 +96,7 @@ type tier struct {
 type layout struct {
 	tiers  [maxTierCount]tier
 	bottom spanList
-	// tablesHash is the result of hashTables in a stored layout, or 0 if an earlier release stored it.
+	// tablesHash is the result of hashTables in a stored layout; see hasTablesHash.
 	tablesHash int64
 }
 
@@ -106,6 +106,15 @@ func (l layout) cloneTiers() layout {
 		l.tiers[index].runs = slices.Clone(l.tiers[index].runs)
 	}
 	return l
+}
+
+// measureRuns sets the size of each run to that of its tables, which must be open.
+func (l *layout) measureRuns() {
+	for _, level := range l.tiers {
+		for index := range level.runs {
+			level.runs[index].size = level.runs[index].spans.sumSizes()
+		}
+	}
 }
 
 // listRuns returns the runs that are not empty, newest first.

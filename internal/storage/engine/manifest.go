@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,9 +18,10 @@ import (
 // The manifest is replaced as a whole. It holds its format version, the last allocated number,
 // each tier (cursor, incoming run, complete runs), the bottom run, and an XXH64 of all that.
 // The first size of the bottom run, which earlier releases write as 0 and ignore, holds layout.tablesHash.
-// Version 1 of a directory is a Pebble database, which has no file of this name.
+// The format stays that of release 0.2.0, to which a node can go back until the upgrade is finalized.
 const (
-	manifestName          = "MANIFEST"
+	// ManifestName is the name of that file in a directory of tables.
+	ManifestName          = "MANIFEST"
 	manifestFormatVersion = 2
 	checksumBytes         = 8
 	maxManifestBytes      = 256 << 20
@@ -29,47 +29,12 @@ const (
 
 func writeManifest(fs vfs.FS, directory string, stored layout, lastNumber uint64) error {
 	stored.tablesHash = stored.hashTables()
-	return durable.ReplaceFile(fs, fs.PathJoin(directory, manifestName), encodeManifest(stored, lastNumber))
-}
-
-// hashTables binds each table's number to its ID, size, footer and hash tree. The tables must be open. The result is even and positive.
-func (l *layout) hashTables() int64 {
-	tables := l.listTables()
-	return hashTableFiles(tables, tables)
-}
-
-// hashTableFiles is hashTables with the file of files[index] under the number of tables[index].
-func hashTableFiles(tables, files []*table) int64 {
-	content := encodeTableIDs(tables, files)
-	for index, listed := range tables {
-		if paged, isPaged := files[index].reader.(*pagedReader); isPaged {
-			content = append(codec.AppendUvarint(content, listed.number), paged.fixedBlocksDigest[:]...)
-		}
-	}
-	hash := sha256.Sum256(content)
-	return max(int64(binary.LittleEndian.Uint64(hash[:])>>2<<1), 2)
-}
-
-// matchesTablesHash accepts a manifest without a hash, and an odd hash, which covers only IDs and sizes.
-func (l *layout) matchesTablesHash() bool {
-	tables := l.listTables()
-	if l.tablesHash%2 == 1 {
-		return l.tablesHash == int64(xxhash.Sum64(encodeTableIDs(tables, tables))>>1|1)
-	}
-	return l.tablesHash == 0 || l.tablesHash == hashTableFiles(tables, tables)
-}
-
-func encodeTableIDs(tables, files []*table) []byte {
-	var content []byte
-	for index, listed := range tables {
-		content = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(content, listed.number), files[index].id), files[index].fileBytes)
-	}
-	return content
+	return durable.ReplaceFile(fs, fs.PathJoin(directory, ManifestName), encodeManifest(stored, lastNumber))
 }
 
 // readManifest returns a layout whose tables are not open.
 func readManifest(fs vfs.FS, directory string) (_ layout, lastNumber uint64, err error) {
-	path := fs.PathJoin(directory, manifestName)
+	path := fs.PathJoin(directory, ManifestName)
 	file, err := fs.Open(path)
 	if err != nil {
 		return layout{}, 0, err

@@ -130,10 +130,6 @@ func (e *Engine) countExcessRuns(factor float64) int {
 	return max(e.current.Load().layout.countFirstTierRuns()-int(factor*float64(e.options.Shape.RunsPerTier)), 0)
 }
 
-func (e *Engine) isBehind() bool {
-	return e.countExcessRuns(behindFactor) > 0
-}
-
 func (l *layout) countFirstTierRuns() int {
 	return len(l.tiers[0].runs)
 }

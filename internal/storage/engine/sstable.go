@@ -7,11 +7,25 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// sstableOptions give the format in which every release writes a delta at cluster version 1.
+var sstableOptions = func() *pebble.Options {
+	// The file system keeps EnsureDefaults from starting a disk monitor.
+	options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, FS: vfs.NewMem()}
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:    4 << 10,
+		FilterPolicy: filterPolicy{},
+		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	options.EnsureDefaults()
+	return options
+}()
 
 // sstableWriter implements TableWriter.
 type sstableWriter struct{ *sstable.Writer }
@@ -22,7 +36,7 @@ func CreateSSTable(fs vfs.FS, path string) (TableWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sstableWriter{sstable.NewWriter(objstorageprovider.NewFileWritable(file), tableOptions.MakeWriterOptions(0, databaseFormat.MaxTableFormat()))}, nil
+	return sstableWriter{sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstableOptions.MakeWriterOptions(0, sstableOptions.FormatMajorVersion.MaxTableFormat()))}, nil
 }
 
 func (w sstableWriter) AddRow(key, value []byte) error {
@@ -44,7 +58,7 @@ type sstableReader struct {
 }
 
 func openSSTableReader(file *tableFile) (*sstableReader, error) {
-	reader, err := sstable.NewReader(context.Background(), file, tableOptions.MakeReaderOptions())
+	reader, err := sstable.NewReader(context.Background(), file, sstableOptions.MakeReaderOptions())
 	if err != nil {
 		return nil, err
 	}

@@ -213,7 +213,7 @@ func (s *step) createOutput() (TableWriter, error) {
 	if s.engine.countExcessRuns(urgentFactor) > 0 {
 		fs = s.engine.options.UnpacedFS
 	}
-	id := deriveTableID(formatTableName(s.outputNumber))
+	id := deriveTableID(FormatTableName(s.outputNumber))
 	if !s.engine.options.Deterministic {
 		// A crash or a rebuild repeats numbers, and the new table may overwrite the file of its namesake.
 		id = tableID(rand.Uint64() | 1)

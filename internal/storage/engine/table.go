@@ -21,7 +21,8 @@ const TableSuffix = ".sst"
 // openWorkerCount fills a disk's queue while the tables of a large store are opened.
 const openWorkerCount = 32
 
-func formatTableName(number uint64) string {
+// FormatTableName returns the name of the file of a table.
+func FormatTableName(number uint64) string {
 	return fmt.Sprintf("%06d%s", number, TableSuffix)
 }
 
@@ -170,8 +171,8 @@ func (e *Engine) openTables(listed layout) (err error) {
 			workers.Go(open)
 		}
 	}
-	if err = cmp.Or(workers.Wait(), err); err == nil && !listed.matchesTablesHash() {
-		err = e.describeHashMismatch(listed)
+	if err = cmp.Or(workers.Wait(), err); err == nil && listed.hasTablesHash() && listed.tablesHash != listed.hashTables() {
+		err = fmt.Errorf("%w: %s: %w", ErrDamaged, e.directory, errTablesMismatch)
 	}
 	if err != nil {
 		for _, opened := range closed {

@@ -3,10 +3,8 @@ package engine
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -57,10 +55,7 @@ func OpenView(options Options, directory string, newerPaths ...string) (_ *View,
 	defer e.stopBackground()
 	var stored layout
 	if directory != "" {
-		if stored, _, err = readManifest(options.FS, directory); errors.Is(err, os.ErrNotExist) {
-			stored, err = e.readPebbleLayout()
-		}
-		if err != nil {
+		if stored, _, _, err = e.readLayout(); err != nil {
 			return nil, fmt.Errorf("open database %s: %w", directory, ClassifyParseError(err))
 		}
 	}

@@ -3,10 +3,11 @@
 //	base-<log index>/    the whole store at one flush point, as hard links
 //	<log index>.delta    the changes since the previous flush point
 //	<version>.manifest   the description of one snapshot point
+//	HASHES-1, HASHES-2   two copies of the hashes of the deltas and of the store's tables
 //
 // The state at a flush point is a base plus the deltas after it; the empty
 // store is the implicit first base. A file gets its name only once it is
-// complete and synced. Package store defines the content of bases and deltas.
+// complete and synced. Package store defines the content of bases, deltas and hashes.
 package snapshot
 
 import (
@@ -27,6 +28,9 @@ import (
 
 // DeltaSuffix ends the name of a delta.
 const DeltaSuffix = ".delta"
+
+// FileHashesNames are the two copies of the list of hashes. Unlike a delta, that list differs between replicas.
+var FileHashesNames = [...]string{"HASHES-1", "HASHES-2"}
 
 const (
 	basePrefix     = "base-"

@@ -22,7 +22,7 @@ var (
 	modelKeyCount = flag.Uint64("model-keys", 1_200_000_000, "keys of the store that BenchmarkScaleModel imitates")
 	// The default stands for 7.1 hours at 30,000 per second, which is two sweeps of the bottom run.
 	modelHandoffCount   = flag.Uint64("model-handoffs", 6_000_000, "handoffs that BenchmarkScaleModel measures")
-	modelClusterVersion = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 makes Pebble compact the tables")
+	modelClusterVersion = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 writes the deltas as sstables")
 	modelRunsPerTier    = flag.Int("model-runs-per-tier", engine.DefaultShape.RunsPerTier, "engine.Shape.RunsPerTier")
 	modelBottomRatio    = flag.Float64("model-bottom-ratio", engine.DefaultShape.BottomRatio, "engine.Shape.BottomRatio")
 )

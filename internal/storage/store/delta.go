@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
@@ -55,17 +53,14 @@ func (w *deltaWriter) addLiveRows(writes *writeList, group, deletes []sortedWrit
 	return deletes
 }
 
-// createTable selects the format by whether Pebble, and so release 0.1.0, must read the table.
-func createTable(fs vfs.FS, path string, isForPebble bool) (engine.TableWriter, error) {
-	if isForPebble {
-		return engine.CreateSSTable(fs, path)
-	}
-	return engine.CreateTable(fs, path)
-}
-
 // writeDeltaFile writes and syncs the table of flush. It calls pace with the part that it has written, from 0 to 1.
 func writeDeltaFile(options Options, path string, flush *Flush, pace func(progress float64)) error {
-	table, err := createTable(options.FS, path, flush.metadata.ClusterVersion < ledger.ClusterVersion2)
+	createTable := engine.CreateTable
+	if flush.metadata.ClusterVersion < ledger.ClusterVersion2 {
+		// Another replica may have written this delta with an earlier release, and the files must be equal.
+		createTable = engine.CreateSSTable
+	}
+	table, err := createTable(options.FS, path)
 	if err != nil {
 		return err
 	}
@@ -109,10 +104,14 @@ func readDelta(options Options, path string, read func(*engine.View) error) (met
 	return delta, nil
 }
 
-// verifyDeltaFile checks every block checksum of a delta and returns its metadata.
+// verifyDeltaFile checks every block of a delta and its hash, and returns its metadata.
 func verifyDeltaFile(options Options, path string, throttle pacing.Throttle) (metadata, error) {
 	if err := engine.VerifyTable(options.FS, path, throttle.WaitForBytes); err != nil {
 		return metadata{}, err
 	}
-	return readDelta(options, path, nil)
+	delta, err := readDelta(options, path, nil)
+	if err == nil {
+		err = verifyDeltaHash(options.FS, path, delta)
+	}
+	return delta, err
 }

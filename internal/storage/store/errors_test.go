@@ -126,12 +126,9 @@ func corruptFile(fs vfs.FS, path string, content []byte) error {
 func TestDamagedFilesAreReportedAndRebuilt(t *testing.T) {
 	states := generateHistory(11, 40)
 	for _, file := range []struct{ directory, part string }{
-		{"/data/store", ".sst"}, {"/data/store", "MANIFEST"}, {"/data/store", "marker.manifest"},
+		{"/data/store", ".sst"}, {"/data/store", "MANIFEST"},
 		{snapshotsPath, ".delta"}, {snapshotsPath, ".manifest"},
 	} {
-		if file.part == "marker.manifest" && testClusterVersion != ledger.ClusterVersion1 {
-			continue
-		}
 		for _, isRemoved := range []bool{false, true} {
 			options := newTestOptions(vfs.NewMem())
 			store := openTestStore(t, options)
@@ -140,10 +137,8 @@ func TestDamagedFilesAreReportedAndRebuilt(t *testing.T) {
 			contents := readFiles(t, options.FS, file.directory, "")
 			names := slices.Sorted(maps.Keys(contents))
 			slices.Reverse(names)
-			name := names[slices.IndexFunc(names, func(name string) bool {
-				return strings.Contains(name, file.part) && (contents[name] != "" || strings.HasPrefix(file.part, "marker"))
-			})]
-			if path := options.FS.PathJoin(file.directory, name); isRemoved || contents[name] == "" {
+			name := names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, file.part) })]
+			if path := options.FS.PathJoin(file.directory, name); isRemoved {
 				require.NoError(t, options.FS.Remove(path))
 			} else {
 				require.NoError(t, corruptFile(options.FS, path, []byte(contents[name])))
@@ -245,7 +240,6 @@ func TestFullDiskAtEveryWriteOfOpen(t *testing.T) {
 	for allowedWrites := int64(0); ; allowedWrites++ {
 		var remainingWrites atomic.Int64
 		remainingWrites.Store(allowedWrites)
-		// Pebble panics if the fsync of its directory fails after a MANIFEST rotation.
 		store, err := Open(newTestOptions(newFullDisk(memory, &remainingWrites, "/data/store")))
 		if err == nil {
 			require.Positive(t, allowedWrites)

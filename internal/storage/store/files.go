@@ -34,8 +34,8 @@ func linkDurably(fs vfs.FS, source, target string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// linkBase fills the new directory target with the files of a base. Pebble
-// modifies no file of a database that it opens: it starts a new MANIFEST.
+// linkBase fills the new directory target with the files of a base.
+// The engine replaces or removes the files of a directory, and never modifies one.
 func linkBase(fs vfs.FS, source, target string) error {
 	names, err := fs.List(source)
 	if err == nil {
@@ -50,14 +50,20 @@ func linkBase(fs vfs.FS, source, target string) error {
 	return durable.SyncDirectory(fs, target)
 }
 
-// readCheckedJSON decodes a file of package checkedjson.
-func readCheckedJSON(fs vfs.FS, path string, maxBytes int64, target any) error {
+// readLimitedFile returns the first maxBytes of the file at path.
+func readLimitedFile(fs vfs.FS, path string, maxBytes int64) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	content, err := io.ReadAll(io.LimitReader(file, maxBytes))
-	if err = errors.Join(err, file.Close()); err != nil {
+	return content, errors.Join(err, file.Close())
+}
+
+// readCheckedJSON decodes a file of package checkedjson.
+func readCheckedJSON(fs vfs.FS, path string, maxBytes int64, target any) error {
+	content, err := readLimitedFile(fs, path, maxBytes)
+	if err != nil {
 		return err
 	}
 	return checkedjson.Unmarshal(content, target)

@@ -92,19 +92,13 @@ func (s *Store) waitForCompactions() error {
 
 // commitDelta ingests a complete delta in the snapshots directory. Each step is
 // idempotent: Open repeats the call if a crash precedes the end of the ingest,
-// and repeats maintainSnapshots otherwise.
+// and repeats the later steps otherwise.
 func (s *Store) commitDelta(delta metadata) error {
 	if err := writeManifest(s.snapshots, s.options.Genesis, delta); err != nil {
 		return err
 	}
 	if err := s.snapshots.Sync(); err != nil {
 		return err
-	}
-	// Release 0.1.0 can no longer open the data directory, so it need not stay a Pebble database.
-	if delta.ClusterVersion >= ledger.ClusterVersion2 {
-		if err := s.database.ConvertFromPebble(); err != nil {
-			return fmt.Errorf("convert the database: %w", err)
-		}
 	}
 	deltaPath := s.snapshots.GetPath(snapshot.FormatDeltaName(delta.Log.Index))
 	info, err := s.options.FS.Stat(deltaPath)
@@ -119,7 +113,10 @@ func (s *Store) commitDelta(delta metadata) error {
 	s.mutex.Lock()
 	s.durable = delta
 	s.mutex.Unlock()
-	return s.maintainSnapshots()
+	if err := s.maintainSnapshots(); err != nil {
+		return err
+	}
+	return s.updateFileHashes()
 }
 
 // writeManifest writes the manifest of a flush point that is a snapshot point.

@@ -63,8 +63,7 @@ func newCrashRecorder(unguarded *vfs.MemFS) (*crashRecorder, vfs.FS) {
 	memory := &crashfs.FS{MemFS: unguarded}
 	recorder := &crashRecorder{memory: unguarded, random: rand.New(rand.NewPCG(1, 1))}
 	return recorder, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		// Pebble removes files in the background, at no fixed step of a flush.
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove && recorder.isEnabled.Load() {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && recorder.isEnabled.Load() {
 			recorder.mutex.Lock()
 			defer recorder.mutex.Unlock()
 			percent := []int{0, 50, 100}[recorder.random.IntN(3)]

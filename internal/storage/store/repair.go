@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"os"
 
@@ -23,7 +24,8 @@ func (s *Store) ReplaceDelta(index cluster.LogIndex, path string) error {
 	if err != nil {
 		return err
 	}
-	return s.snapshots.Sync()
+	// Another release may have written the peer's file, which then has the same rows and another hash.
+	return s.rewriteFileHashes(fileKey{isDelta: true, number: uint64(index)})
 }
 
 // ReplaceBase links the verified base at path into the snapshot files.
@@ -36,7 +38,7 @@ func (s *Store) RemoveBase(index cluster.LogIndex) error {
 	return s.snapshots.ReplaceBase(index, nil)
 }
 
-// RepairManifests derives each damaged or missing manifest from its delta or base.
+// RepairManifests derives each damaged or missing manifest from its delta or base, and writes the file hashes again.
 func (s *Store) RepairManifests() error {
 	pin := s.PinSnapshots()
 	defer pin.Release()
@@ -55,7 +57,7 @@ func (s *Store) RepairManifests() error {
 			}
 		}
 	}
-	return s.snapshots.Sync()
+	return cmp.Or(s.snapshots.Sync(), s.rewriteFileHashes())
 }
 
 // VerifyTables checks every block of the database, whose tables may be links to

@@ -116,7 +116,7 @@ func (t *tableSeries) addRow(space keyspace, key, value []byte) error {
 	options := &t.store.options
 	if t.table == nil {
 		path := t.store.snapshots.GetPath(fmt.Sprintf("%s-%d%s", t.name, len(t.paths), snapshot.TemporarySuffix))
-		table, err := createTable(options.FS, path, options.getEngineOptions().CreatesPebble)
+		table, err := engine.CreateTable(options.FS, path)
 		if err != nil {
 			return err
 		}

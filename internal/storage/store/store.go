@@ -2,7 +2,7 @@
 // table and the terms of committed versions.
 //
 // Committed batches go into a memtable. At a flush point the memtable is frozen,
-// sorted, written as one sstable (the delta), and ingested into the engine, which
+// sorted, written as one table (the delta), and ingested into the engine, which
 // receives no other write.
 //
 // Invariants:
@@ -30,6 +30,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/migrate"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -93,12 +94,12 @@ func (o Options) applyDefaults() Options {
 func (o Options) getEngineOptions() engine.Options {
 	return engine.Options{
 		FS: o.DatabaseFS, UnpacedFS: o.UnpacedFS, MemoryBytes: o.CacheBytes, Shape: o.Shape, Deterministic: o.Deterministic, Logger: o.Logger,
-		Governor: o.Governor, CreatesPebble: o.Genesis.GetClusterVersion() == ledger.ClusterVersion1, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
-		SequenceKey: keyspaceMetadata.encodeKey(nil), DecodeSequence: o.decodeLogIndex,
+		Governor: o.Governor, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
+		Migrator: migrate.Migrator{SequenceKey: keyspaceMetadata.encodeKey(nil), DecodeSequence: o.decodeLogIndex, Deterministic: o.Deterministic},
 	}
 }
 
-// decodeLogIndex implements engine.Options.DecodeSequence for the metadata row.
+// decodeLogIndex implements migrate.Migrator.DecodeSequence for the metadata row.
 func (o Options) decodeLogIndex(value []byte) (index uint64, isValid bool) {
 	point, err := decodeMetadata(value, o.Genesis.LedgerID)
 	return uint64(point.Log.Index), err == nil
@@ -118,7 +119,7 @@ type Store struct {
 	largeRows     largeRowIndex
 	spareDeltas   spareDeltaCache
 
-	// Lock order: scrubMutex, databaseMutex, scanMutex, mutex.
+	// Lock order: scrubMutex, databaseMutex, fileHashesMutex, scanMutex, mutex.
 	scrubMutex sync.Mutex
 	// databaseMutex is held shared while database is used, and exclusively to
 	// close it or to move it past the applied position.
@@ -139,6 +140,11 @@ type Store struct {
 	scanStateBytes atomic.Int64
 	// scrubbed is the result of the last VerifyDigest that succeeded, or nil.
 	scrubbed atomic.Pointer[HashedState]
+
+	// fileHashesMutex guards fileHashes and areFileHashesStored, which is true if both copies hold them.
+	fileHashesMutex     sync.Mutex
+	fileHashes          fileHashes
+	areFileHashesStored bool
 
 	// scanMutex guards the scan index of every memtable.
 	scanMutex sync.Mutex
@@ -208,8 +214,6 @@ func (s *Store) recoverFiles() (err error) {
 	engineOptions, recovered := s.options.getEngineOptions(), make(chan struct{})
 	defer close(recovered)
 	engineOptions.TailGate = recovered
-	// A rebuild would trust deltas that the hash of the tables does not cover.
-	engineOptions.RestoresTableNames = true
 	if s.database, err = engine.Open(engineOptions, s.options.getPath(datadir.StoreDirectoryName)); err != nil {
 		return err
 	}
@@ -218,7 +222,14 @@ func (s *Store) recoverFiles() (err error) {
 	if view.Release(); err != nil {
 		return s.database.CheckError(err)
 	}
+	if err := s.loadFileHashes(); err != nil {
+		return err
+	}
 	if err := s.maintainSnapshots(); err != nil {
+		return err
+	}
+	// A node must open its store to free space, and the next flush repeats this call.
+	if err := s.updateFileHashes(); err != nil && !durable.IsDiskFull(err) {
 		return err
 	}
 	if err := s.ingestPendingDelta(); err != nil {

@@ -63,8 +63,6 @@ func init() {
 			replaceText("server/node/repair_unreadable.go", "err == nil && s.hasOpenedReplica.Load()", "err == nil && false")),
 		newMutation("corrected-damage-is-not-counted", processes, "TestDamageThatAStartCorrectsIsCounted", "is not positive",
 			replaceText("replication/replica/storage.go", "if o.OnDamage != nil {", "if false {")),
-		newMutation("ingest-link-is-reused", "./internal/storage/engine", "TestIngestReplacesALinkThatWasNotRemoved", "exists",
-			replaceText("storage/engine/pebble.go", "e.options.FS.RemoveAll(linkPaths[index])", "error(nil)")),
 		newMutation("chunk-is-verified-in-advance", "./internal/replication/catchup", "TestChunkIsSentDuringItsVerificationButNeverWholeIfDamaged", "the stream starts before",
 			replaceText("replication/catchup/source.go", "return openChunkStream(ctx, s.chunks, first)", "if err := s.chunks.VerifyChunk(first, nil); err != nil { return nil, err }; return openChunkStream(ctx, s.chunks, first)")),
 		newMutation("deferred-read-repeats-silent-peer", "./internal/replication/catchup", "TestDeferredReadsStayWithThePeerThatAnswered", "Not equal",

@@ -26,6 +26,6 @@ func init() {
 		newMutation("block-digest-is-ignored", engine, "TestForgedTableIsDamage", "last_forged_part=blocks",
 			replaceText("storage/engine/block_digest.go", "if tree.root.BlockCount == 0 {", "if tree.root.BlockCount >= 0 {")),
 		newMutation("manifest-omits-root", engine, "TestForgedTableIsDamage", "last_forged_part=root",
-			replaceText("storage/engine/manifest.go", "paged.fixedBlocksDigest[:]", "paged.fixedBlocksDigest[:0]")),
+			replaceText("storage/engine/table_hash.go", "listed.number), paged.fixedBlocksDigest[:]", "listed.number), paged.fixedBlocksDigest[:0]")),
 	)
 }

@@ -8,6 +8,7 @@ CASE_CONTROL=1 leaves the MANIFEST unchanged."""
 import hashlib
 import io
 import os
+import pathlib
 import struct
 import time
 
@@ -100,6 +101,13 @@ def remove_tables_hash(path):
     read_uvarint()
     content = content[:hash_offset] + b"\0" + stream.read()
     path.write_bytes(content + compute_xxh64(content))
+
+
+def remove_all_hashes(data_directory: pathlib.Path) -> None:
+    """Leaves the store of a stopped node as release 0.2.0-dev writes it, without any hash of a table or a delta."""
+    remove_tables_hash(data_directory / "store/MANIFEST")
+    for path in data_directory.glob("snapshots/HASHES-*"):
+        path.unlink()
 
 
 def check_behavior():

@@ -1,15 +1,15 @@
 """A node serves an overwritten value if a delta and a compacted table that 0.2.0-dev wrote exchange their names before the upgrade.
 
-Input: a node of 0.2.0-dev overwrites the same keys until it has compacted its deltas. One more delta has the same key range, a larger value, and a new value of
-the key "holder". The node stops, that delta and the compacted table exchange their names, and the current binary starts. No file's content changes.
+Input: a node overwrites the same keys until it has compacted its deltas. One more delta has the same key range, a larger value, and a new value of
+the key "holder". The node stops, its hashes are removed, since 0.2.0-dev wrote none, and that delta and the compacted table exchange their names. No file's content changes.
 Expected: a linearizable read returns the last value, or an error (docs/guarantees.md#storage-faults).
 Actual: each file covers the other's key range and fits its run, and the order of tables is checked only within a tier. The node returns the earlier value.
-The case needs LEDGERKV_TEST_VERSION_2_BINARY. CASE_CONTROL=1 swaps no tables."""
+CASE_CONTROL=1 swaps no tables."""
 import os
-import sys
 import time
 
 import harness
+from forged_table_and_manifest_are_served import remove_all_hashes
 
 SNAPSHOT_INTERVAL = 20
 FIRST_COMPACTION_DELTA_COUNT = 17
@@ -33,8 +33,6 @@ def send_refused_requests(cluster, request_numbers):
 
 
 def check_behavior():
-    current_binary, sys.argv[1] = sys.argv[1], os.environ.get("LEDGERKV_TEST_VERSION_2_BINARY")
-    harness.require_setup(sys.argv[1], "LEDGERKV_TEST_VERSION_2_BINARY", "it is unset")
     cluster = harness.start_cluster(1, "--insecure", f"--snapshot-interval={SNAPSHOT_INTERVAL}")
     directory = cluster.get_data_directory(1) / "store"
     send_refused_requests(cluster, [1])
@@ -48,12 +46,12 @@ def check_behavior():
     harness.require_setup(harness.wait_until(lambda: len(list(directory.glob("*.sst"))) == 3, 10), "three tables", os.listdir(directory))
     cluster.wait_until_signed()
     cluster.stop_nodes()
+    remove_all_hashes(cluster.get_data_directory(1))
     if not os.environ.get("CASE_CONTROL"):
         compacted_table, delta_table = sorted(directory.glob("*.sst"))[:2]
         temporary_path = compacted_table.rename(cluster.directory / "table")
         delta_table.rename(compacted_table)
         temporary_path.rename(delta_table)
-    sys.argv[1] = current_binary
     cluster.start_all_nodes()
     status, content = cluster.send_request(1, "GET", "/v1/kv/holder")
     return status not in (200, 404) or content.get("value") == "second", f"the read has status {status} and the value {content.get('value')!r}"

@@ -17,7 +17,7 @@ func useClusterVersion1(t *testing.T) {
 	t.Cleanup(func() { testClusterVersion = ledger.MaxClusterVersion })
 }
 
-// At cluster version 1, Pebble maintains the tables.
+// At cluster version 1, the deltas are sstables.
 func TestFaultsAtClusterVersion1(t *testing.T) {
 	useClusterVersion1(t)
 	t.Run("restarts", TestFlushTimingAndRestartsChangeNoReadOrFile)
@@ -29,7 +29,6 @@ func TestFaultsAtClusterVersion1(t *testing.T) {
 	t.Run("full disk in Open", TestFullDiskAtEveryWriteOfOpen)
 }
 
-// Pebble takes a corrupt MANIFEST record for a torn write, and opens the state before it.
 func TestScrubFindsEveryCorruptManifestRecordOfABase(t *testing.T) {
 	states, options := generateHistory(32, 400), newTestOptions(vfs.NewMem())
 	store := openTestStore(t, options)
