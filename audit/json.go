@@ -50,7 +50,9 @@ func appendRecordFields(buffer []byte, record *ledger.Record) []byte {
 	buffer = AppendTime(append(buffer, `","time":"`...), record.Time)
 	buffer = appendJSONField(append(buffer, `",`...), "principal", record.Principal)
 	buffer = appendJSONField(append(buffer, ','), "client_id", record.ClientID)
-	return strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)
+	// A parser that reads numbers as 64-bit floats rounds the first form above 2^53.
+	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)
+	return append(strconv.AppendUint(append(buffer, `,"request_number_string":"`...), record.RequestNumber, 10), '"')
 }
 
 // appendKeyField names a system key "system_key" and omits its first byte.

@@ -8,7 +8,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -26,7 +25,9 @@ type stateWriter struct {
 	// chunks is nil for a store whose tree roots nobody reads.
 	chunks *chunkstore.Store
 	batch  transaction.Batch
-	record ledger.Record
+	// clusterVersion is that of batch.
+	clusterVersion ledger.ClusterVersion
+	record         ledger.Record
 	// flushes writes one flush at a time, while the next entries are applied.
 	flushes errgroup.Group
 }
@@ -40,20 +41,21 @@ func (w *stateWriter) addFrame(frame []byte) error {
 	if record.Kind == ledger.KindGenesis {
 		return w.startLedger(record, frame)
 	}
-	if record.ID.Term != w.batch.Term || len(w.batch.Frames) >= maxBatchBytes {
+	// As in the log, no request shares the batch of an upgrade record, so each has the keys of one cluster version.
+	if record.ID.Term != w.batch.Term || record.Kind == ledger.KindUpgrade || len(w.batch.Frames) >= maxBatchBytes {
 		if err := w.applyPending(); err != nil {
 			return err
 		}
 	}
 	if w.batch.RecordCount == 0 {
-		w.batch.Term, w.batch.FirstVersion = record.ID.Term, record.ID.Version
+		w.batch.Term, w.batch.FirstVersion, w.clusterVersion = record.ID.Term, record.ID.Version, w.store.GetPosition().ClusterVersion
 	}
 	w.batch.RecordCount++
 	w.batch.Time, w.batch.Frames = record.Time, append(w.batch.Frames, frame...)
 	if record.RequestNumber != 0 {
-		w.batch.Decisions = append(w.batch.Decisions, rebuildDecision(record))
+		w.batch.Decisions = append(w.batch.Decisions, rebuildDecision(record, w.clusterVersion))
 	}
-	if record.Kind == ledger.KindSnapshot {
+	if record.Kind == ledger.KindSnapshot || record.Kind == ledger.KindUpgrade {
 		return w.applyPending()
 	}
 	return nil
@@ -80,20 +82,20 @@ func (w *stateWriter) startLedger(record *ledger.Record, frame []byte) error {
 	return w.store.StartLedger(genesis, root)
 }
 
-func getClientKey(record *ledger.Record) []byte {
-	request := forward.Request{Principal: record.Principal, ClientID: record.ClientID}
-	return request.AppendClientKey(nil)
-}
-
-func rebuildDecision(record *ledger.Record) transaction.Decision {
+func rebuildDecision(record *ledger.Record, version ledger.ClusterVersion) transaction.Decision {
+	decision := transaction.Decision{
+		Client: transaction.AppendClientKey(nil, version, record.Principal, record.ClientID, record.RequestNumber),
+		Number: record.RequestNumber, Outcome: transaction.VoidOutcome,
+	}
+	if len(record.Writes) == 0 {
+		return decision
+	}
 	writes := make([]transaction.Write, len(record.Writes))
 	for index, write := range record.Writes {
 		writes[index] = transaction.Write{Key: write.Key, Value: write.Value, Delete: write.Delete}
 	}
-	return transaction.Decision{
-		Client: getClientKey(record), Number: record.RequestNumber,
-		Outcome: transaction.Outcome{ID: record.ID, Fingerprint: transaction.ComputeWritesFingerprint(writes)},
-	}
+	decision.Outcome = transaction.Outcome{ID: record.ID, Fingerprint: transaction.ComputeWritesFingerprint(writes)}
+	return decision
 }
 
 func (w *stateWriter) applyPending() error {

@@ -5,6 +5,9 @@ const (
 	MaxKeyBytes      = 1 << 10
 	MaxValueBytes    = 1 << 20
 	MaxClientIDBytes = 128
+	// MinSessionBytes hold 128 bits in base64.
+	MinSessionBytes = 22
+	MaxSessionBytes = 128
 	// MaxOperationCount bounds the conditions plus writes.
 	MaxOperationCount = 1000
 	// MaxContentBytes bounds the decoded keys and values.

@@ -68,11 +68,38 @@ type Request struct {
 	// If its record has changed since, the result is PrincipalChanged. Zero skips the check.
 	AuthorizedAt ledger.Version
 	// ClientID and Number form the request ID. Both are zero if the client gave none.
-	ClientID   []byte
-	Number     uint64
-	Conditions []Condition
-	Writes     []Write
+	ClientID []byte
+	Number   uint64
+	Order    Order
+	// FirstLedger starts the ID of the ledger to which the client first sent the request, or is empty.
+	// The entry node derives Origin from it.
+	FirstLedger []byte
+	Origin      Origin
+	Conditions  []Condition
+	Writes      []Write
 }
+
+// Order relates a request to the others of its client ID. It needs cluster version 3.
+type Order struct {
+	// IsOrdered keeps the request from executing once a higher number is decided.
+	IsOrdered bool
+	// After keeps an ordered request undecided until that number, or a higher one, is decided.
+	After uint64
+}
+
+// Origin tells the leader whether a ledger before a restore may have answered a request.
+// Only OriginUnstated exists below cluster version 3.
+type Origin uint8
+
+// The origins.
+const (
+	// OriginUnstated leaves the decision to ledger.Genesis.AcceptsClient.
+	OriginUnstated Origin = iota
+	// OriginCurrent lets a request without an outcome execute.
+	OriginCurrent
+	// OriginEarlier makes a request without an outcome void.
+	OriginEarlier
+)
 
 // EstimateSizeBytes returns a capacity that holds the principal, the client ID and the content.
 func (r *Request) EstimateSizeBytes() int {

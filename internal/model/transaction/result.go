@@ -1,11 +1,17 @@
 package transaction
 
-import "hubbard.example/ledgerkv/ledger"
+import (
+	"math"
+
+	"hubbard.example/ledgerkv/ledger"
+)
 
 const (
 	// RetainedOutcomeCount is the number of outcomes that the request table
 	// keeps per client: those with the highest request numbers.
 	RetainedOutcomeCount = 1024
+	// InactiveSessionOutcomeCount of them outlast the inactivity of a session. An outbox has no more unacknowledged requests.
+	InactiveSessionOutcomeCount = 32
 	// MaxGroupRequests bounds the requests of one ordered submission. It is
 	// below RetainedOutcomeCount so that a resubmission finds every outcome.
 	MaxGroupRequests = 1000
@@ -25,6 +31,10 @@ type Outcome struct {
 	// ConditionIndex is the first failed condition of a refused request, or AddFailure.GetConditionIndex.
 	ConditionIndex uint32
 }
+
+// VoidOutcome is that of a request which must never execute, whatever its content. Unlike a
+// refusal it has a record, without writes, from which a restore rebuilds it.
+var VoidOutcome = Outcome{ConditionIndex: math.MaxUint32 - 1}
 
 // RequestState is what the committed request table knows of a request ID.
 type RequestState uint8
@@ -61,6 +71,12 @@ const (
 	PrincipalChanged
 	// LedgerRestored is the answer to a request in the state RequestRetired.
 	LedgerRestored
+	// RequestVoid is the answer to a request with VoidOutcome.
+	RequestVoid
+	// OutOfOrder means that the leader has not decided the number Order.After. It uses no request number.
+	OutOfOrder
+	// UpgradeRequired comes from the entry node, which has not submitted the request.
+	UpgradeRequired
 )
 
 // Result is the answer to one attempt.
@@ -72,6 +88,8 @@ type Result struct {
 	ConditionIndex uint32
 	// Sums is set for Committed, if this attempt executed the request.
 	Sums Sums
+	// LastNumber is set for OutOfOrder. It is at most the client's highest number with a committed outcome.
+	LastNumber uint64
 }
 
 // Status is a node's knowledge of a transaction ID.

@@ -216,9 +216,9 @@ func TestClientRequestIDIsKeptAndScoped(t *testing.T) {
 	})
 	sent := collectRequests(forwarder, startTime)
 	require.Equal(t, Request{CorrelationID: sent[0].CorrelationID, Principal: []byte("a"), ClientID: []byte("bc"), Number: 7, Content: []byte{0, 0}}, sent[0])
-	require.NotEqual(t, sent[0].AppendClientKey(nil), sent[1].AppendClientKey(nil))
-	reserved := Request{Reserved: true, ClientID: sent[0].AppendClientKey(nil)}
-	require.NotEqual(t, sent[0].AppendClientKey(nil), reserved.AppendClientKey(nil))
+	require.NotEqual(t, sent[0].AppendClientKey(nil, ledger.MaxClusterVersion), sent[1].AppendClientKey(nil, ledger.MaxClusterVersion))
+	reserved := Request{Reserved: true, ClientID: sent[0].AppendClientKey(nil, ledger.MaxClusterVersion)}
+	require.NotEqual(t, sent[0].AppendClientKey(nil, ledger.MaxClusterVersion), reserved.AppendClientKey(nil, ledger.MaxClusterVersion))
 }
 
 func TestScanWaitsUntilASubmissionIsDue(t *testing.T) {

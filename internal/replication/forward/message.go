@@ -38,28 +38,68 @@ type Request struct {
 	AuthorizedAt ledger.Version
 	ClientID     []byte
 	Number       uint64
+	Order        transaction.Order
+	Origin       transaction.Origin
 	// Content is the output of transaction.Request.AppendContent.
 	Content []byte
 }
 
-// ClientKeySeparator lies between the principal and the client ID in a key of the request table.
-const ClientKeySeparator = "\x00"
-
-// AppendClientKey appends the request table's key for the client. A principal is
-// UTF-8 without NUL, so no two principals and no reserved ID share a key.
-func (r *Request) AppendClientKey(buffer []byte) []byte {
+// AppendClientKey appends the request table's key for the client. That of a reserved ID starts with a byte that no principal has.
+func (r *Request) AppendClientKey(buffer []byte, version ledger.ClusterVersion) []byte {
 	if r.Reserved {
 		return append(append(buffer, 0xff), r.ClientID...)
 	}
-	return append(append(append(buffer, r.Principal...), ClientKeySeparator...), r.ClientID...)
+	return transaction.AppendClientKey(buffer, version, r.Principal, r.ClientID, r.Number)
 }
 
+// The first byte after the correlation ID. A leader below cluster version 3 accepts only flagWaitAccepted.
+const (
+	flagWaitAccepted = 1 << 0
+	// flagOrdered adds Order.After to the end of the request.
+	flagOrdered = 1 << 1
+	originShift = 2
+	originMask  = 3 << originShift
+	knownFlags  = flagWaitAccepted | flagOrdered | originMask
+)
+
 func (r *Request) appendEncoding(buffer []byte) []byte {
-	buffer = appendCorrelationID(buffer, r.CorrelationID)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, r.WaitAccepted), r.Reserved)
+	flags := byte(r.Origin) << originShift
+	if r.WaitAccepted {
+		flags |= flagWaitAccepted
+	}
+	if r.Order.IsOrdered {
+		flags |= flagOrdered
+	}
+	buffer = codec.AppendBool(append(appendCorrelationID(buffer, r.CorrelationID), flags), r.Reserved)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
 	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
-	return codec.AppendBytes(codec.AppendUvarint(buffer, r.Number), r.Content)
+	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, r.Number), r.Content)
+	if r.Order.IsOrdered {
+		buffer = codec.AppendUvarint(buffer, r.Order.After)
+	}
+	return buffer
+}
+
+func readRequest(decoder *codec.Decoder) Request {
+	correlationID, flags := readCorrelationID(decoder), decoder.ReadUint8()
+	request := Request{
+		CorrelationID: correlationID,
+		WaitAccepted:  flags&flagWaitAccepted != 0,
+		Origin:        transaction.Origin(flags & originMask >> originShift),
+		Reserved:      decoder.ReadBool(),
+		Principal:     decoder.ReadBytes(),
+		ClientID:      decoder.ReadBytes(),
+		AuthorizedAt:  ledger.Version(decoder.ReadUvarint()),
+		Number:        decoder.ReadUvarint(),
+		Content:       decoder.ReadBytes(),
+	}
+	if flags&^knownFlags != 0 || request.Origin > transaction.OriginEarlier {
+		decoder.Fail("unknown request flags %#x", flags)
+	}
+	if flags&flagOrdered != 0 {
+		request.Order = transaction.Order{IsOrdered: true, After: decoder.ReadUvarint()}
+	}
+	return request
 }
 
 // DecodeRequests decodes the body of a message. The leader executes the
@@ -69,16 +109,7 @@ func DecodeRequests(body []byte) ([]Request, error) {
 	decoder := codec.NewDecoder(body)
 	requests := make([]Request, decoder.ReadCount(minRequestBytes))
 	for index := range requests {
-		requests[index] = Request{
-			CorrelationID: readCorrelationID(&decoder),
-			WaitAccepted:  decoder.ReadBool(),
-			Reserved:      decoder.ReadBool(),
-			Principal:     decoder.ReadBytes(),
-			ClientID:      decoder.ReadBytes(),
-			AuthorizedAt:  ledger.Version(decoder.ReadUvarint()),
-			Number:        decoder.ReadUvarint(),
-			Content:       decoder.ReadBytes(),
-		}
+		requests[index] = readRequest(&decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode forwarded requests: %w", err)
@@ -127,6 +158,9 @@ func EncodeReplies(replies []Reply) []byte {
 			buffer[codeOffset] |= hasSumsFlag
 			buffer = codec.AppendBytes(buffer, reply.Result.Sums)
 		}
+		if reply.Result.Code == transaction.OutOfOrder {
+			buffer = codec.AppendUvarint(buffer, reply.Result.LastNumber)
+		}
 	}
 	return buffer
 }
@@ -145,6 +179,9 @@ func DecodeReplies(body []byte) ([]Reply, error) {
 		}}
 		if code&hasSumsFlag != 0 {
 			replies[index].Result.Sums = transaction.Sums(decoder.ReadBytes())
+		}
+		if replies[index].Result.Code == transaction.OutOfOrder {
+			replies[index].Result.LastNumber = decoder.ReadUvarint()
 		}
 	}
 	if err := decoder.Finish(); err != nil {

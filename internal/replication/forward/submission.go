@@ -58,6 +58,8 @@ func NewSubmission(requests []transaction.Request, results []transaction.Result,
 			ClientID:     buffer[clientOffset:contentOffset],
 			AuthorizedAt: request.AuthorizedAt,
 			Number:       request.Number,
+			Order:        request.Order,
+			Origin:       request.Origin,
 			Content:      buffer[contentOffset:],
 		}
 		s.sizeBytes += len(buffer)

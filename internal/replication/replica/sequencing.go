@@ -37,6 +37,11 @@ func (r *Replica) advanceSequencer() {
 	// Clients get their answers before the next batch is evaluated.
 	r.sequencer.ReleaseCommittedBatches(r.observed.CommitIndex)
 	r.sendReplies()
+	if r.sequencer.HasAppliedUpgrade(r.applied.ClusterVersion) {
+		r.rollBack()
+		r.requestResubmission()
+		return
+	}
 	r.advanceCheckpoints()
 	r.advanceMemberChanges()
 	r.requestFlushIfDue()

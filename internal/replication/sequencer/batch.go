@@ -19,7 +19,6 @@ type batchBuilder struct {
 	// acceptWaiters are answered as soon as the batch is in the log.
 	acceptWaiters    []waiter
 	endsWithSnapshot bool
-	holdsUpgrade     bool
 	holdsHandover    bool
 }
 
@@ -47,7 +46,7 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 		s.membership = nil
 	case s.isUpgradeDue():
 		// No request shares the batch, and no later entry shares its flush, so each has one cluster version.
-		s.clusterVersion, b.holdsUpgrade, b.batch.RequestsFlush = s.upgrade.ClusterVersion, true, true
+		s.hasProposedUpgrade, b.batch.RequestsFlush = true, true
 		b.appendRecord(&ledger.Record{Kind: ledger.KindUpgrade, Payload: s.upgrade.AppendPayload(nil)}, nil)
 	}
 	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
@@ -59,24 +58,22 @@ func (b *batchBuilder) isEmpty() bool {
 }
 
 func (b *batchBuilder) isFull() bool {
-	return b.endsWithSnapshot || b.holdsUpgrade || max(b.batch.RecordCount, len(b.batch.Decisions)) >= MaxBatchRecords || len(b.batch.Frames) >= maxBatchBytes
+	return b.endsWithSnapshot || b.state.hasProposedUpgrade || max(b.batch.RecordCount, len(b.batch.Decisions)) >= MaxBatchRecords || len(b.batch.Frames) >= maxBatchBytes
 }
 
-// decideRequest applies the request speculatively, or refuses it. Either way
-// the decision travels in the batch.
-func (b *batchBuilder) decideRequest(request *preparedRequest) speculativeDecision {
+// decideRequest applies the request speculatively, refuses it or, with isVoid, records that
+// it never executes. In each case the decision travels in the batch.
+func (b *batchBuilder) decideRequest(request *preparedRequest, isVoid bool) speculativeDecision {
 	outcome := transaction.Outcome{Fingerprint: request.fingerprint}
-	if index := b.state.findFailedCondition(request); index >= 0 {
+	record := ledger.Record{Kind: ledger.KindTransaction, Principal: request.Principal, ClientID: request.ClientID, RequestNumber: request.Number}
+	if isVoid {
+		outcome, record.Salt = transaction.VoidOutcome, b.state.salts.Uint64()
+		b.appendRecord(&record, nil)
+	} else if index := b.state.findFailedCondition(request); index >= 0 {
 		outcome.ConditionIndex = uint32(index)
 	} else {
-		outcome.ID = b.appendRecord(&ledger.Record{
-			Kind:          ledger.KindTransaction,
-			Principal:     request.Principal,
-			ClientID:      request.ClientID,
-			RequestNumber: request.Number,
-			Writes:        request.recordWrites,
-			Salt:          b.state.salts.Uint64(),
-		}, request.writeHashes)
+		record.Writes, record.Salt = request.recordWrites, b.state.salts.Uint64()
+		outcome.ID = b.appendRecord(&record, request.writeHashes)
 	}
 	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.getClientKey(), Number: request.keyNumber, Outcome: outcome})
 	b.pending.sizeBytes += layerEntryOverheadBytes * (1 + len(request.Writes))

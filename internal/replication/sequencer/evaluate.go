@@ -97,9 +97,6 @@ func (s *speculation) addEvaluatedCost(priority priority, cost transaction.Cost)
 
 func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest) {
 	reply := forward.Reply{CorrelationID: request.CorrelationID}
-	if prepared.state == transaction.RequestNew && !request.Reserved && !s.options.Genesis.AcceptsClient(request.Principal, request.ClientID) {
-		prepared.state = transaction.RequestRetired
-	}
 	// What the committed request table says is final, whoever leads now.
 	switch prepared.state {
 	case transaction.RequestDecided:
@@ -115,7 +112,9 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 		s.options.Reply(origin, reply)
 		return
 	case transaction.RequestRetired:
-		reply.Result.Code = transaction.LedgerRestored
+		if reply.Result.Code = transaction.LedgerRestored; request.Order.After > prepared.lastNumber {
+			reply.Result = prepared.getOutOfOrderResult()
+		}
 		s.options.Reply(origin, reply)
 		return
 	case transaction.RequestNew:
@@ -127,7 +126,14 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 			s.refuseOutdatedRequest(origin, reply)
 			return
 		}
-		decision = builder.decideRequest(prepared)
+		lastNumber := s.speculation.getLastNumber(prepared)
+		if request.Order.After > lastNumber {
+			reply.Result = prepared.getOutOfOrderResult()
+			s.options.Reply(origin, reply)
+			return
+		}
+		decision = builder.decideRequest(prepared, request.Origin == transaction.OriginEarlier || request.Number < lastNumber)
+		builder.setLastNumber(prepared, max(lastNumber, request.Number))
 	}
 	reply.Result = getResult(decision.outcome, prepared.fingerprint)
 	switch {
@@ -155,6 +161,8 @@ func (s *speculation) findDecision(key layerKey) (_ speculativeDecision, found b
 // getResult returns the answer to a request with the given fingerprint, once outcome has committed.
 func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint) transaction.Result {
 	switch {
+	case outcome == transaction.VoidOutcome:
+		return transaction.Result{Code: transaction.RequestVoid}
 	case outcome.Fingerprint != fingerprint:
 		return transaction.Result{Code: transaction.RequestConflict}
 	case outcome.ID.IsZero():

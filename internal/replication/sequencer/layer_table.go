@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -31,8 +32,8 @@ func newLayerKey(key []byte) layerKey {
 }
 
 // appendRequestKey appends the client's key and then the request number, in requestNumberBytes.
-func appendRequestKey(buffer []byte, request *forward.Request) []byte {
-	return binary.LittleEndian.AppendUint64(request.AppendClientKey(buffer), request.Number)
+func appendRequestKey(buffer []byte, request *forward.Request, version ledger.ClusterVersion) []byte {
+	return binary.LittleEndian.AppendUint64(request.AppendClientKey(buffer, version), request.Number)
 }
 
 type layerEntry[Value any] struct {

@@ -22,7 +22,10 @@ func (s *speculation) pinKeys(attempt *prefetch) {
 	}
 	pinned := &pinnedKeys{}
 	for _, request := range attempt.job.requests {
-		pinned.requests = append(pinned.requests, string(appendRequestKey(nil, &request)))
+		key := appendRequestKey(nil, &request, s.clusterVersion)
+		if pinned.requests = append(pinned.requests, string(key)); request.Order.IsOrdered {
+			pinned.requests = append(pinned.requests, string(getLastNumberKey(key)))
+		}
 		pinned.keys = append(pinned.keys, string(transaction.GetPrincipalKey(request.Principal)))
 		var content transaction.Request
 		_ = content.DecodeContent(request.Content) // The prefetch reports invalid content.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -56,6 +57,9 @@ type preparedRequest struct {
 
 	state   transaction.RequestState
 	outcome transaction.Outcome
+	// lastNumberKey is empty unless the request is ordered and has no outcome. lastNumber is as of the committed state.
+	lastNumberKey layerKey
+	lastNumber    uint64
 
 	// Set for RequestNew, as of the committed state.
 	conditionHolds []bool
@@ -115,6 +119,7 @@ func (s *Sequencer) startPrefetch(job *job) {
 		task, start, end := &attempt.buffers.tasks[index], index*taskRequests, min((index+1)*taskRequests, len(job.requests))
 		*task = prefetchTask{
 			requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
+			genesis: s.options.Genesis, clusterVersion: state.clusterVersion,
 			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, isFirstRequest: index == 0, window: task.reader.window},
 			completion: completion, arrays: task.arrays, announcements: task.announcements,
 		}
@@ -170,12 +175,14 @@ func (p *preparedRequest) getClientKey() []byte {
 }
 
 // loadOutcome also decodes a new request.
-func (p *preparedRequest) loadOutcome(request *forward.Request, reader *entryReader) (err error) {
+func (p *preparedRequest) loadOutcome(request *forward.Request, genesis *ledger.Genesis, reader *entryReader) (err error) {
 	p.fingerprint = transaction.Fingerprint(xxhash.Sum64(request.Content))
 	if p.state, p.outcome, err = reader.getOutcome(p.getClientKey(), request.Number); err != nil {
 		return err
 	}
-	if p.state != transaction.RequestNew {
+	if p.state = applyRestoreRule(p.state, request, genesis); p.state == transaction.RequestRetired {
+		return p.loadLastNumber(request, reader)
+	} else if p.state != transaction.RequestNew {
 		p.matchReplayedOutcome(request.Content)
 		return nil
 	}
@@ -186,7 +193,20 @@ func (p *preparedRequest) loadOutcome(request *forward.Request, reader *entryRea
 	if !request.Reserved {
 		p.ClientID, p.Number = request.ClientID, request.Number
 	}
-	return nil
+	return p.loadLastNumber(request, reader)
+}
+
+// applyRestoreRule decides whether a restore has retired a request without an outcome. One that states its origin is never retired.
+func applyRestoreRule(state transaction.RequestState, request *forward.Request, genesis *ledger.Genesis) transaction.RequestState {
+	isStated := request.Reserved || request.Origin != transaction.OriginUnstated
+	switch {
+	case state == transaction.RequestNew && !isStated && !genesis.AcceptsClient(request.Principal, request.ClientID):
+		return transaction.RequestRetired
+	// A client ID with the ledger's tag can share the row of one that release 0.1.0 retired.
+	case state == transaction.RequestRetired && (isStated || bytes.Contains(request.ClientID, []byte(ledger.GetClientTag(genesis.LedgerID)))):
+		return transaction.RequestNew
+	}
+	return state
 }
 
 func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {

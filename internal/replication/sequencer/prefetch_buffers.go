@@ -48,7 +48,7 @@ type requestArrays struct {
 }
 
 // resetRequests gives each prepared request its key and its part of the arrays.
-func (a *requestArrays) resetRequests(requests []forward.Request, prepared []preparedRequest) (operationCount int) {
+func (a *requestArrays) resetRequests(requests []forward.Request, prepared []preparedRequest, version ledger.ClusterVersion) (operationCount int) {
 	var conditionCount, writeCount, keyBytes int
 	for index := range resizeBuffer(&a.sizes, len(requests)) {
 		size := transaction.MeasureContent(requests[index].Content)
@@ -61,7 +61,7 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 	// The speculative layer retains the keys.
 	keys := make([]byte, 0, keyBytes)
 	for index, size := range a.sizes {
-		keys = appendRequestKey(keys[len(keys):], &requests[index])
+		keys = appendRequestKey(keys[len(keys):], &requests[index], version)
 		prepared[index] = preparedRequest{
 			// Only a new request is decoded.
 			Request: transaction.Request{Conditions: cutPrefix(&conditions, size.ConditionCount)[:0], Writes: cutPrefix(&writes, size.WriteCount)[:0]},

@@ -15,22 +15,24 @@ const maxPollCount = 32
 // prefetchTask prepares some requests of a prefetch, on the Prefetch stage.
 type prefetchTask struct {
 	// lookups is nil if the task may block from its start.
-	lookups       stage.LookupScheduler
-	reader        entryReader
-	requests      []forward.Request
-	prepared      []preparedRequest
-	systemVersion ledger.Version
-	completion    stage.Event
-	pollCount     int
+	lookups        stage.LookupScheduler
+	reader         entryReader
+	requests       []forward.Request
+	prepared       []preparedRequest
+	systemVersion  ledger.Version
+	genesis        *ledger.Genesis
+	clusterVersion ledger.ClusterVersion
+	completion     stage.Event
+	pollCount      int
 	// arrays, announcements and reader.window are reused from an earlier task.
 	arrays        requestArrays
 	announcements []announcedRead
 }
 
 func (t *prefetchTask) startReads() stage.Event {
-	t.reader.upcoming = resizeBuffer(&t.announcements, t.arrays.resetRequests(t.requests, t.prepared))[:0]
+	t.reader.upcoming = resizeBuffer(&t.announcements, t.arrays.resetRequests(t.requests, t.prepared, t.clusterVersion))[:0]
 	for index := range t.requests {
-		if err := t.prepared[index].loadOutcome(&t.requests[index], &t.reader); err != nil {
+		if err := t.prepared[index].loadOutcome(&t.requests[index], t.genesis, &t.reader); err != nil {
 			return t.reportError(index, err)
 		}
 		t.reader.announceKeys(&t.prepared[index].Request)

@@ -47,7 +47,7 @@ func getFingerprint(request *forward.Request) transaction.Fingerprint {
 }
 
 func getRequestKey(request *forward.Request) requestKey {
-	return requestKey{client: string(request.AppendClientKey(nil)), number: request.Number}
+	return requestKey{client: string(request.AppendClientKey(nil, ledger.MaxClusterVersion)), number: request.Number}
 }
 
 func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {

@@ -16,6 +16,8 @@
 //  5. The sequencer records no sizes, boundaries or tree leaves. Replicas derive
 //     them from committed records, so a rollback has none to undo.
 //  6. A queued request is prefetched once, or twice if a small job finds that it needs a large value.
+//  7. A speculation evaluates requests under one cluster version, since an upgrade may change
+//     the keys of the request table. It ends with its upgrade record, and the caller rolls it back.
 package sequencer
 
 import (
@@ -86,6 +88,8 @@ type CommittedState interface {
 	// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
 	GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
 	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
+	// GetLastNumber returns the highest decided request number of client. Only ordered requests need it.
+	GetLastNumber(client []byte) (uint64, error)
 }
 
 // Options holds the sequencer's collaborators.
@@ -215,6 +219,12 @@ func (s *Sequencer) AddMembership(payload []byte) {
 // reaches its cluster version. The sequencer must be active.
 func (s *Sequencer) AddUpgrade(upgrade ledger.Upgrade) {
 	s.speculation.upgrade = upgrade
+}
+
+// HasAppliedUpgrade reports whether the speculation has ended with an upgrade record
+// that is now applied. The caller then rolls back. The sequencer must be active.
+func (s *Sequencer) HasAppliedUpgrade(appliedVersion ledger.ClusterVersion) bool {
+	return appliedVersion > s.speculation.clusterVersion
 }
 
 // Advance evicts applied batches, starts prefetches and, if mayPropose, proposes.

@@ -34,8 +34,9 @@ type speculation struct {
 	lastVersion ledger.Version
 	time        ledger.Timestamp
 	digest      ledger.StateDigest
-	// clusterVersion applies to the record after lastVersion.
-	clusterVersion ledger.ClusterVersion
+	// clusterVersion is that of the base. Nothing is evaluated once hasProposedUpgrade is set.
+	clusterVersion     ledger.ClusterVersion
+	hasProposedUpgrade bool
 
 	lastSystemWrite systemWrite
 
@@ -83,9 +84,11 @@ type speculativeWrite struct {
 	isEvicted bool
 }
 
+// speculativeDecision has either the outcome of a request or, under the request number 0, the lastNumber of an ordered client.
 type speculativeDecision struct {
-	outcome transaction.Outcome
-	batch   *pendingBatch
+	outcome    transaction.Outcome
+	lastNumber uint64
+	batch      *pendingBatch
 }
 
 // pendingBatch is what the leader remembers of a batch until it evicts it.
@@ -123,6 +126,9 @@ func newSpeculation(base Base) *speculation {
 }
 
 func (s *speculation) hasWork() bool {
+	if s.hasProposedUpgrade {
+		return false
+	}
 	return s.selectReadyQueue() != nil || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil || s.isUpgradeDue()
 }
 

@@ -4,8 +4,6 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/go-faster/jx"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
@@ -28,14 +26,8 @@ type additionBuilder struct {
 	values [fieldMax + 1]int64
 }
 
-// readField also accepts a string, for the JSON libraries that round large numbers.
-func (b *additionBuilder) readField(input *scanner, fieldIndex int) (failure *service.Error) {
-	var text []byte
-	if input.tokens.Next() == jx.String {
-		text, failure = input.readString()
-	} else {
-		text, failure = input.readLiteral(jx.Number)
-	}
+func (b *additionBuilder) readField(input *scanner, fieldIndex int) *service.Error {
+	text, failure := input.readIntegerText()
 	if failure != nil {
 		return failure
 	}

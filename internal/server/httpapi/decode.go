@@ -2,13 +2,15 @@ package httpapi
 
 import (
 	"slices"
-
-	"github.com/go-faster/jx"
+	"strconv"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// maxLabelBytes keeps the public ID of a session within the limit of a client ID.
+const maxLabelBytes = transaction.MaxClientIDBytes - len(ledger.SessionMarker) - ledger.HashedIDDigits
 
 // The fields of a transaction.
 const (
@@ -16,6 +18,9 @@ const (
 	fieldRequestNumber
 	fieldConditions
 	fieldWrites
+	fieldSession
+	fieldAfter
+	fieldFirstLedger
 )
 
 // The fields of a condition and of a write.
@@ -31,10 +36,13 @@ const (
 )
 
 var (
-	transactionFields = []string{fieldClientID: "client_id", fieldRequestNumber: "request_number", fieldConditions: "conditions", fieldWrites: "writes"}
-	conditionFields   = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldTransactionID: "transaction_id", fieldExists: "exists"}
-	writeFields       = append([]string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldDelete: "delete"}, additionFields...)
-	multiGetFields    = []string{"keys"}
+	transactionFields = []string{
+		fieldClientID: "client_id", fieldRequestNumber: "request_number", fieldConditions: "conditions", fieldWrites: "writes",
+		fieldSession: "session", fieldAfter: "after", fieldFirstLedger: "first_ledger",
+	}
+	conditionFields = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldTransactionID: "transaction_id", fieldExists: "exists"}
+	writeFields     = append([]string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldDelete: "delete"}, additionFields...)
+	multiGetFields  = []string{"keys"}
 )
 
 // decoder decodes request bodies and checks each field. What it returns stays valid
@@ -62,6 +70,7 @@ func (d *decoder) resetBuffers(maxRetainedBytes int) {
 
 func (d *decoder) decodeTransaction(body []byte) (transaction.Request, *service.Error) {
 	var request transaction.Request
+	var secret []byte
 	firstConditionIndex, firstWriteIndex := len(d.conditions), len(d.writes)
 	d.operationCount = 0
 	failure := d.readDocument(body, transactionFields, func(fieldIndex int) (failure *service.Error) {
@@ -74,14 +83,33 @@ func (d *decoder) decodeTransaction(body []byte) (transaction.Request, *service.
 			failure = d.readArray(d.readCondition)
 		case fieldWrites:
 			failure = d.readArray(d.readWrite)
+		case fieldSession:
+			secret, failure = d.readCheckedString(service.CheckSession)
+		case fieldAfter:
+			request.Order, failure = d.readOrder()
+		case fieldFirstLedger:
+			request.FirstLedger, failure = d.readCheckedString(service.CheckFirstLedger)
 		}
 		return failure
 	})
+	if failure == nil && secret != nil {
+		request.ClientID, failure = d.buildSessionID(request.ClientID, secret)
+	}
 	if failure == nil {
 		request.Conditions = slices.Clip(d.conditions[firstConditionIndex:])
 		request.Writes = slices.Clip(d.writes[firstWriteIndex:])
 	}
 	return request, failure
+}
+
+// buildSessionID returns a slice of the arena. The secret goes no further than this.
+func (d *decoder) buildSessionID(label, secret []byte) ([]byte, *service.Error) {
+	if len(label) > maxLabelBytes {
+		return nil, service.NewError(service.CodeInvalidRequest, "client_id: has %d bytes, expected at most %d with a session", len(label), maxLabelBytes)
+	}
+	startOffset := len(d.arena)
+	d.arena = ledger.AppendHashedID(append(d.arena, label...), ledger.SessionMarker, secret)
+	return slices.Clip(d.arena[startOffset:]), nil
 }
 
 func (d *decoder) readCondition() *service.Error {
@@ -216,9 +244,21 @@ func (d *decoder) readTransactionID() (ledger.TransactionID, *service.Error) {
 }
 
 func (d *decoder) readRequestNumber() (uint64, *service.Error) {
-	literal, failure := d.readLiteral(jx.Number)
+	text, failure := d.readIntegerText()
 	if failure != nil {
 		return 0, failure
 	}
-	return parseRequestNumber(literal)
+	return parseRequestNumber(text)
+}
+
+func (d *decoder) readOrder() (transaction.Order, *service.Error) {
+	text, failure := d.readIntegerText()
+	if failure != nil {
+		return transaction.Order{}, failure
+	}
+	after, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil {
+		return transaction.Order{}, service.NewError(service.CodeInvalidRequest, ": is %.40q, expected 0 or an earlier request number", text)
+	}
+	return transaction.Order{IsOrdered: true, After: after}, nil
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
@@ -88,6 +89,15 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	} else if failure.WriteIndex != nil {
 		e.RawStr(`,"write_index":`)
 		e.UInt32(*failure.WriteIndex)
+	} else if part := failure.GetPart(); part != "" {
+		e.RawStr(`,"part":`)
+		e.Str(string(part))
+	} else if failure.Principal != nil {
+		e.RawStr(`,"principal":`)
+		e.Str(*failure.Principal)
+	} else if failure.Code == service.CodeOutOfOrder {
+		e.RawStr(`,"last_request_number":`)
+		e.Str(strconv.FormatUint(failure.LastNumber, 10))
 	}
 	e.RawStr("}")
 	if hasOutcome {

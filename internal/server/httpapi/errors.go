@@ -13,6 +13,8 @@ var httpStatuses = map[*service.Code]int{
 	service.CodeIntegerOverflow:    http.StatusConflict,
 	service.CodeOutOfBounds:        http.StatusConflict,
 	service.CodeUpgradeRequired:    http.StatusConflict,
+	service.CodeRequestSuperseded:  http.StatusConflict,
+	service.CodeOutOfOrder:         http.StatusConflict,
 	service.CodeInvalidRequest:     http.StatusBadRequest,
 	service.CodeTooLarge:           http.StatusRequestEntityTooLarge,
 	service.CodeOverloaded:         http.StatusTooManyRequests,

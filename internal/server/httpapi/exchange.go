@@ -263,7 +263,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 // convertTransferError maps a failure to receive or parse an HTTP request.
 func (e *exchange) convertTransferError(err error) *service.Error {
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		return service.NewError(service.CodeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes)
+		return service.NewError(service.CodeTooLarge, "the request line and headers exceed the limit of %d bytes", maxHeaderBytes).SetPart(service.PartHeader)
 	}
 	if errors.Is(err, errTooManyLargeHeaders) {
 		return service.NewError(service.CodeOverloaded, "%v", errTooManyLargeHeaders)
@@ -275,7 +275,7 @@ func (e *exchange) convertTransferError(err error) *service.Error {
 	if _, isBroken := errors.AsType[*net.OpError](err); isBroken || e.headers.hasInputEnded {
 		return service.NewError(service.CodeUnavailable, "the connection ended within the request; send the same request again: %.200q", err.Error())
 	}
-	return service.NewError(service.CodeInvalidRequest, "malformed HTTP request: %.200q", err.Error())
+	return service.NewError(service.CodeInvalidRequest, "malformed HTTP request: %.200q", err.Error()).SetPart(service.PartHTTP)
 }
 
 func isTimeout(err error) bool {

@@ -22,11 +22,11 @@ func checkBodyFraming(header *fasthttp.RequestHeader, route *route) *service.Err
 	hasLength, hasEncoding := hasRawHeader(header, fasthttp.HeaderContentLength), hasRawHeader(header, fasthttp.HeaderTransferEncoding)
 	switch {
 	case hasLength && hasEncoding:
-		return service.NewError(service.CodeInvalidRequest, "headers Content-Length and Transfer-Encoding are both present, expected one of them")
+		return newHeaderError("headers Content-Length and Transfer-Encoding are both present, expected one of them")
 	case hasEncoding && header.ContentLength() != chunkedLength:
-		return service.NewError(service.CodeInvalidRequest, "header Transfer-Encoding is identity, expected chunked or Content-Length")
+		return newHeaderError("header Transfer-Encoding is identity, expected chunked or Content-Length")
 	case !hasLength && !hasEncoding && impliesBody(header, route):
-		return service.NewError(service.CodeInvalidRequest, "header Content-Length is missing; an empty body needs Content-Length: 0, which curl sends with -d ''")
+		return newHeaderError("header Content-Length is missing; an empty body needs Content-Length: 0, which curl sends with -d ''")
 	}
 	return nil
 }
@@ -51,8 +51,8 @@ func hasRawHeader(header *fasthttp.RequestHeader, name string) bool {
 // body is read it sees the announced trailers, which is all that a stream can check.
 func checkTrailers(header *fasthttp.RequestHeader) *service.Error {
 	for _, trailer := range header.PeekTrailerKeys() {
-		if name := strings.ToLower(string(trailer)); strings.HasPrefix(name, "if-") || strings.HasPrefix(name, "ledger-") {
-			return service.NewError(service.CodeInvalidRequest, "trailer %.40q: must be sent as a header", trailer)
+		if name := strings.ToLower(string(trailer)); strings.HasPrefix(name, "if-") || strings.HasPrefix(name, "ledger-") || strings.EqualFold(name, headerIdempotencyKey) {
+			return newHeaderError("trailer %.40q: must be sent as a header", trailer)
 		}
 	}
 	return nil

@@ -41,7 +41,7 @@ func isLoopbackHost(host []byte) bool {
 // checkContentType requires a media type that an HTML form cannot send.
 func checkContentType(header *fasthttp.RequestHeader) *service.Error {
 	if !hasMediaType(header, "application/json") {
-		return service.NewError(service.CodeInvalidRequest, "header Content-Type is %.40q, expected application/json; with curl, add -H 'Content-Type: application/json'", header.ContentType())
+		return newHeaderError("header Content-Type is %.40q, expected application/json; with curl, add -H 'Content-Type: application/json'", header.ContentType())
 	}
 	return nil
 }
@@ -61,11 +61,11 @@ func checkReadHeaders(header *fasthttp.RequestHeader) *service.Error {
 	}
 	for _, name := range []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfUnmodifiedSince} {
 		if len(header.PeekCanonical([]byte(name))) > 0 {
-			return service.NewError(service.CodeInvalidRequest, "header %s: a read takes no precondition; the query parameter as_of selects a version", name)
+			return newHeaderError("header %s: a read takes no precondition; the query parameter as_of selects a version", name)
 		}
 	}
 	if count := len(header.PeekAll(headerLastEventID)); count > 1 {
-		return service.NewError(service.CodeInvalidRequest, "header %s: occurs %d times, expected at most once", headerLastEventID, count)
+		return newHeaderError("header %s: occurs %d times, expected at most once", headerLastEventID, count)
 	}
 	return nil
 }
@@ -77,7 +77,7 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *service.Err
 	}
 	for _, encoding := range header.PeekAll(fasthttp.HeaderContentEncoding) {
 		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
-			return service.NewError(service.CodeInvalidRequest, "header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
+			return newHeaderError("header Content-Encoding is %.40q, but compressed bodies are not supported", encoding)
 		}
 	}
 	if failure := checkTrailers(header); failure != nil {
@@ -88,16 +88,16 @@ func checkBodyHeaders(header *fasthttp.RequestHeader, route *route) *service.Err
 	}
 	// Ignoring the first would store a part as the whole value, and the second would drop a condition.
 	if part := header.PeekCanonical([]byte(fasthttp.HeaderContentRange)); len(part) > 0 {
-		return service.NewError(service.CodeInvalidRequest, "header Content-Range is %.40q, but a write takes its whole body", part)
+		return newHeaderError("header Content-Range is %.40q, but a write takes its whole body", part)
 	}
 	if date := header.PeekCanonical([]byte(fasthttp.HeaderIfUnmodifiedSince)); len(date) > 0 {
-		return service.NewError(service.CodeInvalidRequest, "header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
+		return newHeaderError("header If-Unmodified-Since is %.40q, but a condition takes a transaction ID, not a time", date)
 	}
 	if route.pattern != keyPattern {
 		return checkNoWriteHeaders(header)
 	}
 	if hasMediaType(header, "multipart/form-data") {
-		return service.NewError(service.CodeInvalidRequest, "header Content-Type is multipart/form-data, but the whole body would become the value; with curl, use --data-binary in place of -F")
+		return newHeaderError("header Content-Type is multipart/form-data, but the whole body would become the value; with curl, use --data-binary in place of -F")
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func (s *Server) checkLedgerID(e *exchange) *service.Error {
 	expected := e.Request.Header.PeekCanonical([]byte(headerLedgerID))
 	switch count := len(e.Request.Header.PeekAll(headerLedgerID)); {
 	case count > 1:
-		return service.NewError(service.CodeInvalidRequest, "header %s: occurs %d times, expected at most once", headerLedgerID, count)
+		return newHeaderError("header %s: occurs %d times, expected at most once", headerLedgerID, count)
 	case len(expected) == 0:
 		return nil
 	case string(expected) == anyLedgerID:

@@ -36,19 +36,10 @@ func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	hasExecuted, failure := s.findOwnRequest(e)
-	if failure == nil && hasExecuted && readAt != (ledger.TransactionID{}) {
-		// The request may have committed after readAt, which becomes the client's session token.
-		readAt, failure = s.service.GetLastAppliedID(e.call, readAt)
-	}
-	if failure != nil {
-		return failure
-	}
 	return s.writePrincipal(e, &own.Record, struct {
 		service.VersionedPrincipal
-		ReadAt      ledger.TransactionID `json:"read_at,omitzero"`
-		HasExecuted bool                 `json:"request_executed,omitzero"`
-	}{own, readAt, hasExecuted})
+		ReadAt ledger.TransactionID `json:"read_at,omitzero"`
+	}{own, readAt})
 }
 
 func (s *Server) handleListPrincipals(e *exchange) *service.Error {

@@ -1,21 +1,21 @@
 package httpapi
 
-import "hubbard.example/ledgerkv/internal/server/service"
+import (
+	"bytes"
 
-// These headers keep the attempts of one write in one entry of the request table.
+	"hubbard.example/ledgerkv/internal/server/service"
+)
+
 const (
-	// headerPrincipal names the only principal as which a request may execute.
+	// headerPrincipal names the only principal as which a request may execute, since a chosen client ID is scoped to it.
 	headerPrincipal = "Ledger-Principal"
-	// headerMatchTags is a prefix of the client IDs that name one client under every ledger's tag, or * for all.
-	headerMatchTags = "Ledger-Match-Tags"
-	// headerMatchPrincipals refuses a request ID that another principal has "claimed" or, with "retained", has otherwise used.
-	headerMatchPrincipals = "Ledger-Match-Principals"
-	// headerBatchTag is the ledger tag of an outbox's batch record.
-	headerBatchTag = "Ledger-Batch-Tag"
-	// headerFindRequest asks /v1/whoami whether that request number of the client in headerMatchTags has executed.
-	headerFindRequest = "Ledger-Find-Request"
 	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami, without read_at.
 	anyPrincipal = "*"
+	// headerBatchTag is how an outbox of release 0.2.0 states first_ledger.
+	headerBatchTag       = "Ledger-Batch-Tag"
+	headerIdempotencyKey = "Idempotency-Key"
+
+	maxIdempotencyKeyBytes = 255
 )
 
 // applyRequestScope follows authentication.
@@ -26,17 +26,30 @@ func (e *exchange) applyRequestScope(policy *service.Service) *service.Error {
 			return failure
 		}
 	}
-	prefix := header.PeekCanonical([]byte(headerMatchTags))
-	outcomes := string(header.PeekCanonical([]byte(headerMatchPrincipals)))
-	if outcomes != "" && outcomes != "retained" && outcomes != "claimed" {
-		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected retained or claimed", headerMatchPrincipals, outcomes)
+	if !e.route.isWrite {
+		return nil
 	}
-	e.call.Matching = service.RequestMatching{IncludesTags: len(prefix) > 0, IncludesPrincipals: outcomes == "retained", ClaimsIDs: outcomes != ""}
-	if outcomes != "" {
-		e.call.Matching.BatchTag = string(header.PeekCanonical([]byte(headerBatchTag)))
+	// A stream outlives the header, so both values are copied.
+	if tag := header.PeekCanonical([]byte(headerBatchTag)); len(tag) > 0 {
+		e.call.Scope.BatchLedger = bytes.Clone(bytes.TrimPrefix(tag, []byte("@")))
+		if failure := service.CheckFirstLedger(e.call.Scope.BatchLedger); failure != nil {
+			return failure.AddPrefix("header " + headerBatchTag).SetPart(service.PartHeader)
+		}
 	}
-	if string(prefix) != "*" {
-		e.call.Matching.ClientPrefix = string(prefix)
+	keys := header.PeekAll(headerIdempotencyKey)
+	if len(keys) == 0 {
+		return nil
+	} else if len(keys) > 1 {
+		return newHeaderError("header %s: occurs %d times, expected at most once", headerIdempotencyKey, len(keys))
 	}
+	key := removeQuotes(keys[0])
+	if len(key) == 0 || len(key) > maxIdempotencyKeyBytes {
+		return newHeaderError("header %s: has %d bytes, expected 1 to %d", headerIdempotencyKey, len(key), maxIdempotencyKeyBytes)
+	}
+	e.call.Scope.IdempotencyKey = bytes.Clone(key)
 	return nil
+}
+
+func newHeaderError(format string, arguments ...any) *service.Error {
+	return service.NewError(service.CodeInvalidRequest, format, arguments...).SetPart(service.PartHeader)
 }

@@ -42,7 +42,7 @@ func (s fieldSet) hasField(fieldIndex int) bool {
 // readDocument reads a body that consists of one object.
 func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(fieldIndex int) *service.Error) *service.Error {
 	if bytes.HasPrefix(body, []byte("\xff\xfe")) || bytes.HasPrefix(body, []byte("\xfe\xff")) {
-		return service.NewError(service.CodeInvalidRequest, "body: is UTF-16, expected UTF-8")
+		return service.NewError(service.CodeInvalidRequest, "body: is UTF-16, expected UTF-8").SetPart(service.PartSyntax)
 	}
 	// No string is longer decoded than encoded, so the arena does not grow below.
 	if cap(s.arena)-len(s.arena) < len(body) {
@@ -53,7 +53,7 @@ func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(
 
 	_, failure := s.readObject(fieldNames, readField)
 	if failure == nil && !s.isAtEnd() {
-		failure = service.NewError(service.CodeInvalidRequest, ": unexpected data after the JSON object")
+		failure = service.NewError(service.CodeInvalidRequest, ": unexpected data after the JSON object").SetPart(service.PartSyntax)
 	}
 	if failure == nil {
 		return nil
@@ -166,6 +166,14 @@ func (s *scanner) readText() (text []byte, isInArena bool, failure *service.Erro
 	return arena[startOffset:], true, newSyntaxError(err)
 }
 
+// readIntegerText also accepts a string, for the JSON libraries that round large numbers.
+func (s *scanner) readIntegerText() ([]byte, *service.Error) {
+	if s.tokens.Next() == jx.String {
+		return s.readString()
+	}
+	return s.readLiteral(jx.Number)
+}
+
 func (s *scanner) readBool() (bool, *service.Error) {
 	literal, failure := s.readLiteral(jx.Bool)
 	return string(literal) == "true", failure
@@ -184,7 +192,7 @@ func (s *scanner) checkType(expectedType jx.Type) *service.Error {
 	case expectedType:
 		return nil
 	case jx.Invalid:
-		return service.NewError(service.CodeInvalidRequest, ": is empty or not JSON, expected a JSON %s", expectedType)
+		return service.NewError(service.CodeInvalidRequest, ": is empty or not JSON, expected a JSON %s", expectedType).SetPart(service.PartSyntax)
 	default:
 		return service.NewError(service.CodeInvalidRequest, ": JSON type is %s, expected %s", actualType, expectedType)
 	}
@@ -195,7 +203,7 @@ func newSyntaxError(err error) *service.Error {
 	if err == nil {
 		return nil
 	}
-	return service.NewError(service.CodeInvalidRequest, ": malformed JSON: %v", err)
+	return service.NewError(service.CodeInvalidRequest, ": malformed JSON: %v", err).SetPart(service.PartSyntax)
 }
 
 // hasLoneSurrogate inspects a string literal of valid syntax. jx would replace

@@ -184,13 +184,13 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 	case e.route == nil:
 		return service.NewError(service.CodeNotFound, "no endpoint has the path %.40q", path)
 	case bytes.IndexByte(header.RequestURI(), '#') >= 0:
-		return service.NewError(service.CodeInvalidRequest, "the request target contains #, which must be written %%23")
+		return service.NewError(service.CodeInvalidRequest, "the request target contains #, which must be written %%23").SetPart(service.PartQuery)
 	}
 	if failure := checkBodyHeaders(header, e.route); failure != nil {
 		return failure
 	}
 	if e.query, failure = parseQuery(e.URI().QueryString(), e.route.parameters); failure != nil {
-		return failure
+		return failure.SetPart(service.PartQuery)
 	}
 	e.selectScheduler()
 	failure = s.runHandler(e)

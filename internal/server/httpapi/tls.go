@@ -113,7 +113,7 @@ func (c *tlsConnection) Handshake() error {
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		var body encoder
-		body.writeError(service.NewError(service.CodeInvalidRequest, "this port requires TLS; use an https:// URL"), false)
+		body.writeError(service.NewError(service.CodeInvalidRequest, "this port requires TLS; use an https:// URL").SetPart(service.PartHTTP), false)
 		_, _ = fmt.Fprintf(header.Conn, "HTTP/1.1 400 Bad Request\r\nContent-Type: application/json\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body.Buf), body.Buf)
 		discardInput(c.socket.Conn)
 	}

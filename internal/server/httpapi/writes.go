@@ -24,7 +24,7 @@ var writeHeaders = []string{headerClientID, headerRequestNumber, fasthttp.Header
 func checkNoWriteHeaders(header *fasthttp.RequestHeader) *service.Error {
 	for _, name := range writeHeaders {
 		if len(header.PeekAll(name)) > 0 {
-			return service.NewError(service.CodeInvalidRequest, "header %s: applies to PUT, POST and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
+			return newHeaderError("header %s: applies to PUT, POST and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
 		}
 	}
 	return nil
@@ -104,11 +104,11 @@ func parseWriteHeaders(header *fasthttp.RequestHeader, key []byte) (transaction.
 			failure = service.NewError(service.CodeInvalidRequest, ": occurs %d times, expected at most once", len(values))
 		}
 		if failure != nil {
-			return request, failure.AddPrefix("header " + name)
+			return request, failure.AddPrefix("header " + name).SetPart(service.PartHeader)
 		}
 	}
 	if (len(request.ClientID) == 0) != (request.Number == 0) {
-		return request, service.NewError(service.CodeInvalidRequest, "headers %s and %s must be given together", headerClientID, headerRequestNumber)
+		return request, newHeaderError("headers %s and %s must be given together", headerClientID, headerRequestNumber)
 	}
 	return request, nil
 }

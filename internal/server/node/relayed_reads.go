@@ -27,8 +27,6 @@ func (n *Node) addRelayRoutes(routes http.Handler) http.Handler {
 		switch {
 		case request.URL.Path == relayedRecordPath:
 			serveRead = n.serveRecord
-		case request.URL.Path == relayedRequestStatesPath:
-			serveRead = n.serveRequestStates
 		case request.URL.Path == relayedPrincipalsPath && n.security.identity != nil:
 			serveRead = n.serveCurrentPrincipals
 		default:

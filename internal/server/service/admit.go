@@ -78,18 +78,17 @@ func (c *Call) RetainResponse(sizeBytes int) {
 	c.memory.Resize(sizeBytes)
 }
 
-// submitAdmitted waits until the node has room for the cost of requests, and then submits them.
-// It returns how many call.Matching permitted. Of the others, only the first gets a result.
-func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) int {
-	permittedCount, remainderCode := s.countPermittedRequests(call, requests)
-	if permittedCount < len(results) {
-		results[permittedCount] = transaction.Result{Code: remainderCode}
+// submitAdmitted submits requests in order, and gives each one a result.
+func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+	claimedCount, remainderCode := s.claimRequests(call, requests)
+	for index := claimedCount; index < len(results); index++ {
+		results[index] = transaction.Result{Code: remainderCode}
 	}
-	s.submitPermitted(call, requests[:permittedCount], results[:permittedCount], waitAccepted)
-	return permittedCount
+	s.submitWithinBudget(call, requests[:claimedCount], results[:claimedCount], waitAccepted)
 }
 
-func (s *Service) submitPermitted(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+// submitWithinBudget waits until the node has room for the cost of requests, and then submits them.
+func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
 	if len(requests) == 0 {
 		return
 	}

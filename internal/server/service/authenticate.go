@@ -93,7 +93,9 @@ func (c *Call) checkExpectedPrincipal() *Error {
 	if c.expectedPrincipal == "" || c.expectedPrincipal == c.principal.Name {
 		return nil
 	}
-	return NewError(CodeUnauthenticated, "header Ledger-Principal is %.80q, but the credential belongs to principal %q", c.expectedPrincipal, c.principal.Name)
+	failure := NewError(CodeUnauthenticated, "header Ledger-Principal is %.80q, but the credential belongs to principal %q", c.expectedPrincipal, c.principal.Name)
+	failure.Principal = &c.principal.Name
+	return failure
 }
 
 // needsRecentPrincipals is false for the operations that a node answers from its own table.

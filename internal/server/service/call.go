@@ -18,8 +18,7 @@ type Call struct {
 	Credentials [2]access.Credential
 	// CredentialFailure is why the request has no valid credential, or nil.
 	CredentialFailure *Error
-	// Matching applies to the request's transactions.
-	Matching RequestMatching
+	Scope             RequestScope
 	// GetBufferedBytes returns the memory of the request and of the response so far.
 	GetBufferedBytes func() int
 
@@ -28,6 +27,7 @@ type Call struct {
 	worker   admission.Slot
 	lease    *admission.Lease
 	isStream bool
+	lines    lineHistory
 
 	operation         *Operation
 	principal         *access.Principal
@@ -59,7 +59,7 @@ func (c *Call) Finish() {
 	c.resetContext(context.Background(), time.Time{})
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
-	c.Matching, c.expectedPrincipal = RequestMatching{}, ""
+	c.Scope, c.lines, c.expectedPrincipal = RequestScope{}, lineHistory{}, ""
 	c.keys[0] = nil
 	c.SetTask(nil)
 }

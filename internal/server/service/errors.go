@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -31,6 +32,7 @@ var (
 	CodeNotAnInteger       = &Code{"not_an_integer", outcomeRefused}
 	CodeIntegerOverflow    = &Code{"integer_overflow", outcomeRefused}
 	CodeOutOfBounds        = &Code{"out_of_bounds", outcomeRefused}
+	CodeRequestSuperseded  = &Code{"request_superseded", outcomeRefused}
 	CodeInvalidRequest     = &Code{"invalid_request", outcomeRefused}
 	CodeTooLarge           = &Code{"too_large", outcomeRefused}
 	CodeOverloaded         = &Code{"overloaded", outcomeNotSubmitted}
@@ -51,7 +53,21 @@ var (
 	CodeQuorumLost         = &Code{"quorum_lost", outcomeUnknown}
 	CodeRequestExpired     = &Code{"request_expired", outcomeUnknown}
 	CodeLedgerRestored     = &Code{"ledger_restored", outcomeUnknown}
+	CodeOutOfOrder         = &Code{"out_of_order", outcomeUnknown}
 	CodeInternal           = &Code{"internal", outcomeUnknown}
+)
+
+// Part is the part of a request that CodeInvalidRequest or CodeTooLarge rejects. A proxy can
+// alter any but PartContent in one attempt, so only that is a verdict on all attempts.
+type Part string
+
+// The parts.
+const (
+	PartHTTP    Part = "http"
+	PartQuery   Part = "query"
+	PartHeader  Part = "header"
+	PartSyntax  Part = "syntax"
+	PartContent Part = "content"
 )
 
 // Error is the content of an error response.
@@ -62,6 +78,11 @@ type Error struct {
 	ConditionIndex uint32
 	// WriteIndex is set if an addition refused the request.
 	WriteIndex *uint32
+	// LastNumber is set for CodeOutOfOrder.
+	LastNumber uint64
+	// Principal is set if the credential belongs to another principal than the request expects.
+	Principal *string
+	part      Part
 	// ReadAt is set if a read found no key.
 	ReadAt *ledger.TransactionID
 }
@@ -80,6 +101,22 @@ func (e *Error) AddPrefix(prefix string) *Error {
 	return e
 }
 
+// SetPart does nothing if e is nil, has a part already, or has a code without parts.
+func (e *Error) SetPart(part Part) *Error {
+	if e != nil && e.part == "" && e.GetPart() != "" {
+		e.part = part
+	}
+	return e
+}
+
+// GetPart returns "" for a code without parts.
+func (e *Error) GetPart() Part {
+	if e.Code != CodeInvalidRequest && e.Code != CodeTooLarge {
+		return ""
+	}
+	return cmp.Or(e.part, PartContent)
+}
+
 var ErrInternal = NewError(CodeInternal, "internal error; the node's log has the cause")
 
 // resultErrors holds the results whose error does not depend on the request.
@@ -88,6 +125,8 @@ var resultErrors = map[transaction.ResultCode]*Error{
 	transaction.RequestExpired: NewError(CodeRequestExpired, "the outcome of this client_id and request_number is no longer retained; the request was not executed again. "+
 		"If the request is new and client_id has a date, check the client's clock"),
 	transaction.LedgerRestored:   NewError(CodeLedgerRestored, "the ledger was restored, and this client_id is older: the request has no effect here, and any earlier outcome is lost; send new requests under a new client_id"),
+	transaction.RequestVoid:      NewError(CodeRequestSuperseded, "a higher request_number of this client was decided first, so the request has no effect and never will"),
+	transaction.UpgradeRequired:  NewError(CodeUpgradeRequired, "another principal or another copy of the outbox has used this request ID, and only cluster version 3 can find its outcome; "+finalizeRemedy),
 	transaction.Overloaded:       NewError(CodeOverloaded, "too many requests are in flight; send the same request again"),
 	transaction.Unavailable:      NewError(CodeUnavailable, "this node is not serving, or reached no leader in time; send the same request again to any node"),
 	transaction.PrincipalChanged: ErrPrincipalChanged,
@@ -102,6 +141,10 @@ func getResultError(result transaction.Result) *Error {
 		return nil
 	case transaction.ConditionFailed:
 		return newRefusal(result.ConditionIndex)
+	case transaction.OutOfOrder:
+		failure := NewError(CodeOutOfOrder, "the request number in after is not decided; send again from the first request without a result")
+		failure.LastNumber = result.LastNumber
+		return failure
 	}
 	if failure, found := resultErrors[result.Code]; found {
 		return failure

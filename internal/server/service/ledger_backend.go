@@ -18,12 +18,6 @@ type HistoryQuery struct {
 	IncludesBound bool
 }
 
-// RequestKey is a request ID with the principal to which it is scoped.
-type RequestKey struct {
-	Principal, ClientID []byte
-	Number              uint64
-}
-
 // LedgerBackend answers from the node's ledger, under the rules of Backend. An
 // ID that never commits gives cluster.ErrTransactionInvalid.
 type LedgerBackend interface {
@@ -36,10 +30,6 @@ type LedgerBackend interface {
 	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
 	// ConfirmClusterVersion returns an active cluster version. If that is below minimum, it was still the newest after the call began.
 	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
-	// GetRequestStates looks up keys in this node's request table, which includes all that a restore kept.
-	GetRequestStates(ctx context.Context, keys []RequestKey) ([]transaction.RequestState, error)
-	// ListClients reads that whole table, and returns the principal and the ID of each undated client that isSelected accepts.
-	ListClients(isSelected func(clientID string) bool) ([]RequestKey, error)
 	// FindLastID returns the ID of the last record whose time is at most limit, or the first ID if limit
 	// precedes the ledger. It waits until the answer is final, or fails with cluster.ErrFutureTime.
 	FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error)
@@ -47,8 +37,6 @@ type LedgerBackend interface {
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// ReadRelayedRecord is ReadRecord on the peer that relays this node's writes. The body is only as trusted as a relayed reply.
 	ReadRelayedRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
-	// GetRelayedRequestStates is GetRequestStates on that peer, after a linearizable wait. If the peer runs an earlier release, this node's table answers.
-	GetRelayedRequestStates(ctx context.Context, keys []RequestKey) ([]transaction.RequestState, error)
 	// SyncRelayedPrincipals copies every change of a principal that committed before the call from that peer.
 	SyncRelayedPrincipals(ctx context.Context) error
 	// ProveRecord returns the receipt of a result of ReadRecord, once a checkpoint covers it.

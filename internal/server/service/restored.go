@@ -11,9 +11,20 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// convertResult is getResultError for a request with a client's own ID. It tells that client how to continue after a restore.
-func (s *Service) convertResult(result transaction.Result) *Error {
-	if result.Code != transaction.LedgerRestored || s.genesis == nil || s.genesis.AcceptsClient(nil, nil) {
+var (
+	errVoidAfterRestore = NewError(CodeLedgerRestored, "the ledger was restored, and the old cluster may have answered this request; it has no effect here and never will. "+
+		"Read the keys, decide again, and send what is still needed as a new request")
+	errIdempotencyKeyReused = NewError(CodeRequestConflict, "this Idempotency-Key was used for a request with other content; give each request a key of its own")
+)
+
+// convertResult is getResultError for a client's request. It tells that client how to continue after a restore.
+func (s *Service) convertResult(call *Call, result transaction.Result) *Error {
+	switch {
+	case result.Code == transaction.RequestConflict && len(call.Scope.IdempotencyKey) > 0:
+		return errIdempotencyKeyReused
+	case result.Code == transaction.RequestVoid && s.isRestored():
+		return errVoidAfterRestore
+	case result.Code != transaction.LedgerRestored || s.genesis == nil || s.genesis.AcceptsClient(nil, nil):
 		return getResultError(result)
 	}
 	return NewError(CodeLedgerRestored, "the ledger was restored, and the old cluster may have answered this request; it has no effect here. "+
@@ -31,7 +42,7 @@ func (s *Service) checkRestoredConditions(call *Call, conditions []transaction.C
 		case err != nil:
 			return NewError(CodeTimeout, "the conditions could not be compared with transaction %s; send the same request again: %s", record.ID, s.ConvertError(err).Message)
 		case !isSatisfied:
-			return resultErrors[transaction.RequestConflict]
+			return s.convertResult(call, transaction.Result{Code: transaction.RequestConflict})
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ type Options struct {
 	// Members lists and changes the members.
 	Members MemberBackend
 	Backups BackupBackend
-	// Genesis lets errors explain a restore. It may be nil.
+	// Genesis may be nil if the ledger was not restored and has cluster version 3.
 	Genesis *ledger.Genesis
 	// Principals authenticates requests. If it is nil, every request is access.Anonymous.
 	// The Backend updates it before a read can observe the version of a change.
@@ -36,22 +36,22 @@ type Options struct {
 
 // Service executes clients' requests. It is safe for concurrent use.
 type Service struct {
-	backend    Backend
-	ledger     LedgerBackend
-	members    MemberBackend
-	backups    BackupBackend
-	genesis    *ledger.Genesis
-	principals *access.Table
-	logger     *slog.Logger
-	// clientTags is the result of listClientTags.
-	clientTags         []string
-	openings           openingIndex
+	backend            Backend
+	ledger             LedgerBackend
+	members            MemberBackend
+	backups            BackupBackend
+	genesis            *ledger.Genesis
+	principals         *access.Table
+	logger             *slog.Logger
 	getLocalPrincipals func() *access.Table
 	getMajorityTime    func() time.Time
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]
 	// supportsAdditions is set once cluster version 2 is known to be active.
 	supportsAdditions atomic.Bool
+	// supportsSessions is the same for cluster version 3. sessionOwners is unused from then on.
+	supportsSessions atomic.Bool
+	sessionOwners    sessionOwners
 }
 
 // New returns a Service.
@@ -62,7 +62,6 @@ func New(options Options) *Service {
 		members:            options.Members,
 		backups:            options.Backups,
 		genesis:            options.Genesis,
-		clientTags:         listClientTags(options.Genesis),
 		principals:         options.Principals,
 		getLocalPrincipals: options.GetLocalPrincipals,
 		getMajorityTime:    options.GetMajorityTime,

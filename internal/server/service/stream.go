@@ -53,10 +53,9 @@ func (g *Group) RemoveLines() {
 // of the stream's next group. The principal of call is fixed: a change of it stops the stream.
 func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answer func([]transaction.Write, transaction.Result, *Error)) *Error {
 	var results []transaction.Result
-	var isLastWithheld bool
 	if stopReason == nil {
 		s.authorizeGroup(call, group)
-		results, isLastWithheld = s.submitGroup(call, group)
+		results = s.submitGroup(call, group)
 	}
 	requests := group.requests
 	for _, failure := range group.failures {
@@ -71,7 +70,7 @@ func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answ
 			failure = stopReason
 		}
 		answer(writes, result, failure)
-		if stopReason == nil && (failure != nil && stopsStream(failure) || isLastWithheld && len(results) == 0) {
+		if stopReason == nil && failure != nil && stopsStream(failure) {
 			stopReason = errEarlierLine
 		}
 	}
@@ -90,11 +89,15 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 	isCurrent := s.attributeRequests(call.principal, group.requests)
 	requests := group.requests
 	for index, failure := range group.failures {
-		if failure != nil {
+		if call.lines.count++; failure != nil {
+			call.lines.hasInvalidLine = true
 			continue
 		}
 		if failure = checkTransactionRights(call.principal, &requests[0]); failure == nil && isCurrent {
 			if failure = s.checkAdditionSupport(call, &requests[0]); failure == nil {
+				failure = s.resolveIdentity(call, &requests[0])
+			}
+			if failure == nil {
 				requests = requests[1:]
 				continue
 			}
@@ -114,17 +117,16 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 // itself or when the client sends it again. No later line may then precede it.
 func stopsStream(failure *Error) bool {
 	switch failure.Code {
-	case CodeOverloaded, CodeUnavailable, CodeTimeout, CodeQuorumLost, CodeInternal, CodeUnauthenticated, CodePermissionDenied, CodeUpgradeRequired:
+	case CodeOverloaded, CodeUnavailable, CodeTimeout, CodeQuorumLost, CodeInternal, CodeUnauthenticated, CodePermissionDenied, CodeUpgradeRequired, CodeOutOfOrder:
 		return true
 	default:
-		return false
+		return failure.GetPart() == PartHeader
 	}
 }
 
 // submitGroup submits the valid lines before the first failure that stops the
-// stream, and returns their results. With isLastWithheld, they end at a line that call.Matching
-// did not permit. That stops the stream, since another copy of its outbox may still execute it.
-func (s *Service) submitGroup(call *Call, group *Group) (_ []transaction.Result, isLastWithheld bool) {
+// stream, and returns their results.
+func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 	requestCount := 0
 	for _, failure := range group.failures {
 		if failure == nil {
@@ -134,11 +136,9 @@ func (s *Service) submitGroup(call *Call, group *Group) (_ []transaction.Result,
 		}
 	}
 	if requestCount == 0 {
-		return nil, false
+		return nil
 	}
 	group.results = slices.Grow(group.results[:0], requestCount)[:requestCount]
-	if permittedCount := s.submitAdmitted(call, group.requests[:requestCount], group.results, false); permittedCount < requestCount {
-		return group.results[:permittedCount+1], true
-	}
-	return group.results, false
+	s.submitAdmitted(call, group.requests[:requestCount], group.results, false)
+	return group.results
 }

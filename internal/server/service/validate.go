@@ -16,7 +16,28 @@ func CheckClientID(clientID []byte) *Error {
 	if len(clientID) == 0 || len(clientID) > transaction.MaxClientIDBytes {
 		return NewError(CodeInvalidRequest, ": has %d bytes, expected 1 to %d", len(clientID), transaction.MaxClientIDBytes)
 	}
+	// History shows these IDs, and only the holder of the secret may use one.
+	if kind, _ := transaction.ClassifyClientID(clientID, 0); kind == transaction.SessionClient || kind == transaction.IdempotencyKeyClient {
+		return NewError(CodePermissionDenied, ": is the public ID of a session or of an idempotency key; send the request with its label and session, or with its Idempotency-Key")
+	}
 	return CheckUTF8(clientID)
+}
+
+// CheckSession validates the secret of a session. The message does not contain it.
+func CheckSession(secret []byte) *Error {
+	if len(secret) < transaction.MinSessionBytes || len(secret) > transaction.MaxSessionBytes {
+		return NewError(CodeInvalidRequest, ": has %d bytes, expected %d to %d random ones, such as a UUID", len(secret), transaction.MinSessionBytes, transaction.MaxSessionBytes)
+	}
+	return nil
+}
+
+// CheckFirstLedger accepts a ledger ID, or the digits of its tag.
+func CheckFirstLedger(digits []byte) *Error {
+	const tagDigits, ledgerIDDigits = 8, 32
+	if len(digits) != tagDigits && len(digits) != ledgerIDDigits || len(bytes.TrimLeft(digits, "0123456789abcdef")) > 0 {
+		return NewError(CodeInvalidRequest, ": is %.40q, expected the %d lowercase hexadecimal digits of a ledger ID, or its first %d", digits, ledgerIDDigits, tagDigits)
+	}
+	return nil
 }
 
 // CheckKey refuses every system key too, since none is valid UTF-8.
@@ -57,7 +78,13 @@ func CheckPrefix(prefix []byte) *Error {
 // ValidateTransaction checks the rules that span several fields of request.
 func ValidateTransaction(request *transaction.Request) *Error {
 	if (len(request.ClientID) == 0) != (request.Number == 0) {
-		return NewError(CodeInvalidRequest, "client_id and request_number must be given together")
+		return NewError(CodeInvalidRequest, "client_id and request_number must be given together; a session may take the place of client_id")
+	}
+	if request.Number == 0 && (request.Order.IsOrdered || len(request.FirstLedger) > 0) {
+		return NewError(CodeInvalidRequest, "after and first_ledger need a request_number")
+	}
+	if request.Order.IsOrdered && request.Order.After >= request.Number {
+		return NewError(CodeInvalidRequest, "after: is %d, expected less than request_number, which is %d", request.Order.After, request.Number)
 	}
 	if len(request.Writes) == 0 {
 		return NewError(CodeInvalidRequest, "writes: a transaction needs at least one write")

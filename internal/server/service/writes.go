@@ -11,8 +11,11 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 	if failure := ValidateTransaction(&request); failure != nil {
 		return transaction.Result{}, failure
 	}
+	if failure := s.resolveIdentity(call, &request); failure != nil {
+		return transaction.Result{}, failure
+	}
 	if waitAccepted && request.Number == 0 {
-		return transaction.Result{}, NewError(CodeInvalidRequest, "query parameter wait=accepted needs a request ID: client_id and request_number")
+		return transaction.Result{}, NewError(CodeInvalidRequest, "query parameter wait=accepted needs a request ID: client_id and request_number").SetPart(PartQuery)
 	}
 	call.hasAuthorizedKeys = true
 	requests := [1]transaction.Request{request}

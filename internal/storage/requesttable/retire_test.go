@@ -33,7 +33,7 @@ func TestRetiredClientHasNoNewRequest(t *testing.T) {
 	table.applyDecisions(t, DefaultLimits.IdleTimeout)
 	state, _ := table.inactive["idle"].GetOutcome(7)
 	require.Equal(t, transaction.RequestNew, state)
-	retired, err := DecodeInactiveClient(append(table.inactive["idle"].Encode(), retiredSuffix...))
+	retired, err := DecodeInactiveClient(append(table.inactive["idle"].Encode(), "\x01"...))
 	require.NoError(t, err)
 	for _, row := range []InactiveClient{table.inactive["gate"], retired} {
 		for number, expected := range map[uint64]transaction.RequestState{6: transaction.RequestDecided, 7: transaction.RequestRetired, math.MaxUint64: transaction.RequestRetired} {

@@ -9,8 +9,6 @@ package requesttable
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -32,6 +30,16 @@ type Limits struct {
 	MaxTimeStep time.Duration
 	// DatedLifetime is the age from which a dated client ID is in ForgottenDates. With 0, none is.
 	DatedLifetime time.Duration
+	// HasClientKinds, from cluster version 3 on, gives sessions and idempotency keys their own retention.
+	HasClientKinds bool
+}
+
+// GetClientKind returns the kind that decides the retention of a key of the table.
+func (l Limits) GetClientKind(name []byte) transaction.ClientKind {
+	if !l.HasClientKinds {
+		return transaction.ChosenClient
+	}
+	return classifyName(name)
 }
 
 // DefaultLimits are the limits of cluster version 1.
@@ -73,11 +81,6 @@ func (t *Table) SetLimits(limits Limits) {
 	t.limits = limits
 }
 
-// ListActiveNames returns the clients in memory.
-func (t *Table) ListActiveNames() []string {
-	return slices.AppendSeq(make([]string, 0, len(t.clients)), maps.Keys(t.clients))
-}
-
 // IsActive reports whether the client is in memory.
 func (t *Table) IsActive(name []byte) bool {
 	return t.clients[string(name)] != nil
@@ -94,6 +97,14 @@ func (t *Table) GetOutcome(name []byte, number uint64) (state transaction.Reques
 	return state, outcome, true
 }
 
+// GetLastNumber returns the highest decided number of an active client.
+func (t *Table) GetLastNumber(name []byte) (number uint64, isActive bool) {
+	if active := t.clients[string(name)]; active != nil {
+		return active.getLastNumber(), true
+	}
+	return 0, false
+}
+
 // ApplyBatch records the decisions of batch and then enforces the limits.
 // previousTime is the time of the batch before it.
 // stored holds the row of each client in batch that is inactive and has one.
@@ -103,7 +114,11 @@ func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timesta
 	for index := range batch.Decisions {
 		decision := &batch.Decisions[index]
 		active := t.clients[string(decision.Client)]
-		if active == nil {
+		if active == nil && t.limits.GetClientKind(decision.Client) == transaction.IdempotencyKeyClient {
+			// It has no further request, so it displaces no active client.
+			storeInactive(string(decision.Client), t.limits.newIdempotencyKeyRow(decision, batch.Time))
+			continue
+		} else if active == nil {
 			active = t.activateClient(string(decision.Client), stored)
 		}
 		t.recordActivity(active, now)
@@ -134,16 +149,19 @@ func (t *Table) activateClient(name string, stored map[string]InactiveClient) *c
 	t.clients[name] = active
 	if row, ok := stored[name]; ok {
 		active.expiredThrough = row.expiredThrough
-		if row.isRetired {
-			t.insertEntry(active, retirement)
+		for _, retained := range row.getWindow().buffer {
+			t.insertEntry(active, retained)
 		}
-		t.insertEntry(active, row.highest)
 	}
 	return active
 }
 
 func (t *Table) deactivateClient(active *client) InactiveClient {
-	row := active.shrinkToRow()
+	retainedCount := 1
+	if t.limits.GetClientKind([]byte(active.name)) == transaction.SessionClient {
+		retainedCount = transaction.InactiveSessionOutcomeCount
+	}
+	row := active.shrinkToRow(retainedCount)
 	t.outcomeCount -= len(active.getEntries())
 	t.byActivity.removeClient(active)
 	delete(t.clients, active.name)

@@ -97,18 +97,34 @@ func (w *window) insertEntry(added entry) bool {
 	return true
 }
 
-// shrinkToRow returns the window with all but its highest outcome expired.
-func (w *window) shrinkToRow() InactiveClient {
-	row := InactiveClient{expiredThrough: w.expiredThrough, isRetired: w.isRetired()}
+// getOutcomeEntries returns the entries without a retirement.
+func (w *window) getOutcomeEntries() []entry {
 	entries := w.getEntries()
-	if row.isRetired {
-		entries = entries[:len(entries)-1]
+	if w.isRetired() {
+		return entries[:len(entries)-1]
+	}
+	return entries
+}
+
+func (w *window) getLastNumber() uint64 {
+	if entries := w.getOutcomeEntries(); len(entries) > 0 {
+		return entries[len(entries)-1].number
+	}
+	return w.expiredThrough
+}
+
+// shrinkToRow returns the window with all but its retainedCount highest outcomes expired.
+func (w *window) shrinkToRow(retainedCount int) InactiveClient {
+	row := InactiveClient{expiredThrough: w.expiredThrough, isRetired: w.isRetired()}
+	entries := w.getOutcomeEntries()
+	if expiredCount := len(entries) - retainedCount; expiredCount > 0 {
+		row.expiredThrough, entries = entries[expiredCount-1].number, entries[expiredCount:]
 	}
 	if len(entries) > 0 {
 		row.highest = entries[len(entries)-1]
 	}
 	if len(entries) > 1 {
-		row.expiredThrough = entries[len(entries)-2].number
+		row.lowerEntries = entries[:len(entries)-1]
 	}
 	return row
 }

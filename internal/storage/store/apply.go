@@ -37,12 +37,16 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		s.options.Logger.Error("a committed record contradicts the snapshot interval; compare trust.json on all nodes",
 			"version", staged.irregularVersion, "snapshot_interval", s.options.Genesis.SnapshotInterval)
 	}
-	inactiveClients, err := s.readInactiveClients(batch)
+	parameters := s.options.getParameters(staged.ClusterVersion)
+	inactiveClients, err := s.readInactiveClients(batch, parameters.requestLimits)
+	if err != nil {
+		return nil, fmt.Errorf("apply entry %s: %w", position, err)
+	}
+	rekeyer, err := s.prepareRekeying(staged.ClusterVersion)
 	if err != nil {
 		return nil, fmt.Errorf("apply entry %s: %w", position, err)
 	}
 
-	parameters := s.options.getParameters(staged.ClusterVersion)
 	if staged.ClusterVersion >= ledger.ClusterVersion2 {
 		staged.Expiry.ForgottenDates = staged.Expiry.ForgottenDates.ApplyBatchTime(parameters.requestLimits, s.applied.Time, staged.Time)
 	}
@@ -53,10 +57,9 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
 	}
 	if batch != nil {
+		s.rekeyRequestsLocked(rekeyer)
 		s.requests.SetLimits(parameters.requestLimits)
-		s.requests.ApplyBatch(batch, s.applied.Time, inactiveClients, func(name string, row requesttable.InactiveClient) {
-			s.active.rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
-		})
+		s.requests.ApplyBatch(batch, s.applied.Time, inactiveClients, s.storeInactiveLocked)
 	}
 	s.applied = staged.progress
 	s.publishStateLocked()
@@ -71,9 +74,13 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	return s.freezeMemtable(staged.isSnapshot), nil
 }
 
+func (s *Store) storeInactiveLocked(name string, row requesttable.InactiveClient) {
+	s.active.rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
+}
+
 // readInactiveClients returns the stored rows of the inactive clients in batch.
 // It is the only disk read of the apply path.
-func (s *Store) readInactiveClients(batch *transaction.Batch) (map[string]requesttable.InactiveClient, error) {
+func (s *Store) readInactiveClients(batch *transaction.Batch, limits requesttable.Limits) (map[string]requesttable.InactiveClient, error) {
 	if batch == nil {
 		return nil, nil
 	}
@@ -82,6 +89,10 @@ func (s *Store) readInactiveClients(batch *transaction.Batch) (map[string]reques
 		name := batch.Decisions[index].Client
 		// A stream's decisions are adjacent, and need one lookup.
 		if s.requests.IsActive(name) || index > 0 && bytes.Equal(name, batch.Decisions[index-1].Client) {
+			continue
+		}
+		// A decision replaces the row of an idempotency key.
+		if limits.GetClientKind(name) == transaction.IdempotencyKeyClient {
 			continue
 		}
 		value, err := s.readRow(keyspaceInactive.encodeKey(name), func() bool { return false })

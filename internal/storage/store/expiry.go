@@ -53,7 +53,7 @@ func (e *Expiry) isRowExpired(space keyspace, key, value []byte) bool {
 		entry, err := decodeEntry(value)
 		return err == nil && entry.ID.Version <= e.Horizon
 	}
-	return space == keyspaceInactive && e.ForgottenDates.ContainsClient(key)
+	return space == keyspaceInactive && (e.ForgottenDates.ContainsClient(key) || e.ForgottenDates.ContainsIdempotencyKey(key, value))
 }
 
 // scanUnexpiredRows is scanRows without the expired rows, for which it calls onExpiredRow.

@@ -20,6 +20,11 @@ func (s *Store) StartLedger(genesis *ledger.Genesis, root ledger.Hash) error {
 		return fmt.Errorf("%w: ledger %s does not continue ledger %s at %s with state digest %s",
 			ErrDiverged, genesis.LedgerID, s.options.Genesis.LedgerID, next.LastID, next.Digest)
 	}
+	rekeyer, err := s.prepareRekeying(genesis.GetClusterVersion())
+	if err != nil {
+		return err
+	}
+	s.rekeyRequestsLocked(rekeyer)
 	s.active.rows[string(encodeTermKey(next.LastID.Term))] = versionRange{first: next.termFirstVersion, last: next.LastID.Version}.encodeRow()
 	next.Log = cluster.LogPosition{Term: id.Term, Index: next.Log.Index + 1}
 	next.LastID, next.termFirstVersion, next.LastTransaction = id, id.Version, id.Version

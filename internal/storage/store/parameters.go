@@ -55,6 +55,7 @@ func (o Options) getParameters(version ledger.ClusterVersion) parameters {
 		p.flushBytes = min(p.flushBytes, limitBytes)
 	}
 	p.flushBytes, p.requestLimits = cmp.Or(o.FlushBytes, p.flushBytes), cmp.Or(o.RequestLimits, p.requestLimits)
+	p.requestLimits.HasClientKinds = version >= ledger.ClusterVersion3
 	return p
 }
 

@@ -129,20 +129,44 @@ func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (trans
 
 // GetOutcome looks up a request ID in the committed request table.
 func (s *Store) GetOutcome(client []byte, number uint64) (state transaction.RequestState, outcome transaction.Outcome, err error) {
-	value, err := s.readRow(keyspaceInactive.encodeKey(client), func() (isActive bool) {
+	inactive, found, err := s.readInactiveClient(client, func() (isActive bool) {
 		state, outcome, isActive = s.requests.GetOutcome(client, number)
-		if !isActive && s.applied.Expiry.ForgottenDates.ContainsClient(client) {
-			state, outcome = requesttable.ForgottenClient.GetOutcome(number)
-			return true
-		}
 		return isActive
 	})
-	if err != nil || value == nil {
-		return state, outcome, err
+	if found {
+		state, outcome = inactive.GetOutcome(number)
+	}
+	return state, outcome, err
+}
+
+// GetLastNumber returns the highest request number of client that the committed request table has decided, or 0.
+func (s *Store) GetLastNumber(client []byte) (number uint64, err error) {
+	inactive, _, err := s.readInactiveClient(client, func() (isActive bool) {
+		number, isActive = s.requests.GetLastNumber(client)
+		return isActive
+	})
+	return max(number, inactive.GetLastNumber()), err
+}
+
+// readInactiveClient returns the row of client, unless readActiveLocked reports true.
+func (s *Store) readInactiveClient(client []byte, readActiveLocked func() bool) (_ requesttable.InactiveClient, found bool, _ error) {
+	var dates requesttable.ForgottenDates
+	isForgotten := false
+	value, err := s.readRow(keyspaceInactive.encodeKey(client), func() bool {
+		if readActiveLocked() {
+			return true
+		}
+		dates = s.applied.Expiry.ForgottenDates
+		isForgotten = dates.ContainsClient(client)
+		return isForgotten
+	})
+	if isForgotten {
+		return requesttable.ForgottenClient, true, err
+	} else if err != nil || value == nil || dates.ContainsIdempotencyKey(client, value) {
+		return requesttable.InactiveClient{}, false, err
 	}
 	inactive, err := requesttable.DecodeInactiveClient(value)
-	state, outcome = inactive.GetOutcome(number)
-	return state, outcome, s.reportIfInvalid(err)
+	return inactive, err == nil, s.reportIfInvalid(err)
 }
 
 // GetTransactionStatus returns committed, invalid or unknown. Only the holder

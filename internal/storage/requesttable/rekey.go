@@ -1,0 +1,99 @@
+package requesttable
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// retiredClaimSuffix follows the principal in the claim of an outbox entry to which release 0.2.0 answered ledger_restored.
+const retiredClaimSuffix = "(retired)"
+
+// Rekeyer copies the outcomes that earlier cluster versions stored under a principal and a
+// ledger's tag to the keys of version 3. Its result depends neither on the order of the
+// rows, nor on whether it also gets outdated rows of a client, which a compaction may have dropped.
+type Rekeyer struct {
+	retiredClaims map[transaction.Fingerprint]bool
+	rows          map[string]window
+}
+
+// NewRekeyer takes the name of every principal that has existed.
+func NewRekeyer(principalNames []string) *Rekeyer {
+	r := &Rekeyer{retiredClaims: map[transaction.Fingerprint]bool{}, rows: map[string]window{}}
+	// The empty name is that of an insecure cluster.
+	for _, name := range slices.Concat(principalNames, []string{""}) {
+		claim := transaction.NewClaimContent([]byte(name + retiredClaimSuffix))
+		r.retiredClaims[transaction.Fingerprint(xxhash.Sum64(claim.AppendContent(nil)))] = true
+	}
+	return r
+}
+
+// AddRow takes the key and the value of an inactive client's row.
+func (r *Rekeyer) AddRow(name, value []byte) error {
+	row, err := DecodeInactiveClient(value)
+	if err == nil {
+		r.addWindow(name, row.getWindow())
+	}
+	return err
+}
+
+func (r *Rekeyer) addWindow(name []byte, source window) {
+	principal, clientID, _ := bytes.Cut(name, []byte(transaction.ClientKeySeparator))
+	kind, _ := transaction.ClassifyClientID(clientID, math.MaxUint64)
+	entries := source.getEntries()
+	switch {
+	case kind == transaction.ChosenClient || kind == transaction.IdempotencyKeyClient:
+		return
+	case kind == transaction.OutboxClient && bytes.HasPrefix(principal, []byte(transaction.ClaimPrincipal+"@")):
+		principal, entries = nil, r.convertRetiredClaims(entries)
+	case bytes.HasPrefix(principal, []byte(transaction.ClaimPrincipal)):
+		return
+	}
+	key := string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, principal, clientID, math.MaxUint64))
+	target := r.rows[key]
+	target.expiredThrough = max(target.expiredThrough, source.expiredThrough)
+	target.buffer = target.removeExpired(append(target.buffer, entries...))
+	r.rows[key] = target
+}
+
+// convertRetiredClaims returns a void outcome for each retired claim, so that no copy of the outbox executes its entry.
+func (r *Rekeyer) convertRetiredClaims(claims []entry) (voids []entry) {
+	for _, claim := range claims {
+		if r.retiredClaims[claim.fingerprint] {
+			voids = append(voids, newEntry(claim.number, transaction.VoidOutcome))
+		}
+	}
+	return voids
+}
+
+// AddActiveClients takes the clients of table. It must not run beside Table.ApplyBatch.
+func (r *Rekeyer) AddActiveClients(table *Table) {
+	for name, active := range table.clients {
+		r.addWindow([]byte(name), active.window)
+	}
+}
+
+// StoreRows makes each new key an inactive client that has all its outcomes. The caller excludes the readers of table.
+// The old keys stay, since a chosen ID of the same form may still use one.
+func (r *Rekeyer) StoreRows(table *Table, storeInactive func(name string, row InactiveClient)) {
+	for name, merged := range r.rows {
+		// Of two outcomes of one number, a commit is kept rather than a refusal, and that rather than a void.
+		slices.SortFunc(merged.buffer, func(left, right entry) int {
+			return cmp.Or(compareEntries(left, right), cmp.Compare(right.term, left.term), cmp.Compare(left.detail, right.detail), cmp.Compare(left.fingerprint, right.fingerprint))
+		})
+		merged.buffer = slices.CompactFunc(merged.buffer, func(left, right entry) bool { return left.number == right.number })
+		if len(merged.buffer) == 0 && merged.expiredThrough == 0 {
+			continue
+		}
+		if active := table.clients[name]; active != nil {
+			table.deactivateClient(active)
+		}
+		storeInactive(name, merged.shrinkToRow(transaction.RetainedOutcomeCount))
+	}
+}
