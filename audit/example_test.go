@@ -38,7 +38,7 @@ func ExampleSource_Export() {
 		log.Fatal(err)
 	}
 	// Output:
-	// {"transaction_id":"2.8","time":"2027-01-08T04:28:10.165905Z","principal":"admin","client_id":"gate-4","request_number":1,"writes":[{"key":"container/TGHU7654321","value":"held by C"}]}
+	// {"transaction_id":"2.8","time":"2027-01-08T04:28:10.165905Z","principal":"admin","client_id":"gate-4","request_number":1,"request_number_string":"1","writes":[{"key":"container/TGHU7654321","value":"held by C"}]}
 }
 
 func ExampleSource_ReadRecords() {

@@ -25,9 +25,9 @@ func TestExportFormats(t *testing.T) {
 	l.appendCheckpoint(3)
 	directory := l.writeDirectory()
 	const (
-		firstLine = `{"transaction_id":"2.2","time":"2027-01-15T08:00:00.000001Z","principal":"clerk","client_id":"gate-17","request_number":1,` +
+		firstLine = `{"transaction_id":"2.2","time":"2027-01-15T08:00:00.000001Z","principal":"clerk","client_id":"gate-17","request_number":1,"request_number_string":"1",` +
 			`"writes":[{"key":"container/1","value":"=held \"by\" A"},{"key":"hold/1","delete":true}]}` + "\n"
-		secondLine = `{"transaction_id":"2.3","time":"2027-01-15T08:00:00.000002Z","principal":"clerk","client_id":"gate-17","request_number":2,` +
+		secondLine = `{"transaction_id":"2.3","time":"2027-01-15T08:00:00.000002Z","principal":"clerk","client_id":"gate-17","request_number":2,"request_number_string":"2",` +
 			`"writes":[{"key":"event/1","value_base64":"+/8="}]}` + "\n"
 	)
 	for options, expected := range map[ExportOptions]string{

@@ -79,6 +79,15 @@ func (r *referenceStore) GetOutcome(client []byte, number uint64) (transaction.R
 	return transaction.RequestNew, transaction.Outcome{}, nil
 }
 
+func (r *referenceStore) GetLastNumber(client []byte) (number uint64, _ error) {
+	for key := range r.outcomes {
+		if key.client == string(client) {
+			number = max(number, key.number)
+		}
+	}
+	return number, nil
+}
+
 // applyBatch takes only the order of the requests from batch, and expects the
 // same outcomes and the same ledger bytes as from serial execution.
 func (r *referenceStore) applyBatch(t *testing.T, batch *transaction.Batch) {

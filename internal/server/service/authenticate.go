@@ -11,9 +11,6 @@ import (
 // maxPrincipalsAge bounds how long a node that lags or is cut off accepts a revoked credential for a read.
 const maxPrincipalsAge = 5 * time.Second
 
-// invalidPrincipal is the name of no principal, so a node refuses it without a leader. The refusal tells a client its name.
-const invalidPrincipal = "?"
-
 var errUnknownCredential = NewError(CodeUnauthenticated, "the credential belongs to no principal: it was never issued, or has been revoked or replaced")
 
 // GetMajorityTime returns a recent time of the voters' majority, or zero if this node knows none.
@@ -79,7 +76,7 @@ func (s *Service) reloadPrincipal(call *Call) *Error {
 // RequirePrincipal follows Authorize, and restricts call to the principal with the given name.
 func (s *Service) RequirePrincipal(call *Call, name string) *Error {
 	call.expectedPrincipal = name
-	if failure := call.checkExpectedPrincipal(); failure == nil || name == invalidPrincipal || !s.needsRecentPrincipals(call) {
+	if failure := call.checkExpectedPrincipal(); failure == nil || !s.needsRecentPrincipals(call) {
 		return failure
 	}
 	// This node may not yet have applied the change that gave the credential to name.

@@ -16,7 +16,7 @@ func init() {
 		{"history-ends-at-index-failure", "TestNoWriteIsTheOldestWhileTheIndexIsUnavailable", "Should be false", "server/history/history.go", "previous == 0 && err == nil", "previous == 0"},
 		{"missing-key-never-existed", "TestHistoryAndReadsCrossExpiredDeletes", "Not equal", "server/history/get.go", "= afterAllVersions", "= 0"},
 		{"expired-rows-hashed", "TestStateDoesNotDependOnWhichExpiredRowsAreDropped", "Not equal", state + "expiry.go", "if e.isRowExpired(space, key, value) {", "if false {"},
-		{"forgotten-client-is-new", "TestForgottenClientNeverHasANewRequest", "Not equal", state + "read.go", "if !isActive && s.applied", "if false && s.applied"},
+		{"forgotten-client-is-new", "TestForgottenClientNeverHasANewRequest", "Not equal", state + "read.go", "isForgotten = dates.ContainsClient(client)", ""},
 		{"forgotten-client-reactivated", "TestForgottenClientNeverHasANewRequest", "Not equal", state + "apply.go", "value = requesttable.ForgottenClient.Encode()", "value = nil"},
 	} {
 		registerMutations(mutation{

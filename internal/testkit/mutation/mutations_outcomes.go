@@ -29,50 +29,12 @@ func init() {
 		"client/import.go", "stream.findExecutedRows(ctx, batch)", "")
 	register("import-skips-conditional-row", "./client", "TestImportUnderADeadlineOmitsExecutedRows", "sent, committed and skipped rows",
 		"client/import.go", " && r.pending[candidateCount].traits == 0", "")
-	register("outbox-entry-is-not-claimed", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "statuses of concurrent copies",
-		"internal/server/service/request_claim.go", "!needsClaims(call.Matching, requests)", "true")
-	register("earlier-outbox-entry-is-not-claimed", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of the second copy",
-		"internal/server/service/request_matching.go", "return len(requests) > 0", "return false")
-	register("expired-claim-stops-earlier-outbox", "./tests", "TestEntryOfAnEarlierOutboxIsClaimed", "result of an unsent entry",
-		"internal/server/service/request_claim.go", "&& !call.Matching.ClaimsIDs", "&& false")
 	register("rejected-header-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
 		"client/attempt.go", "outcome == OutcomeRefused && (envelopeErrorPattern", "false && (envelopeErrorPattern")
-	register("discarded-ledger-tag-is-kept", "./tests", "TestConformanceOfOutboxEntryFromADiscardedLedger", "tag of a discarded ledger",
-		"internal/server/service/request_matching.go", "if hasOutboxID(request) {", "if false {")
-	register("relaying-node-searches-stale-tags", "./internal/server/service", "TestRelayingNodeSearchesTagsOnItsRelay", "client ID on a relaying node",
-		"internal/server/service/request_matching.go", "LedgerBackend.GetRelayedRequestStates", "LedgerBackend.GetRequestStates")
-	register("earlier-outbox-searches-one-tag", "./internal/server/service", "TestEarlierOutboxFindsItsOutcomeUnderAnotherTag", "client ID of a request without matching",
-		"internal/server/service/request_matching.go", "RequestMatching{IncludesTags: true, ClaimsIDs: true}", "RequestMatching{}")
-	register("retired-entry-has-ordinary-claim", "./tests", "TestConformanceOfOutboxImageAfterLedgerRestored", "image without the batch record",
-		"internal/server/service/request_claim.go", "return retiredClaimSuffix", `return ""`)
-	register("earlier-outbox-claim-is-classified", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
-		"internal/server/service/request_claim.go", "return unclassifiedClaimSuffix", `return ""`)
-	register("unclassified-claim-conflicts-with-ordinary", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
-		"internal/server/service/request_claim.go", "== suffix &&", "== suffix && false &&")
-	register("earlier-outbox-misses-retired-outcome", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
-		"internal/server/service/request_claim.go", " && s.lacksRetiredOutcome(call, &requests[index])", "")
-	register("discarded-tag-has-ordinary-claim", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
-		"internal/server/service/request_claim.go", "s.keepsClientIDs() && !slices", "false && !slices")
-	register("expired-claim-permits-retired-entry", "./internal/server/service", "TestClaimsOfARestoredLedger", "permission of attempt",
-		"internal/server/service/request_claim.go", "&& s.precedesRestore(call.Matching, &requests[index])", "&& false")
 	register("altered-body-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
 		"client/attempt.go", "|| syntaxErrorPattern.MatchString(b.Error.Message)", "")
-	register("stopped-copy-claims-its-batch", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "follows a copy's conflict",
-		"internal/server/service/request_claim.go", "count > 1 &&", "false &&")
-	register("stream-continues-after-copied-entry", "./tests", "TestConformanceOfTheOrderAfterACopiedEntry", "execution order of the entries",
-		"internal/server/service/stream.go", "\treturn stopReason\n", "\tif isLastWithheld {\n\t\treturn nil\n\t}\n\treturn stopReason\n")
 	register("backlog-is-only-claimed", "./tests", "TestConformanceOfTheSearchForABacklog", "header of a backlog",
 		"client/outbox_send.go", "entry.Sequence <= o.backlogSequence ||", "")
-	register("search-result-serves-any-principal", "./internal/server/service", "TestOpeningIsSearchedOnce", "of a second principal",
-		"internal/server/service/opening_index.go", "slices.Contains(known.askers, asker) &&", "")
-	register("search-result-never-expires", "./internal/server/service", "TestOpeningIsSearchedOnce", "a later use without a claim",
-		"internal/server/service/opening_index.go", "time.Now().Before(known.expiryTime)", "!known.expiryTime.IsZero()")
-	register("expired-claim-trusts-earlier-search", "./internal/server/service", "TestOpeningIsSearchedOnce", "claim has expired",
-		"internal/server/service/principal_search.go", "if isClaimExpired {", "if false {")
-	register("expired-entry-of-another-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an expired entry",
-		"internal/server/service/principal_search.go", "findRecordedState(states[index*len(clientIDs):][:len(clientIDs)]) >= 0", "states[index*len(clientIDs)] == transaction.RequestDecided")
-	register("entry-of-restricted-principal-repeats", "./tests", "TestOutboxEntryExecutesUnderOnePrincipal", "status of an entry of a restricted principal",
-		"internal/server/service/principal_search.go", "access.NewPrincipal(earlier, record.ID).Allows(access.Write, key)", "earlier.Name == \"\"")
 	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
 		"client/request_scope.go", "r.principalName = *name", "")
 	register("repeated-delivery-is-not-submitted", "./tests", "TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal", "Not equal",
