@@ -131,3 +131,28 @@ func TestForgottenClientNeverHasANewRequest(t *testing.T) {
 	requireState(dated, 1, transaction.RequestEvicted)
 	requireState(dated, 2, transaction.RequestEvicted)
 }
+
+func TestIdempotencyKeyIsRetainedForItsLifetimeOnly(t *testing.T) {
+	options := newExpiryOptions()
+	options.RequestLimits.MaxTimeStep = time.Hour
+	store, name := openTestStore(t, options), ledger.AppendHashedID([]byte("clerk\x00"), ledger.IdempotencyKeyMarker, []byte("order-1"))
+	applyAfter := func(delay time.Duration, decisions ...transaction.Decision) transaction.RequestState {
+		position := store.GetPosition()
+		header := transaction.BatchHeader{Term: 2, FirstVersion: position.LastID.Version + 1, Time: position.Time + ledger.Timestamp(delay.Microseconds())}
+		_, err := store.ApplyEntry(cluster.LogPosition{Term: 2, Index: position.Log.Index + 1}, &transaction.Batch{BatchHeader: header, Decisions: decisions})
+		require.NoError(t, err)
+		state, _, err := store.GetOutcome(name, 1)
+		require.NoError(t, err)
+		return state
+	}
+	// The second round uses the key again.
+	for range 2 {
+		applyAfter(time.Second, transaction.Decision{Client: name, Number: 1})
+		require.False(t, store.requests.IsActive(name))
+		for range 24 {
+			require.Equal(t, transaction.RequestDecided, applyAfter(time.Hour), "state within the lifetime")
+		}
+		require.Equal(t, transaction.RequestNew, applyAfter(time.Second), "state after the lifetime")
+		require.True(t, store.applied.Expiry.isRowExpired(keyspaceInactive, name, store.findRowLocked(keyspaceInactive.encodeKey(name))), "a compaction drops the row")
+	}
+}

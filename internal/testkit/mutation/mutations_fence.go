@@ -16,7 +16,7 @@ func init() {
 		removeElectionRollback = replaceText("replication/replica/loop.go", "if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {",
 			"if _, _ = previous, cluster.RoleLeader; !r.sequencer.IsActive() {")
 		removeProposeTermCheck     = replaceText("replication/consensus/node.go", " || n.state.Term != term {", " {")
-		removeProposeErrorRollback = replaceText("replication/replica/sequencing.go", "r.rollBack()\n\t\tr.requestResubmission()", "r.requestResubmission()")
+		removeProposeErrorRollback = replaceText("replication/replica/sequencing.go", "\"error\", err)\n\t\tr.rollBack()", "\"error\", err)")
 		removeApplyTermCheck       = replaceText("storage/store/apply.go", "case batch.Term != position.Term:", "case false:")
 		removeApplyVersionCheck    = replaceText("storage/store/apply.go", "case batch.FirstVersion != applied.LastID.Version+1:", "case false:")
 		removeApplyRecordIDCheck   = replaceText("storage/store/apply.go", "case record.ID != expectedID:", "case false:")

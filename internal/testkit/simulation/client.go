@@ -32,6 +32,8 @@ var resultNames = map[transaction.ResultCode]string{
 	transaction.QuorumLost:       "quorum_lost",
 	transaction.PrincipalChanged: "principal_changed",
 	transaction.LedgerRestored:   "ledger_restored",
+	transaction.RequestVoid:      "void",
+	transaction.OutOfOrder:       "out_of_order",
 }
 
 // call is one client connection that waits for an answer.

@@ -57,7 +57,7 @@ func RunFullDiskSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{fillsDisks: true})
 }
 
-type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, expiresRows bool }
+type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, runsOutboxes, expiresRows bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (SeedResult, error) {
 	return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSchedule(reporter, seed, trace, tasks) })
@@ -139,6 +139,9 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		faults.faults, faults.meanInterval = append(faults.faults, slices.Repeat(siteFaults, 1+len(faults.faults)/len(siteFaults)/2)...), 3*faults.meanInterval
 	}
 	faults.scheduleNextFault()
+	if tasks.runsOutboxes {
+		faults.workload.startOutboxes(1 + random.IntN(3))
+	}
 	if tasks.expiresRows {
 		faults.workload.scheduleHorizonChange()
 	}

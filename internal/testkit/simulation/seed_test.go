@@ -41,6 +41,10 @@ func TestRandomUpgrades(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunUpgradeSeed)
 }
 
+func TestRandomSessions(t *testing.T) {
+	checkSeeds(t, max(*seedCount/4, 2), RunSessionSeed)
+}
+
 func TestRandomExpiry(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunExpirySeed)
 }

@@ -74,7 +74,11 @@ func (c *Checker) appendFrame(frame []byte) error {
 		return fmt.Errorf("committed record %v: %w", record.ID, err)
 	}
 	agreed := agreedRecord{id: record.ID, time: record.Time, frame: frame}
-	if record.Kind == ledger.KindTransaction {
+	if record.Kind == ledger.KindTransaction && len(record.Writes) == 0 {
+		if err := c.voidRequest(&record); err != nil {
+			return fmt.Errorf("committed record %v: %w", record.ID, err)
+		}
+	} else if record.Kind == ledger.KindTransaction {
 		agreed.request = c.requestsByContent[getRecordKey(&record)]
 		if err := c.commitRequest(agreed.request, &record); err != nil {
 			return fmt.Errorf("committed record %v: %w", record.ID, err)
@@ -119,6 +123,9 @@ func (c *Checker) commitRequest(request *Request, record *ledger.Record) error {
 		if !other.committedID.IsZero() {
 			return fmt.Errorf("P1: its request ID already committed as %v: %v", other.committedID, other)
 		}
+	}
+	if err := request.checkSessionCommit(record); err != nil {
+		return err
 	}
 	previousVersion := record.ID.Version - 1
 	if previousVersion < request.submittedAfter {

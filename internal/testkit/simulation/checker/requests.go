@@ -15,6 +15,7 @@ import (
 // Request is one request ID with one content, over all its attempts.
 type Request struct {
 	transaction.Request
+	sessionAttempts
 	// recordKey is the part of the request that its record repeats.
 	recordKey string
 	// client is nil for an anonymous request.
@@ -56,7 +57,7 @@ func (r *Request) getVariants() []*Request {
 }
 
 func getRecordKey(record *ledger.Record) string {
-	key := codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(nil, record.Principal), record.ClientID), record.RequestNumber)
+	key := codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(nil, getScope(record.Principal, record.ClientID)), record.ClientID), record.RequestNumber)
 	for _, write := range record.Writes {
 		if bytes.HasPrefix(write.Key, []byte(CounterPrefix)) {
 			write.Value = nil
@@ -91,6 +92,7 @@ func (c *Checker) RecordSubmission(group []transaction.Request) ([]*Request, err
 			request.predecessor = nil
 		}
 		request.effectiveAttemptCount++
+		request.recordAttempt(&submitted)
 		requests[index], predecessor = request, request
 	}
 	return requests, nil
@@ -102,7 +104,7 @@ func (c *Checker) addRequest(request *Request) {
 	if len(request.ClientID) == 0 {
 		return
 	}
-	name := fmt.Sprintf("%q/%q", request.Principal, request.ClientID)
+	name := getClientName(request.Principal, request.ClientID)
 	if c.clients[name] == nil {
 		c.clients[name] = clientHistory{}
 	}
@@ -135,7 +137,9 @@ func (c *Checker) RecordResult(request *Request, result transaction.Result) erro
 		if len(request.getVariants()) < 2 {
 			return fmt.Errorf("%v received a conflict, but nothing else has its request ID", request)
 		}
-	case transaction.ConditionFailed:
+	case transaction.OutOfOrder:
+		return request.checkOutOfOrder(result)
+	case transaction.ConditionFailed, transaction.RequestVoid:
 	default:
 		return fmt.Errorf("%v received the unknown result code %d", request, result.Code)
 	}
@@ -210,6 +214,9 @@ func (c *Checker) CheckAnswers() error {
 		if request.answer.Code == transaction.Committed && request.committedID.IsZero() {
 			return fmt.Errorf("P1: %v was acknowledged as %v, but is not in the ledger, which ends at %v", request, request.answer.ID, c.GetLastID())
 		}
+		if request.answer.Code != 0 && request.isVoid != (request.answer.Code == transaction.RequestVoid) {
+			return fmt.Errorf("P1: %v was answered with %+v, and the existence of its void record is %t", request, request.answer, request.isVoid)
+		}
 		if err := cmp.Or(c.checkRefusal(request), c.checkOrder(request)); err != nil {
 			return err
 		}
@@ -251,7 +258,7 @@ func (c *Checker) checkOrder(request *Request) error {
 			return fmt.Errorf("%v committed as %v, before its predecessor %v", request, request.committedID, earlier.committedID)
 		case !earlier.committedID.IsZero():
 			return nil
-		case len(earlier.Conditions) == 0 && !earlier.HasAddition() && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
+		case !earlier.mayBeVoid && len(earlier.Conditions) == 0 && !earlier.HasAddition() && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
 			return fmt.Errorf("%v committed as %v without its unconditional predecessor %v", request, request.committedID, earlier)
 		}
 	}

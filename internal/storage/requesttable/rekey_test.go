@@ -1,0 +1,149 @@
+package requesttable
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const testOutboxID = "abcdefghijklmnop.0"
+
+var testSessionID = ledger.FormatSessionID("", "secret")
+
+type storedRow struct{ name, value string }
+
+func (s *storedTable) rekeyRows(t *testing.T, rows []storedRow) {
+	rekeyer := NewRekeyer([]string{"first"})
+	for _, row := range rows {
+		require.NoError(t, rekeyer.AddRow([]byte(row.name), []byte(row.value)))
+	}
+	rekeyer.AddActiveClients(s.Table)
+	rekeyer.StoreRows(s.Table, func(name string, row InactiveClient) {
+		var err error
+		s.inactive[name], err = DecodeInactiveClient(row.Encode())
+		require.NoError(t, err)
+	})
+}
+
+func (s *storedTable) listRows() (rows []storedRow) {
+	for name, row := range s.inactive {
+		rows = append(rows, storedRow{name, string(row.Encode())})
+	}
+	return rows
+}
+
+func TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows(t *testing.T) {
+	const requestCount = 300
+	for seed := range uint64(50) {
+		var results [2]map[string]InactiveClient
+		for variant := range results {
+			random, table := rand.New(rand.NewPCG(seed, 0)), newStoredTable(Limits{IdleTimeout: time.Hour, MaxActiveClients: 1 + int(seed), MaxOutcomes: requestCount})
+			var outdatedRows []storedRow
+			decided := map[string]map[uint64]string{}
+			for number := uint64(1 << 32); number < 1<<32+requestCount; number++ {
+				principal := []string{"", "first", "second"}[random.IntN(3)]
+				clientID := []string{testOutboxID, testSessionID, testSessionID + ".7", "import.0123456789abcdef01234567", "gate-17"}[random.IntN(5)] + []string{"", "@0123abcd"}[random.IntN(2)]
+				name, key := principal+"\x00"+clientID, string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, []byte(principal), []byte(clientID), number))
+				table.applyDecisions(t, 0, newDecision(name, number))
+				if decided[key] == nil {
+					decided[key] = map[uint64]string{}
+				}
+				if decided[key][number] = name; variant == 1 && number%20 == 0 {
+					outdatedRows = append(outdatedRows, table.listRows()...)
+				}
+			}
+			lastExpired := map[string]uint64{}
+			for key, names := range decided {
+				for number, name := range names {
+					if table.getState(t, name, number) == transaction.RequestEvicted {
+						lastExpired[key] = max(lastExpired[key], number)
+					}
+				}
+			}
+			table.rekeyRows(t, append(table.listRows(), outdatedRows...))
+			table.flushPages()
+			table.reloadPages(t)
+			for key, names := range decided {
+				for number := range names {
+					expected := transaction.RequestDecided
+					if number <= lastExpired[key] {
+						expected = transaction.RequestEvicted
+					}
+					require.Equal(t, expected, table.getState(t, key, number), "state of %q, number %d, with seed %d", key, number, seed)
+				}
+				require.Equal(t, transaction.RequestNew, table.getState(t, key, 1<<33))
+			}
+			results[variant] = table.inactive
+		}
+		require.Equal(t, results[0], results[1], "rows with seed %d", seed)
+	}
+}
+
+func TestRekeyingKeepsOnlyRetiredClaims(t *testing.T) {
+	const number = 1 << 60
+	table := newStoredTable(DefaultLimits)
+	addClaim := func(number uint64, holder string) {
+		content := transaction.NewClaimContent([]byte(holder))
+		outcome := transaction.Outcome{Fingerprint: transaction.Fingerprint(xxhash.Sum64(content.AppendContent(nil)))}
+		table.applyDecisions(t, 0, transaction.Decision{Client: []byte("(claim)@0123abcd\x00" + testOutboxID), Number: number, Outcome: outcome})
+	}
+	addClaim(number, "first(retired)")
+	addClaim(number+1, "first(retired)")
+	addClaim(number+2, "first")
+	table.applyDecisions(t, 0, newDecision("first\x00"+testOutboxID+"@00000000", number))
+	table.rekeyRows(t, nil)
+	require.Equal(t, transaction.RequestDecided, table.getState(t, "\x00"+testOutboxID, number), "state of an entry that the restore kept")
+	_, outcome := table.inactive["\x00"+testOutboxID].GetOutcome(number + 1)
+	require.Equal(t, transaction.VoidOutcome, outcome, "outcome of an entry that got ledger_restored")
+	require.Equal(t, transaction.RequestNew, table.getState(t, "\x00"+testOutboxID, number+2), "state of an entry that was only claimed")
+}
+
+func TestInactiveSessionKeepsTheOutcomesOfABatch(t *testing.T) {
+	const lastNumber = 100
+	for hasClientKinds, retainedCount := range map[bool]uint64{false: 1, true: transaction.InactiveSessionOutcomeCount} {
+		limits, name := DefaultLimits, "\x00"+testSessionID
+		limits.HasClientKinds = hasClientKinds
+		table := newStoredTable(limits)
+		// The second round starts from the row of the first.
+		for round := range uint64(2) {
+			for number := 1 + round*(lastNumber-1); number < lastNumber+round; number++ {
+				table.applyDecisions(t, time.Duration(round)*limits.IdleTimeout, newDecision(name, number))
+			}
+			table.applyDecisions(t, time.Duration(round+1)*limits.IdleTimeout)
+			require.False(t, table.IsActive([]byte(name)))
+		}
+		require.Equal(t, transaction.RequestDecided, table.getState(t, name, lastNumber-retainedCount+1), "state of the lowest of %d outcomes", retainedCount)
+		require.Equal(t, transaction.RequestEvicted, table.getState(t, name, lastNumber-retainedCount))
+		require.EqualValues(t, lastNumber, table.inactive[name].GetLastNumber())
+	}
+}
+
+func FuzzDecodeInactiveClient(f *testing.F) {
+	f.Add(InactiveClient{lowerEntries: []entry{{number: 1}}, highest: entry{number: 2}, isRetired: true, forgetAfter: 5}.Encode())
+	f.Add(ForgottenClient.Encode())
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if row, err := DecodeInactiveClient(value); err == nil {
+			decoded, err := DecodeInactiveClient(row.Encode())
+			require.NoError(t, err)
+			require.Equal(t, row, decoded)
+		}
+	})
+}
+
+// BenchmarkRekeyer has one outbox row per iteration.
+func BenchmarkRekeyer(b *testing.B) {
+	b.ReportAllocs()
+	rekeyer, rows := NewRekeyer(nil), map[string][]byte{}
+	value := InactiveClient{highest: entry{number: 1 << 60, term: 2, detail: 1 << 30}, expiredThrough: 1 << 59}.Encode()
+	for index := range b.N {
+		require.NoError(b, rekeyer.AddRow(fmt.Appendf(nil, "gate-17\x00gate-17.%020x.0@0123abcd", index), value))
+	}
+	rekeyer.StoreRows(New(DefaultLimits), func(name string, row InactiveClient) { rows[name] = row.Encode() })
+}
