@@ -55,8 +55,8 @@ func (s Source) Export(ctx context.Context, options ExportOptions, output io.Wri
 	}
 	prefix, excludedTime := []byte(options.Prefix), getTimestampBefore(options.FromTime)
 	selector := recordSelector{versions: options.Range, matches: func(record *ledger.Record) bool {
-		return record.Kind == ledger.KindTransaction && (options.FromTime.IsZero() || record.Time > excludedTime) && (len(prefix) == 0 ||
-			slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, prefix) }))
+		return record.Kind == ledger.KindTransaction && (options.FromTime.IsZero() || record.Time > excludedTime) &&
+			slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, prefix) })
 	}}
 	textPool := sync.Pool{New: func() any { return new([]byte) }}
 	return runPipeline(ctx,

@@ -114,6 +114,7 @@ func decodeImportedTransaction(text []byte) (Transaction, error) {
 		TransactionID jsontext.Value `json:"transaction_id"`
 		Time          jsontext.Value `json:"time"`
 		Principal     jsontext.Value `json:"principal"`
+		ExactNumber   jsontext.Value `json:"request_number_string"`
 	}
 	if err := strictjson.Unmarshal(text, &body); err != nil {
 		return Transaction{}, describeUnknownField(err)
@@ -121,7 +122,7 @@ func decodeImportedTransaction(text []byte) (Transaction, error) {
 	switch {
 	case body.TransactionID != nil && body.Time != nil && body.Principal != nil:
 		body.ClientID, body.RequestNumber = nil, nil
-	case body.TransactionID != nil || body.Time != nil || body.Principal != nil:
+	case body.TransactionID != nil || body.Time != nil || body.Principal != nil || body.ExactNumber != nil:
 		return Transaction{}, errors.New("transaction_id, time and principal are accepted only together, in a line of audit export")
 	}
 	return body.convertToTransaction()

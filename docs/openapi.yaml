@@ -6,15 +6,14 @@ info:
     A replicated key-value store with an append-only, auditable ledger. Every node accepts every request over HTTP/1.1.
 
     After 408, 421, 429, 500, 503, 504 or a broken connection, send the same request again to any node. A write with a request ID
-    (`client_id` and `request_number`) then gets its first outcome and is never executed twice.
+    (`request_number` with a `session` or a `client_id`) or an `Idempotency-Key` then gets its first outcome and is never executed twice.
 
     Any request may have the header `Ledger-Id`, with the `ledger_id` of `trust.json`. A node of another ledger then answers
     421 `wrong_ledger`. With the value `*`, the response has that header with the node's ID. With either value, a node that
     authenticates requests adds `Ledger-Authenticates: true`.
 
-    With the header `Ledger-Principal`, a credential of any other principal gets 401. The headers `Ledger-Match-Tags` and
-    `Ledger-Match-Principals` of a write widen the search for its earlier attempts, as api.md describes.
-    With `Ledger-Match-Principals`, an outbox adds `Ledger-Batch-Tag`, the last ledger tag under which it will try the entry.
+    With the header `Ledger-Principal`, a credential of any other principal gets 401. An outbox of release 0.2.0 states
+    `first_ledger` in the header `Ledger-Batch-Tag`.
 
     Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
     request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
@@ -49,6 +48,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -74,9 +74,10 @@ paths:
       description: |
         The body is JSON Lines of any total size. Lines execute in order, across elections too, and `timeout` applies to each
         group of lines. The stream continues after a `refused` line, `request_conflict`, `request_expired`
-        and `ledger_restored`. After a conflict with another principal's outbox entry, or any other
-        error no further line is submitted: open a new stream from that line, with the same request IDs.
+        and `ledger_restored`. After any other error no further line is submitted: open a new stream from that line, with
+        the same request IDs. With an `Idempotency-Key`, send the whole body again.
       parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
@@ -166,6 +167,7 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/ClientID"
         - $ref: "#/components/parameters/RequestNumber"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         description: The raw value, of at most 1 MiB. Content-Type is ignored.
         content:
@@ -207,6 +209,7 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/ClientID"
         - $ref: "#/components/parameters/RequestNumber"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         "202": {$ref: "#/components/responses/Accepted"}
@@ -229,6 +232,7 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/ClientID"
         - $ref: "#/components/parameters/RequestNumber"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         "202": {$ref: "#/components/responses/Accepted"}
@@ -969,6 +973,13 @@ components:
         The `client_id` of the request ID. One that contains `~t` and a Unix time of ten digits is forgotten 30 days after that
         time, once it is inactive. All its requests then get `request_expired`.
       schema: {type: string, minLength: 1, maxLength: 128}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: |
+        Identifies the request in place of a request ID. For at least 24 hours, a retry of the same principal gets the first
+        outcome, and a request with other content gets 422 `request_conflict`. It may be quoted.
+      schema: {type: string, minLength: 1, maxLength: 257}
     RequestNumber:
       name: Ledger-Request-Number
       in: header
@@ -1039,7 +1050,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     ConditionFailed:
-      description: "`condition_failed`, `not_an_integer`, `integer_overflow` or `out_of_bounds`. Nothing was written, and with a request ID no delayed copy commits either. `upgrade_required` is an `add` before cluster version 2, which was not submitted."
+      description: "`condition_failed`, `not_an_integer`, `integer_overflow`, `out_of_bounds` or `request_superseded`. Nothing was written, and with a request ID no delayed copy commits either. `out_of_order` means that the request in `after` is not decided. `upgrade_required` needs a newer cluster version or client, and was not submitted."
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -1067,7 +1078,7 @@ components:
     RequestExpired:
       description: |
         `request_expired`: the first outcome of this request ID is no longer retained. It was not executed again.
-        `ledger_restored`: the ledger was restored, and the request has no effect here. Use a `client_id` with the tag that the message names.
+        `ledger_restored`: the ledger was restored, and the request has no effect here. Decide again, and send a new request. A chosen `client_id` needs `first_ledger`, or the tag that the message names.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -1107,10 +1118,17 @@ components:
       description: At most 1,000 conditions plus writes, and 4 MiB of keys and values. No key may be written twice.
       additionalProperties: false
       required: [writes]
-      dependentRequired: {client_id: [request_number], request_number: [client_id]}
+      dependentRequired: {client_id: [request_number], session: [request_number], after: [request_number], first_ledger: [request_number]}
       properties:
-        client_id: {type: string, minLength: 1, maxLength: 128, description: "With `request_number`, the request ID. It is scoped to the principal."}
-        request_number: {type: integer, format: int64, minimum: 1, description: "Increases per client. Gaps and up to 1,024 in flight are allowed."}
+        client_id: {type: string, minLength: 1, maxLength: 128, description: "With `session`, a public label of at most 94 bytes. Otherwise a chosen ID, which is scoped to the principal."}
+        session: {type: string, minLength: 22, maxLength: 128, description: "A random secret, such as a UUID. With `request_number` it is the request ID under every principal."}
+        request_number:
+          description: Needs `session` or `client_id`, and increases per client. Gaps and up to 1,024 in flight are allowed.
+          oneOf: [{type: integer, format: int64, minimum: 1}, {$ref: "#/components/schemas/ExactNumber"}]
+        after:
+          description: Makes the request ordered. It is the number of the request that must be decided first, or 0.
+          oneOf: [{type: integer, format: int64, minimum: 0}, {$ref: "#/components/schemas/ExactNumber"}]
+        first_ledger: {type: string, pattern: '^[0-9a-f]{8}([0-9a-f]{24})?$', description: "The ID of the ledger to which the request was first sent, or its first eight digits."}
         conditions: {type: array, maxItems: 999, items: {$ref: "#/components/schemas/Condition"}}
         writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
       examples:
@@ -1172,6 +1190,8 @@ components:
           description: The new value of each key with `add`, in the answer to a committed write.
           additionalProperties: {type: string, pattern: '^(0|-?[1-9][0-9]*)$'}
 
+    ExactNumber: {type: string, pattern: '^[0-9]+$', description: "An unsigned 64-bit integer as text, which no JSON parser rounds."}
+
     Error:
       type: object
       required: [error]
@@ -1184,8 +1204,14 @@ components:
               type: string
               enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
-                request_timeout, timeout, quorum_lost, request_expired, ledger_restored, history_unavailable, wrong_ledger, internal]
+                request_timeout, timeout, quorum_lost, request_expired, request_superseded, out_of_order, ledger_restored, history_unavailable, wrong_ledger, internal]
             message: {type: string}
+            part:
+              type: string
+              enum: [http, query, header, syntax, content]
+              description: With `invalid_request` and `too_large`, what was rejected. Only `content` judges every attempt, since a proxy may have altered the rest.
+            principal: {type: string, description: "If the header `Ledger-Principal` was wrong, the principal of the credential."}
+            last_request_number: {$ref: "#/components/schemas/ExactNumber"}
             write_index: {type: integer, description: The write whose `add` refused the transaction.}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
         outcome:
@@ -1193,8 +1219,8 @@ components:
           enum: [refused, not_submitted, unknown]
           description: |
             Present on writes, and on requests too malformed to classify.
-            - `refused` (`condition_failed`, `invalid_request`, `too_large`): final; the request never commits. An error about the request line or the headers judges only this attempt, which a proxy may have altered.
-            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `ledger_restored`, `internal`): it may have committed, or may yet.
+            - `refused` (`condition_failed`, `request_superseded`, `invalid_request`, `too_large`): final; the request never commits, unless `part` shows that only this attempt was judged.
+            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `out_of_order`, `ledger_restored`, `internal`): it may have committed, or may yet.
             - `not_submitted` (every other code): this attempt entered no log, but an earlier attempt may have.
         read_at: {$ref: "#/components/schemas/TransactionID"}
 
@@ -1253,7 +1279,8 @@ components:
         principal: {type: string, description: Empty in a cluster without authentication.}
         client_id: {type: string, description: Empty without a request ID.}
         client_id_base64: {$ref: "#/components/schemas/Base64"}
-        request_number: {type: integer, format: int64, description: 0 without a request ID.}
+        request_number: {type: integer, format: int64, description: 0 without a request ID. JavaScript rounds it above 2^53.}
+        request_number_string: {$ref: "#/components/schemas/ExactNumber"}
         value: {$ref: "#/components/schemas/Value"}
         value_base64: {$ref: "#/components/schemas/Base64"}
         delete: {type: boolean, enum: [true]}
@@ -1270,6 +1297,7 @@ components:
         client_id: {type: string}
         client_id_base64: {$ref: "#/components/schemas/Base64"}
         request_number: {type: integer, format: int64}
+        request_number_string: {$ref: "#/components/schemas/ExactNumber"}
         writes: {type: array, items: {$ref: "#/components/schemas/Write"}}
     ProgressEvent:
       type: object
@@ -1325,7 +1353,6 @@ components:
         grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
         revoked: {type: boolean}
-        request_executed: {type: boolean, description: The answer of `/v1/whoami` to the header `Ledger-Find-Request`.}
         read_at: {$ref: "#/components/schemas/TransactionID"}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
     PrincipalChange:

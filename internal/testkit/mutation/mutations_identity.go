@@ -1,0 +1,48 @@
+package main
+
+// These mutations give a request a second identity, forget its outcome, or break its order.
+func init() {
+	const (
+		simulation, process, sequencer = "./internal/testkit/simulation", "./tests", "./internal/replication/sequencer"
+		requestTable, sessions         = "./internal/storage/requesttable", "TestRandomSessions"
+		ordered, upgrade, restored     = "TestOrderedRequestsKeepTheirOrderAndTheirVoidsOutlastRestores", "TestUpgradeRepeatsNoEntryOfAnOutbox", "TestUpgradeKeepsTheAnswersOfARestoredLedger"
+		evaluate, version2             = "replication/sequencer/evaluate.go", "server/service/identity_version2.go"
+	)
+	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
+		{"session-is-scoped-to-principal", process, "TestSessionExecutesOnceUnderAnyPrincipal", "result of the second principal",
+			"model/transaction/client_id.go", "kind == SessionClient || kind == OutboxClient", "kind == OutboxClient"},
+		{"public-id-is-accepted", process, "TestSessionExecutesOnceUnderAnyPrincipal", "code of a public ID",
+			"server/service/validate.go", "kind == transaction.SessionClient || ", ""},
+		{"after-is-ignored", simulation, sessions, "no request skipped it", evaluate, "request.Order.After > lastNumber", "false"},
+		{"lower-number-executes", simulation, sessions, "committed after the later", evaluate, " || request.Number < lastNumber", ""},
+		{"last-number-is-not-speculative", sequencer, "TestOrderedRequestWaitsForItsPredecessor", "Not equal",
+			evaluate, "builder.setLastNumber(prepared, max(lastNumber, request.Number))", ""},
+		{"last-number-is-not-pinned", sequencer, "TestSlowPrefetchSeesALaterNumberThatWasEvicted", "replies after the eviction",
+			"replication/sequencer/pinning.go", "; request.Order.IsOrdered {", "; false {"},
+		{"line-follows-invalid-line", process, ordered, "codes of a stream with an altered line", "server/service/stream.go", "call.lines.hasInvalidLine = true", ""},
+		{"first-ledger-is-ignored", process, ordered, "code of a request from before the restore", evaluate, "request.Origin == transaction.OriginEarlier || ", ""},
+		{"restore-forgets-void", process, ordered, "code of a void request after a further restore",
+			"admin/backup/state_writer.go", "if record.RequestNumber != 0 {", "if len(record.Writes) > 0 && record.RequestNumber != 0 {"},
+		{"inactive-session-keeps-one-outcome", requestTable, "TestInactiveSessionKeepsTheOutcomesOfABatch", "state of the lowest of 32",
+			"storage/requesttable/table.go", "retainedCount = transaction.InactiveSessionOutcomeCount", ""},
+		{"idempotency-key-expires-early", "./internal/storage/store", "TestIdempotencyKeyIsRetainedForItsLifetimeOnly", "state within the lifetime",
+			"storage/requesttable/forget.go", "(IdempotencyKeyLifetime - l.DatedLifetime)", "(-l.DatedLifetime)"},
+		{"stream-lines-share-a-key", process, "TestIdempotencyKeyExecutesOnce", "Not equal", "server/service/identity.go", "max(call.lines.count, 1)", "1"},
+
+		{"upgrade-keeps-old-keys", simulation, sessions, "P1:", "storage/store/apply.go", "s.rekeyRequestsLocked(rekeyer)", "_ = rekeyer"},
+		{"restore-keeps-old-keys", process, upgrade, "results of a copy", "storage/store/inherit.go", "s.rekeyRequestsLocked(rekeyer)", "_ = rekeyer"},
+		{"request-follows-upgrade-record", sequencer, "TestNoRequestIsEvaluatedAfterAnUpgradeRecord", "batches of the speculation",
+			"replication/sequencer/batch.go", "s.hasProposedUpgrade, b.batch.RequestsFlush = true, true", "s.clusterVersion, b.batch.RequestsFlush, b.endsWithSnapshot = s.upgrade.ClusterVersion, true, true"},
+		{"rekeying-forgets-expiry", requestTable, "TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows", "state of",
+			"storage/requesttable/rekey.go", "target.expiredThrough = max(target.expiredThrough, source.expiredThrough)", ""},
+		{"rekeying-forgets-retired-claims", process, restored, "code of an image without the batch", "storage/requesttable/rekey.go", "if r.retiredClaims[claim.fingerprint] {", "if false {"},
+		{"version-2-makes-no-claim", process, upgrade, "code of a second principal at version 2", version2, "if len(claims) == 0 {", "if len(claims) >= 0 {"},
+		{"version-2-ignores-after", process, upgrade, "code of an order across requests", version2, "case request.Order.After != 0 &&", "case false &&"},
+		{"version-2-ignores-restore", process, restored, "code at version 2", version2, "case !s.isRestored():", "case true:"},
+		{"earlier-outbox-is-served", process, upgrade, "code of an outbox of 0.2.0-dev", "server/service/identity.go", "request.Number >= minTimeBasedNumber", "false"},
+	} {
+		added := newSimulationMutation("identity/"+defect.name, defect.test, defect.expectedFailure, replaceText(defect.path, defect.oldText, defect.newText))
+		added.packagePath = defect.packagePath
+		registerMutations(added)
+	}
+}
