@@ -94,7 +94,11 @@ func checkWriteOperations(c apiChecker) ledger.TransactionID {
 	headers := requestID("1")
 	headers["If-None-Match"] = "*"
 	first := c.checkCall(apiCall{request: "PUT " + containerPath, body: "ship", headers: headers})
-	c.checkCall(apiCall{request: "PUT /v1/kv/binary", body: "\xff\x00"})
+	c.checkCall(apiCall{request: "PUT /v1/kv/binary", body: "\xff\x00", headers: map[string]string{"Idempotency-Key": "binary-1"}})
+	const ordered = `{"session": "` + testSecret + `", "request_number": "%d", "after": %d, "writes": [{"key": "binary", "value_base64": "/wA="}]}`
+	c.checkCall(apiCall{request: post, body: fmt.Sprintf(ordered, 2, 1), status: 409, code: "out_of_order"})
+	c.checkCall(apiCall{request: post, body: fmt.Sprintf(ordered, 2, 0)})
+	c.checkCall(apiCall{request: post, body: fmt.Sprintf(ordered, 1, 0), status: 409, code: "request_superseded"})
 	c.checkCall(apiCall{request: "POST /v1/kv/yard", body: `{"add": "2", "max": 2}`})
 	c.checkCall(apiCall{request: post, body: `{"writes": [{"key": "yard", "add": 1, "max": 2}]}`, status: 409, code: "out_of_bounds"})
 	handoff := c.checkCall(apiCall{request: post + "?timeout=30s", body: formatHandoff(1, "ship", "yard")})

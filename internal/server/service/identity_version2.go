@@ -56,8 +56,8 @@ func (s *Service) adaptToVersion2(call *Call, request *transaction.Request, kind
 		call.lines.lastClientID, call.lines.lastNumber = string(name), request.Number
 	}
 	isUntagged := len(name) == len(request.ClientID)
-	// An inactive client keeps one outcome, so each entry of an outbox's batch takes a client ID of its own.
-	if _, isDated := ledger.ParseClientDate(name); kind == transaction.SessionClient && request.Order.IsOrdered && !isDated {
+	// An inactive client keeps one outcome, so each entry of an outbox's batch takes a client ID of its own. Only an outbox has no date.
+	if _, isDated := ledger.ParseClientDate(name); kind == transaction.SessionClient && !isDated {
 		request.ClientID = fmt.Appendf(slices.Clip(name), ".%d", request.Number%transaction.InactiveSessionOutcomeCount)
 	}
 	if kind == transaction.SessionClient && s.isRestored() || kind == transaction.OutboxClient && isUntagged && len(request.FirstLedger) > 0 {
