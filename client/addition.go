@@ -27,10 +27,6 @@ func (c *Client) Add(ctx context.Context, key string, addition Addition, conditi
 	return c.Commit(ctx, Transaction{Conditions: conditions, Writes: []Write{{Key: key, Add: &addition}}})
 }
 
-func newUpgradeRequiredError() *Error {
-	return newError(ErrUpgradeRequired, `add needs cluster version 2; upgrade every node, then run "ledgerkv upgrade finalize"`)
-}
-
 func (t *Transaction) hasAddition() bool {
 	return slices.ContainsFunc(t.Writes, func(write Write) bool { return write.Add != nil })
 }
@@ -65,7 +61,7 @@ type additionBody struct {
 }
 
 func (b *resultBody) convertToResult(requestID RequestID) Result {
-	result := Result{TransactionID: b.TransactionID, RequestID: requestID}
+	result := newResult(b.TransactionID, requestID)
 	if len(b.Sums) > 0 {
 		var sums []byte
 		for _, key := range slices.Sorted(maps.Keys(b.Sums)) {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -15,6 +13,7 @@ import (
 
 var (
 	errNoResponse     = errors.New("no response")
+	errOldNode        = errors.New("the node runs release 0.2.0 or earlier, which has no sessions; upgrade the nodes before their clients")
 	errProxyBodyLimit = errors.New("the request exceeds the body size limit of a proxy")
 )
 
@@ -42,7 +41,7 @@ type attempt struct {
 }
 
 func (a *attempt) isFinal() bool {
-	return a.failure == nil || !a.failure.Code.isRetryable()
+	return a.failure == nil || !a.failure.Code.isRetryable() && !errors.Is(a.failure, errOldNode)
 }
 
 // maybeSubmitted reports whether the completed attempt can have entered a log.
@@ -129,7 +128,13 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	case r.target == streamPath:
 		failure = decodeStreamFailure(result.body)
 	}
-	needsOtherNode := result.statusCode == http.StatusMisdirectedRequest ||
+	// Only release 0.2.0 and its predecessors omit the part. They reject every line of a stream too.
+	isOldNode := r.needsSessions && failure != nil && failure.Code == ErrInvalidRequest && failure.part == ""
+	if isOldNode {
+		failure = newError(ErrUpgradeRequired, "%s: %v", a.endpoint.url, errOldNode)
+		failure.Outcome, failure.causes = OutcomeNotSubmitted, []error{errOldNode}
+	}
+	needsOtherNode := result.statusCode == http.StatusMisdirectedRequest || isOldNode ||
 		failure != nil && failure.Code.isRetryable() && failure.Code != ErrOverloaded && !a.endpoint.isSingleNode()
 	if link != nil {
 		a.rotationCount = link.rotationCount
@@ -137,8 +142,9 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	if needsOtherNode || isAddressFailure(link, err) {
 		a.endpoint.dialer.rotateAddresses(a.rotationCount)
 	}
+	isNameAnswered := r.principalName == unknownPrincipal && failure != nil && failure.principalName != nil
 	// A new connection can present another certificate, or reach another node.
-	if result.keepAlive && result.statusCode != http.StatusUnauthorized && !needsOtherNode {
+	if result.keepAlive && (result.statusCode != http.StatusUnauthorized || isNameAnswered) && !needsOtherNode {
 		c.pool.putConnection(a.connection, now)
 	} else if a.connection != nil {
 		a.connection.close()
@@ -147,7 +153,6 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 
 	mismatch := c.checkLedgerID(a.endpoint, result.ledgerID)
 	if mismatch == nil {
-		c.recordAuthentication(&result)
 		c.recordResponse(a.endpoint, result.statusCode, result.members)
 	}
 	if mismatch == nil && err == nil && result.statusCode < http.StatusInternalServerError {
@@ -165,6 +170,8 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 		}
 	case failure == nil:
 		a.latency, a.body = now.Sub(a.startTime), result.body
+	case isNameAnswered:
+		a.latency, a.failure = now.Sub(a.startTime), failure
 	default:
 		a.latency, a.failure = now.Sub(a.startTime), c.retryWithCurrentCertificate(link, failure)
 	}
@@ -186,46 +193,38 @@ func newConnectionError(source *endpoint, err error) *Error {
 // failureBody is the JSON form of an error.
 type failureBody struct {
 	Error struct {
-		Code           Code   `json:"code"`
-		Message        string `json:"message"`
-		ConditionIndex int    `json:"condition_index"`
-		WriteIndex     int    `json:"write_index"`
+		Code              Code              `json:"code"`
+		Message           string            `json:"message"`
+		ConditionIndex    int               `json:"condition_index"`
+		WriteIndex        int               `json:"write_index"`
+		Part              string            `json:"part"`
+		Principal         *string           `json:"principal"`
+		LastRequestNumber jsonRequestNumber `json:"last_request_number"`
 	} `json:"error"`
 	Outcome Outcome       `json:"outcome"`
 	ReadAt  TransactionID `json:"read_at"`
 }
 
-// unknownAdditionPattern matches the answer of release 0.1.0 to an addition.
-var unknownAdditionPattern = regexp.MustCompile(`^writes\[[0-9]+\]: unknown field "add"`)
-
-// envelopeErrorPattern matches a rejection of the request line or the headers, which a proxy can alter in one attempt only.
-var envelopeErrorPattern = regexp.MustCompile(`^(the request (line|target)|headers?|trailer|((unknown|duplicate) )?query parameters?) `)
-
-// syntaxErrorPattern matches a rejection of a body that is not JSON. The client encodes every write itself, so that body was altered in transit.
-var syntaxErrorPattern = regexp.MustCompile(`^[^ ]+: (is empty or not JSON|malformed JSON|unexpected data after|is UTF-16)`)
+// The parts of a request that a node can reject, as far as the client distinguishes them.
+const (
+	partHTTP    = "http"
+	partContent = "content"
+)
 
 // convertToError keeps OutcomeRefused only for a verdict that every attempt of the request would get.
+// A proxy can alter the headers or the syntax of one attempt, since the client encodes every write itself.
 func (b *failureBody) convertToError() *Error {
-	var failure *Error
-	switch {
-	case b.Error.Code != ErrInvalidRequest:
-	case unknownAdditionPattern.MatchString(b.Error.Message):
-		failure = newUpgradeRequiredError()
-	case strings.HasPrefix(b.Error.Message, "malformed HTTP request"):
-		failure = newError(ErrUnavailable, "the request was truncated or altered in transit: %s", b.Error.Message)
+	failure := &Error{
+		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex, Outcome: b.Outcome, ReadAt: b.ReadAt,
+		part: b.Error.Part, principalName: b.Error.Principal, lastRequestNumber: uint64(b.Error.LastRequestNumber),
 	}
-	if failure != nil {
+	if b.Outcome == OutcomeRefused && (failure.Code == ErrInvalidRequest || failure.Code == ErrTooLarge) && failure.part != partContent {
 		failure.Outcome = OutcomeNotSubmitted
-		return failure
 	}
-	outcome := b.Outcome
-	if outcome == OutcomeRefused && (envelopeErrorPattern.MatchString(b.Error.Message) || syntaxErrorPattern.MatchString(b.Error.Message)) {
-		outcome = OutcomeNotSubmitted
+	if failure.part == partHTTP {
+		failure.Code, failure.Message = ErrUnavailable, "the request was truncated or altered in transit: "+failure.Message
 	}
-	return &Error{
-		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex,
-		Outcome: outcome, ReadAt: b.ReadAt,
-	}
+	return failure
 }
 
 // decodeFailure interprets an error response, which may come from a proxy.

@@ -179,3 +179,7 @@ func (b *memoryBackend) getFaultCount() int {
 	defer b.mutex.Unlock()
 	return b.faultCount
 }
+
+func (*memoryBackend) ConfirmClusterVersion(context.Context, ledger.ClusterVersion) (ledger.ClusterVersion, error) {
+	return ledger.MaxClusterVersion, nil
+}

@@ -19,8 +19,8 @@ const (
 	// maxStandbyIdleTime is below the idle timeout of nodes and common proxies.
 	maxStandbyIdleTime = 30 * time.Second
 	probePath          = "/healthz"
-	// fallbackProbePath is routed wherever writes are. A node answers a GET with 405, its ledger and its time.
-	fallbackProbePath = "/v1/transactions"
+	// transactionsPath is routed wherever writes are. A node answers a GET with 405, its ledger and its time.
+	transactionsPath = "/v1/transactions"
 )
 
 // drainAttempts waits in the background for attempts that lost, each of which

@@ -73,7 +73,7 @@ func (e *endpoint) hasAddress(address string) bool {
 
 func (e *endpoint) getProbeTarget() string {
 	if e.avoidsProbePath.Load() {
-		return fallbackProbePath
+		return transactionsPath
 	}
 	return probePath
 }

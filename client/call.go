@@ -195,9 +195,6 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			if h.postponeNextCopy(a); h.recordUnsuitable(a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
 				return a
 			}
-			if h.request.hasAlternative && a.sent && !isForeign(a.failure) && h.failureCount >= len(h.client.balancer.listEndpoints()) {
-				return a
-			}
 		}
 	}
 }
@@ -218,9 +215,9 @@ func (h *hedgedCall) recordLinkTimeout(failed *attempt) bool {
 }
 
 // recordUnsuitable reports whether every endpoint has now shown an untrusted
-// certificate or another ledger. No retry corrects that.
+// certificate, another ledger or an old release. No retry corrects that.
 func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
-	return h.unsuitable.recordFailure(failed.endpoint, failed.failure, isForeign(failed.failure), h.client.balancer.listEndpoints())
+	return h.unsuitable.recordFailure(failed.endpoint, failed.failure, isForeign(failed.failure) || errors.Is(failed.failure, errOldNode), h.client.balancer.listEndpoints())
 }
 
 // getMaxAttemptCount limits the attempts that one call has in flight.

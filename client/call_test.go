@@ -43,7 +43,7 @@ func TestOutcomeCoversEveryAttempt(t *testing.T) {
 			c := newMockClient(t, Options{}, node)
 			_, err := c.Put(t.Context(), "key", nil)
 			failure := requireFailure(t, err, testCase.code, testCase.outcome)
-			require.Equal(t, RequestID{ClientID: c.GetClientID(), Number: 1}, failure.RequestID)
+			require.Equal(t, RequestID{ClientID: c.GetClientID(), Number: 1, Session: c.session.secret}, failure.RequestID)
 			requests := node.getRequests()
 			require.Len(t, requests, len(testCase.responses))
 			require.Equal(t, requests[0], requests[len(requests)-1])
@@ -95,7 +95,7 @@ func TestHedgingBypassesTwoPausedNodes(t *testing.T) {
 	first.setHandler(blockUntilDisconnect)
 	result := putKey(t, c)
 
-	expected := fmt.Sprintf(`"client_id":%q,"request_number":2,`, result.RequestID.ClientID)
+	expected := fmt.Sprintf(`"session":%q,"request_number":%d,`, c.session.secret, result.RequestID.Number)
 	requests := live.getRequests()
 	require.Contains(t, requests[len(requests)-1], expected)
 	require.Equal(t, live.url, c.balancer.acquireEndpoint(time.Now(), nil).url)
@@ -273,7 +273,7 @@ func TestRestartedClientDoesNotReuseRequestIDs(t *testing.T) {
 	first := putKey(t, newMockClient(t, Options{ClientID: "gate-17"}, node)).RequestID
 	second := putKey(t, newMockClient(t, Options{ClientID: "gate-17"}, node)).RequestID
 	require.NotEqual(t, first, second)
-	require.Regexp(t, `^gate-17\.`, first.ClientID)
+	require.Regexp(t, `^gate-17~t\d{10}~s[0-9a-f]{32}$`, first.ClientID)
 	verbatim := putKey(t, newMockClient(t, Options{ClientID: "gate-17", FirstRequestNumber: 42}, node)).RequestID
 	require.Equal(t, RequestID{ClientID: "gate-17", Number: 42}, verbatim)
 }

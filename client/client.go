@@ -52,8 +52,8 @@ type Options struct {
 	DiscoveryInterval time.Duration
 
 	// ClientID names this client in the ledger. Unless FirstRequestNumber is
-	// set, a random suffix is appended, so that a restarted process cannot
-	// receive the retained outcomes of its predecessor's requests.
+	// set, it has at most 82 bytes, and the ID of a random session is appended, so that
+	// a restarted process cannot receive the outcomes of its predecessor's requests.
 	ClientID string
 	// FirstRequestNumber makes the client use ClientID verbatim. It must exceed
 	// every request number that has ever been sent under that ClientID.
@@ -82,7 +82,7 @@ type Options struct {
 // has no goroutine and retains at most three connections.
 type Client struct {
 	options  Options
-	identity *clientIdentity
+	session  *clientSession
 	clock    clusterClock
 	window   requestWindow
 	balancer *balancer
@@ -95,15 +95,8 @@ type Client struct {
 	// ledgerID is nil until Options or a response names the ledger, and then constant.
 	ledgerID            atomic.Pointer[string]
 	hasAskedForLedgerID atomic.Bool
-	// isClusterAuthenticating is set by the first response with headerAuthenticates.
-	isClusterAuthenticating atomic.Bool
-	// principalName is nil until the first write or import, and then constant.
+	// principalName is nil until the first write under a chosen client ID or the first import, and then constant.
 	principalName atomic.Pointer[string]
-	// firstPrincipalQuery is an index of principalQueries. It changes when a query outlasts its call.
-	// Without a credential it starts at the fallback, since a proxy may add another credential, or none, to a read.
-	firstPrincipalQuery atomic.Int64
-	// supportsAdditions is set once every node is known to decode an addition.
-	supportsAdditions atomic.Bool
 
 	// lifetime ends at Close. It bounds the attempts that no call awaits.
 	lifetime    context.Context
@@ -134,15 +127,12 @@ func New(options Options) (*Client, error) {
 	setDefault(&options.MinHedgeDelay, DefaultMinHedgeDelay)
 	setDefault(&options.DiscoveryInterval, DefaultDiscoveryInterval)
 
-	c := &Client{options: options, identity: &clientIdentity{base: options.ClientID}, balancer: balancer}
+	c := &Client{options: options, session: &clientSession{name: options.ClientID}, balancer: balancer}
 	if options.FirstRequestNumber == 0 {
-		c.identity = generateIdentity(options.ClientID, &c.clock)
+		c.session = generateSession(options.ClientID, &c.clock)
 	}
 	if options.LedgerID != "" {
 		c.ledgerID.Store(&options.LedgerID)
-	}
-	if !options.hasCredential() {
-		c.firstPrincipalQuery.Store(1)
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.window.initialize(max(options.FirstRequestNumber, 1))
@@ -157,6 +147,8 @@ func (o *Options) validate() error {
 		return errors.New("Options.Endpoints is empty")
 	case !utf8.ValidString(o.ClientID):
 		return fmt.Errorf("Options.ClientID %.64q is not valid UTF-8", o.ClientID)
+	case o.FirstRequestNumber == 0 && len(o.ClientID) > maxClientNameBytes:
+		return fmt.Errorf("Options.ClientID has %d bytes, the limit is %d", len(o.ClientID), maxClientNameBytes)
 	case o.FirstRequestNumber != 0 && o.ClientID == "":
 		return fmt.Errorf("Options.FirstRequestNumber=%d requires Options.ClientID", o.FirstRequestNumber)
 	case strings.ContainsFunc(o.Token, func(character rune) bool { return character <= ' ' || character > '~' }):
@@ -178,10 +170,9 @@ func setDefault(duration *time.Duration, defaultValue time.Duration) {
 }
 
 // GetClientID returns the client ID of this client's requests, with its suffix.
-// The suffix ends with a date, which changes once a day, and at the first response if the local clock is a day behind.
-// In a restored ledger, the first write appends that ledger's tag.
+// The suffix starts with a date, which changes once a day, and at the first response if the local clock is a day behind.
 func (c *Client) GetClientID() string {
-	return c.identity.getClientID()
+	return c.session.getRequestID(0).ClientID
 }
 
 // Close closes the connections that no call uses. Calls in progress complete,

@@ -16,22 +16,19 @@ import (
 
 func TestGeneratedClientIDKeepsARecentDate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		identity := generateIdentity("gate", &clusterClock{})
-		first := RequestID{ClientID: identity.getClientID()}
-		require.Regexp(t, `^gate\.[a-z2-7]{16}`+ledger.FormatClientDate(time.Now())+`$`, first.ClientID)
+		session := generateSession("gate", &clusterClock{})
+		first := session.getRequestID(1)
+		require.Equal(t, ledger.FormatSessionID("gate"+ledger.FormatClientDate(time.Now()), first.Session), first.ClientID)
 		time.Sleep(maxClientIDAge)
-		require.Equal(t, first.ClientID, identity.getClientID())
+		require.Equal(t, first, session.getRequestID(1))
 		time.Sleep(time.Second)
-		require.Equal(t, identity.base+ledger.FormatClientDate(time.Now()), identity.getClientID())
-		require.True(t, identity.isTaggable(first))
-
-		require.False(t, identity.isTaggable(RequestID{ClientID: identity.addTag("12345678")}))
-		time.Sleep(ledger.DatedClientLifetime)
-		require.Equal(t, identity.base+ledger.FormatClientDate(time.Now())+"@12345678", identity.getClientID())
+		require.Equal(t, "gate"+ledger.FormatClientDate(time.Now()), session.getRequestID(2).getLabel())
+		require.True(t, session.hasClientID(first.ClientID))
+		require.False(t, generateSession("gate", &clusterClock{}).hasClientID(first.ClientID))
 	})
-	for nameBytes := 80; nameBytes <= 102; nameBytes++ {
-		require.LessOrEqual(t, len(generateIdentity(strings.Repeat("n", nameBytes), &clusterClock{}).addTag("12345678")), transaction.MaxClientIDBytes)
-	}
+	require.Len(t, generateSession(strings.Repeat("n", maxClientNameBytes), &clusterClock{}).getRequestID(1).ClientID, transaction.MaxClientIDBytes)
+	_, err := New(Options{Endpoints: []string{"http://127.0.0.1:1"}, ClientID: strings.Repeat("n", maxClientNameBytes+1)})
+	require.ErrorContains(t, err, "the limit is 82")
 }
 
 func TestStreamTakesTheClusterDateAfterAStepOfTheLocalClock(t *testing.T) {

@@ -35,11 +35,10 @@ type request struct {
 	method        string // empty for POST with a contentType, and for GET without
 	ledgerID      string // the Ledger-Id header, if any
 	principalName string // the Ledger-Principal header, if any
-	matching      requestMatching
+	// needsSessions is set if the body has a field that release 0.2.0 rejects.
+	needsSessions bool
 	// asksForMembers requests the members from an endpoint that takes no part in discovery.
 	asksForMembers bool
-	// hasAlternative ends the call once it has had as many failures as endpoints, so that the caller can send another request.
-	hasAlternative bool
 	// isUnrepeatable ends the call with the first attempt that may have been submitted.
 	isUnrepeatable bool
 	// isDivisible ends the call with the first attempt that the link may have failed to carry.
@@ -57,8 +56,6 @@ type response struct {
 	ledgerID   string // set only in the response to anyLedgerID
 	members    string // set only if the node has another list than it last sent
 	date       [len(http.TimeFormat)]byte
-	// isAuthenticating is set if the response has headerAuthenticates.
-	isAuthenticating bool
 }
 
 // connection is an HTTP/1.1 connection with at most one request in flight.
@@ -149,20 +146,6 @@ func (c *connection) writeRequest(r *request) error {
 	}
 	if r.principalName != "" {
 		message = append(append(message, "\r\n"+headerPrincipal+": "...), r.principalName...)
-	}
-	if r.matching.taggedPrefix != "" {
-		message = append(append(message, "\r\n"+headerMatchTags+": "...), r.matching.taggedPrefix...)
-	}
-	if r.matching.includesPrincipals {
-		message = append(message, "\r\n"+headerMatchPrincipals+": retained"...)
-	} else if r.matching.claimsIDs {
-		message = append(message, "\r\n"+headerMatchPrincipals+": claimed"...)
-	}
-	if r.matching.batchTag != "" {
-		message = append(append(message, "\r\n"+headerBatchTag+": "...), r.matching.batchTag...)
-	}
-	if r.matching.soughtNumber != 0 {
-		message = strconv.AppendUint(append(message, "\r\n"+headerFindRequest+": "...), r.matching.soughtNumber, 10)
 	}
 	if r.asksForMembers {
 		message = append(message, "\r\n"+cluster.AdvertisementHeader+": "+unknownMembersTag...)
@@ -259,7 +242,5 @@ func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
 		ledgerID:   string(parser.response.Header.Peek(headerLedgerID)),
 		members:    string(parser.response.Header.Peek(cluster.AdvertisementHeader)),
 		keepAlive:  !parser.response.ConnectionClose() && parser.reader.Buffered() == 0,
-
-		isAuthenticating: len(parser.response.Header.Peek(headerAuthenticates)) > 0,
 	}, nil
 }

@@ -146,10 +146,6 @@ func rereadFile(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-func (o *Options) hasCredential() bool {
-	return o.Token != "" || o.TLSConfig != nil && (len(o.TLSConfig.Certificates) > 0 || o.TLSConfig.GetClientCertificate != nil)
-}
-
 // reloadsCertificate reports whether two handshakes may authenticate with different certificates.
 func (o *Options) reloadsCertificate() bool {
 	return o.Token == "" && o.TLSConfig != nil && o.TLSConfig.GetClientCertificate != nil

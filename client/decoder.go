@@ -7,11 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"hubbard.example/ledgerkv/internal/base/strictjson"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // maxTransactionJSONBytes admits a 4 MiB transaction in which every byte is escaped.
@@ -86,11 +90,47 @@ func (d *TransactionDecoder) skipByteOrderMark() error {
 }
 
 type transactionBody struct {
-	ClientID      *string         `json:"client_id"`
-	RequestNumber *uint64         `json:"request_number"`
-	Conditions    []conditionBody `json:"conditions"`
-	Writes        []writeBody     `json:"writes"`
+	ClientID      *string            `json:"client_id"`
+	Session       *string            `json:"session"`
+	RequestNumber *jsonRequestNumber `json:"request_number"`
+	Conditions    []conditionBody    `json:"conditions"`
+	Writes        []writeBody        `json:"writes"`
 }
+
+// jsonRequestNumber is a JSON number or a string that holds one, which stays exact above 2^53.
+type jsonRequestNumber uint64
+
+func (n *jsonRequestNumber) UnmarshalJSON(text []byte) error {
+	digits := strings.Trim(string(text), `"`)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	if *n = jsonRequestNumber(number); err != nil || digits != strconv.FormatUint(number, 10) {
+		return fmt.Errorf("%.40q is not a decimal integer from 0 to 2^64-1", text)
+	}
+	return nil
+}
+
+// convertToRequestID accepts the label of a session or its whole public ID as client_id.
+func (b *transactionBody) convertToRequestID() (id RequestID, err error) {
+	if b.ClientID == nil && b.Session == nil && b.RequestNumber == nil {
+		return id, nil
+	}
+	if b.ClientID == nil && b.Session == nil || b.RequestNumber == nil || *b.RequestNumber == 0 {
+		return id, errors.New("a request ID needs a client_id and a request_number from 1")
+	}
+	if id.Number = uint64(*b.RequestNumber); b.ClientID != nil {
+		id.ClientID = *b.ClientID
+	}
+	if b.Session != nil {
+		if id.Session = *b.Session; id.Session == "" {
+			return id, errors.New("session is empty")
+		} else if !sessionSuffixPattern.MatchString(id.ClientID) {
+			id.ClientID = ledger.FormatSessionID(id.ClientID, id.Session)
+		}
+	}
+	return id, nil
+}
+
+var sessionSuffixPattern = regexp.MustCompile(`~s[0-9a-f]{32}$`)
 
 // base64Value has the one spelling that a node accepts. The JSON library ignores stray bits in the last character.
 type base64Value []byte
@@ -151,13 +191,11 @@ type writeBody struct {
 }
 
 func (b *transactionBody) convertToTransaction() (Transaction, error) {
-	var transaction Transaction
-	if b.ClientID != nil || b.RequestNumber != nil {
-		if b.ClientID == nil || b.RequestNumber == nil || *b.RequestNumber == 0 {
-			return Transaction{}, errors.New("a request ID needs a client_id and a request_number from 1")
-		}
-		transaction.RequestID = RequestID{ClientID: *b.ClientID, Number: *b.RequestNumber}
+	requestID, err := b.convertToRequestID()
+	if err != nil {
+		return Transaction{}, err
 	}
+	transaction := Transaction{RequestID: requestID}
 	for index := range b.Conditions {
 		conditions := b.Conditions[index].collectConditions()
 		if len(conditions) != 1 {

@@ -35,7 +35,7 @@ const (
 	ErrIntegerOverflow Code = "integer_overflow"
 	// ErrOutOfBounds is an Addition whose sum is below its Min or above its Max.
 	ErrOutOfBounds Code = "out_of_bounds"
-	// ErrUpgradeRequired is a request that needs a higher cluster version.
+	// ErrUpgradeRequired is a request that needs a higher cluster version, or nodes of a later release.
 	ErrUpgradeRequired Code = "upgrade_required"
 	// ErrInvalidRequest is a malformed request.
 	ErrInvalidRequest Code = "invalid_request"
@@ -61,7 +61,11 @@ const (
 	ErrQuorumLost Code = "quorum_lost"
 	// ErrRequestExpired is a request ID whose outcome is no longer retained.
 	ErrRequestExpired Code = "request_expired"
-	// ErrLedgerRestored is a client ID without the tag of a restored ledger, which the message names.
+	// ErrRequestSuperseded is an entry of an outbox or a stream that never executes, because a later one already has.
+	ErrRequestSuperseded Code = "request_superseded"
+	// ErrOutOfOrder is an ordered request whose predecessor has no outcome yet.
+	ErrOutOfOrder Code = "out_of_order"
+	// ErrLedgerRestored is a request that may have been sent before a restore, and has no effect in the restored ledger.
 	ErrLedgerRestored Code = "ledger_restored"
 	// ErrHistoryUnavailable is a read of records that the restore which created the ledger did not have.
 	ErrHistoryUnavailable Code = "history_unavailable"
@@ -87,7 +91,7 @@ const (
 	ErrCanceled Code = "canceled"
 	// ErrClosed is a call on a closed Client, Stream or Outbox.
 	ErrClosed Code = "closed"
-	// ErrPrincipalChanged is an outbox entry that another principal may have sent.
+	// ErrPrincipalChanged is never returned, since an outbox entry executes once under any principal. It remains for programs that name it.
 	ErrPrincipalChanged Code = "principal_changed"
 	// ErrOutboxCopied is an outbox entry that another copy of the directory may have sent, and whose outcome is unknown.
 	ErrOutboxCopied Code = "outbox_copied"
@@ -114,6 +118,10 @@ type Error struct {
 	ReadAt TransactionID
 
 	causes []error
+	// These are fields of a node's error that only the client interprets.
+	part              string
+	principalName     *string
+	lastRequestNumber uint64
 }
 
 func newError(code Code, format string, arguments ...any) *Error {

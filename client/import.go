@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -70,10 +70,10 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 	if err != nil {
 		return result, err
 	}
-	if name := c.recordPrincipal(own.Name); name != own.Name && name != "" {
+	if name := c.recordPrincipal(own.Name); name != own.Name {
 		return result, newError(ErrUnauthenticated, "this client writes as principal %q, but the credential belongs to principal %q", name, own.Name)
 	}
-	run := &importRun{options: options, principalName: own.Name, committedBefore: own.ReadAt}
+	run := &importRun{options: options, committedBefore: own.ReadAt}
 	spool, err := createImportSpool(options.Name)
 	if err != nil {
 		return result, err
@@ -85,6 +85,9 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 			if err = checkAdditionSupport(); err != nil {
 				err = fmt.Errorf("line %d: %w", row.Line, err)
 			}
+		}
+		if err == nil && run.writableKey == "" {
+			run.writableKey = row.Transaction.Writes[0].Key
 		}
 		if err == nil {
 			err = spool.appendRow(&row)
@@ -109,9 +112,8 @@ func (c *Client) checkAdditionSupport(ctx context.Context) error {
 		return err
 	}
 	if list.ClusterVersion < ledger.ClusterVersion2 {
-		return newUpgradeRequiredError()
+		return newError(ErrUpgradeRequired, `add needs cluster version 2; run "ledgerkv upgrade finalize"`)
 	}
-	c.supportsAdditions.Store(true)
 	return nil
 }
 
@@ -119,8 +121,13 @@ func (c *Client) checkAdditionSupport(ctx context.Context) error {
 type importRun struct {
 	options ImportOptions
 	result  ImportResult
-	// principalName is that of every row, since an earlier call may have executed any of them.
-	principalName string
+	// writableKey is any key that the principal may write.
+	writableKey string
+	// executedNumber bounds the request numbers that earlier calls have executed from below, once hasExecutedNumber is set.
+	executedNumber    uint64
+	hasExecutedNumber bool
+	// isAccepted is set once the ledger is known to execute the import's new rows.
+	isAccepted bool
 	// committedBefore tells the rows of an earlier call from those of this one.
 	committedBefore TransactionID
 	// pending holds the rows that await their results.
@@ -140,8 +147,14 @@ func (r *importRun) reportProgress() {
 func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	identity := &clientIdentity{base: r.result.ClientID, mayTakeTag: r.options.AfterRestore}
-	stream := &Stream{client: c, identity: identity, class: classBulk, committedBefore: r.committedBefore, matching: requestMatching{taggedPrefix: r.result.ClientID}, handleResult: func(result Result, err error) {
+	firstLedger := ""
+	if r.isAccepted = r.options.AfterRestore; r.isAccepted {
+		if failure := c.requireLedgerID(ctx); failure != nil {
+			return failure
+		}
+		firstLedger = c.getLedgerID()
+	}
+	stream := &Stream{client: c, class: classBulk, handleResult: func(result Result, err error) {
 		if r.failure == nil {
 			r.failure = r.countResult(result, err)
 		}
@@ -149,83 +162,71 @@ func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpo
 			cancel()
 		}
 	}}
-	stream.matching.principalName = r.principalName
+	var batch []streamEntry
 	for r.failure == nil && r.result.GetFinishedCount() < r.result.RowCount {
-		r.reportProgress()
-		var batch []streamEntry
-		if batch, r.pending, err = spool.readBatch(); err != nil {
-			return err
-		}
-		if batch = r.skipExecutedRows(ctx, stream, batch); len(batch) == 0 {
+		if len(batch) == 0 {
+			r.reportProgress()
+			if batch, r.pending, err = spool.readBatch(firstLedger); err != nil {
+				return err
+			}
+			batch = r.skipExecutedRows(ctx, c, batch)
 			continue
 		}
-		stream.findExecutedRows(ctx, batch)
-		if _, result := stream.executeBatch(ctx, batch); result.failure != nil && r.failure == nil {
+		count := r.countOrderedRows(ctx, c, batch)
+		if _, result := stream.executeBatch(ctx, batch[:count]); result.failure != nil && r.failure == nil {
 			result.failure.Outcome = ""
 			r.failure = fmt.Errorf("line %d: %w", r.pending[0].line, result.failure)
 		}
+		batch = batch[count:]
 	}
 	r.reportProgress()
 	return r.failure
 }
 
-// findExecutedRows advances executedNumber if batch mixes the import's IDs with others. A lookup that fails costs only round trips.
-func (s *Stream) findExecutedRows(ctx context.Context, batch []streamEntry) {
-	assigned := slices.DeleteFunc(slices.Clone(batch), func(entry streamEntry) bool { return !s.identity.isUntaggedID(entry.requestID.ClientID) })
-	if s.acceptsUntagged || len(assigned) == 0 || len(assigned) == len(batch) {
-		return
+// countOrderedRows ends a request before a row with its own ID that could overtake a row which a restored ledger does not accept.
+func (r *importRun) countOrderedRows(ctx context.Context, c *Client, batch []streamEntry) int {
+	for index := 1; index < len(batch) && !r.isAccepted; index++ {
+		if previous := &batch[index-1]; previous.isOrdered && !batch[index].isOrdered && previous.requestID.Number > r.findExecutedNumber(ctx, c, c.getDeadline(ctx)) {
+			return index
+		}
 	}
-	deadline := s.client.getDeadline(ctx)
-	if executedCount := s.countExecutedRows(ctx, deadline, assigned); executedCount > 0 {
-		s.executedNumber = assigned[executedCount-1].requestID.Number
-	}
+	return len(batch)
 }
 
-// countExecutedRows returns a lower bound for the executed rows, which are a prefix of assigned.
-func (s *Stream) countExecutedRows(ctx context.Context, deadline time.Time, assigned []streamEntry) int {
-	isNew := func(index int) bool { return !s.isRowExecuted(ctx, deadline, assigned[index]) }
-	if isNew(len(assigned) - 1) {
-		return sort.Search(len(assigned)-1, isNew)
+// findExecutedNumber asks once for the import's highest executed request number, with a request whose predecessor never exists.
+// A failure gives 0, which costs only round trips.
+func (r *importRun) findExecutedNumber(ctx context.Context, c *Client, deadline time.Time) uint64 {
+	if !r.hasExecutedNumber {
+		body := RequestID{ClientID: r.result.ClientID, Number: math.MaxInt64}.appendJSONPrefix(nil)
+		body = (&Transaction{Writes: []Write{{Key: r.writableKey}}}).appendContentJSON(fmt.Appendf(body, `"after":%d,`, int64(math.MaxInt64-1)), appendValue)
+		query := request{target: transactionsPath, contentType: contentTypeJSON, body: body, class: classWrite, deadline: deadline, needsSessions: true}
+		if failure := c.executeTransactions(ctx, query, true).failure; failure != nil && failure.Code == ErrOutOfOrder {
+			r.executedNumber = failure.lastRequestNumber
+		}
+		r.hasExecutedNumber = true
 	}
-	return len(assigned)
-}
-
-// isRowExecuted reports false if the lookup fails.
-func (s *Stream) isRowExecuted(ctx context.Context, deadline time.Time, entry streamEntry) bool {
-	var body struct {
-		ReadAt      TransactionID `json:"read_at"`
-		HasExecuted bool          `json:"request_executed"`
-	}
-	r := request{target: whoamiPath, principalName: s.matching.principalName, class: classLinearizableRead, deadline: deadline, matching: s.matching}
-	r.matching.soughtNumber = entry.requestID.Number
-	result := s.client.executeRequest(ctx, r)
-	if result.failure != nil || decodeBody(result.body, &body) != nil || !body.HasExecuted {
-		return false
-	}
-	s.client.AdvanceSessionToken(body.ReadAt)
-	return true
+	return r.executedNumber
 }
 
 // skipExecutedRows counts the leading rows without traits that an earlier call executed, and returns the rest of batch.
 // A context's deadline is not renewed, so on a slow link every call would otherwise end while it sends those rows again.
-func (r *importRun) skipExecutedRows(ctx context.Context, stream *Stream, batch []streamEntry) []streamEntry {
+func (r *importRun) skipExecutedRows(ctx context.Context, c *Client, batch []streamEntry) []streamEntry {
 	deadline, hasDeadline := ctx.Deadline()
-	candidateCount, sizeBytes := 0, 0
-	for ; candidateCount < len(batch) && r.pending[candidateCount].traits == 0; candidateCount++ {
-		sizeBytes += len(batch[candidateCount].line)
+	count := slices.IndexFunc(r.pending, func(row pendingRow) bool { return row.traits != 0 })
+	if count < 0 {
+		count = len(batch)
 	}
-	if !hasDeadline || r.result.CommittedCount > 0 || sizeBytes <= minLinkLimitBytes {
+	if !hasDeadline || r.result.CommittedCount > 0 || countEntryBytes(batch[:count]) <= minLinkLimitBytes {
 		return batch
 	}
-	// The lookups leave most of the time to the rows.
-	deadline = time.Now().Add(time.Until(deadline) / 4)
-	if !stream.isRowExecuted(ctx, deadline, batch[0]) {
-		return batch
+	// The query leaves most of the time to the rows.
+	executedNumber := r.findExecutedNumber(ctx, c, time.Now().Add(time.Until(deadline)/4))
+	for count > 0 && batch[count-1].requestID.Number > executedNumber {
+		count--
 	}
-	skippedCount := max(1, stream.countExecutedRows(ctx, deadline, batch[:candidateCount]))
-	r.result.SkippedCount += skippedCount
-	r.pending = r.pending[skippedCount:]
-	return batch[skippedCount:]
+	r.result.SkippedCount += count
+	r.pending = r.pending[count:]
+	return batch[count:]
 }
 
 // countResult returns an error if the row was not executed and could still be. The node
@@ -237,6 +238,7 @@ func (r *importRun) countResult(result Result, err error) error {
 	switch {
 	case err == nil && result.TransactionID.IsAfter(r.committedBefore):
 		r.result.CommittedCount++
+		r.isAccepted = r.isAccepted || !hasOwnID
 	// An expired number of the import proves that the row was executed, and nothing can refuse a row without traits.
 	case err == nil, failure.Code == ErrRequestExpired && row.traits == 0:
 		r.result.SkippedCount++
@@ -245,7 +247,8 @@ func (r *importRun) countResult(result Result, err error) error {
 		if r.options.OnRefusal != nil {
 			r.options.OnRefusal(row.line, failure)
 		}
-	case failure.Code == ErrRequestExpired, failure.Code == ErrRequestConflict, hasOwnID && failure.Code == ErrLedgerRestored:
+	// With AfterRestore, only a row that the old ledger refused before it executed a later one gets ErrLedgerRestored.
+	case failure.Code == ErrRequestExpired, failure.Code == ErrRequestConflict, (hasOwnID || r.options.AfterRestore) && failure.Code == ErrLedgerRestored:
 		r.result.UnknownCount++
 		if hasOwnID && r.options.OnUnknownOutcome != nil {
 			r.options.OnUnknownOutcome(row.line, failure)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -56,6 +57,9 @@ func (s *importSpool) close() error {
 func (s *importSpool) appendRow(row *ImportRow) error {
 	const lengthBytes = 4
 	id := row.Transaction.RequestID
+	if id.Session != "" {
+		return fmt.Errorf("line %d: a row cannot have a session", row.Line)
+	}
 	record := codec.AppendUvarint(append(s.scratch[:0], make([]byte, lengthBytes)...), row.Line)
 	record = codec.AppendUvarint(record, getRowTraits(&row.Transaction))
 	hashedOffset := len(record)
@@ -110,8 +114,8 @@ type pendingRow struct {
 	traits rowTraits
 }
 
-// readBatch returns the next rows. A row without a request ID gets the next number.
-func (s *importSpool) readBatch() (batch []streamEntry, rows []pendingRow, err error) {
+// readBatch returns the next rows. A row without a request ID gets the next number, and firstLedger.
+func (s *importSpool) readBatch(firstLedger string) (batch []streamEntry, rows []pendingRow, err error) {
 	capacity := min(s.pendingCount, maxBatchTransactions)
 	batch, rows = make([]streamEntry, 0, capacity), make([]pendingRow, 0, capacity)
 	for batchBytes := 0; s.pendingCount > 0 && len(batch) < maxBatchTransactions && batchBytes < maxBatchBytes; s.pendingCount-- {
@@ -125,16 +129,14 @@ func (s *importSpool) readBatch() (batch []streamEntry, rows []pendingRow, err e
 		}
 		decoder := codec.NewDecoder(record)
 		row := pendingRow{line: int(decoder.ReadUvarint()), traits: rowTraits(decoder.ReadUvarint())}
-		id := RequestID{ClientID: string(decoder.ReadBytes()), Number: decoder.ReadUvarint()}
-		if id.Number == 0 {
+		entry := streamEntry{requestID: RequestID{ClientID: string(decoder.ReadBytes()), Number: decoder.ReadUvarint()}}
+		if entry.requestID.Number == 0 {
 			s.lastNumber++
-			id = RequestID{ClientID: s.clientID, Number: s.lastNumber}
+			entry = streamEntry{requestID: RequestID{ClientID: s.clientID, Number: s.lastNumber}, isOrdered: true, firstLedger: firstLedger}
 		}
-		content := decoder.ReadRemainder()
-		rows = append(rows, row)
-		line := append(id.appendJSONPrefix(make([]byte, 0, len(record)+2*len(s.clientID)+16)), content...)
-		batch = append(batch, streamEntry{requestID: id, line: line, hasAddition: row.traits&traitAddition != 0})
-		batchBytes += len(line)
+		entry.content = bytes.Clone(decoder.ReadRemainder())
+		batch, rows = append(batch, entry), append(rows, row)
+		batchBytes += entry.estimateLineBytes()
 	}
 	return batch, rows, nil
 }

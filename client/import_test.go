@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,7 +27,7 @@ func TestImportClientIDIsStable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "import.1afd4bf514ba914ec4dca5e3", clientID)
 
-	batch, pending, err := spool.readBatch()
+	batch, pending, err := spool.readBatch("")
 	require.NoError(t, err)
 	require.Equal(t, []pendingRow{{1, traitCondition}, {1, traitCondition}, {2, traitCondition | traitOwnRequestID}}, pending)
 	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, batch[1].requestID)
@@ -86,8 +85,11 @@ func TestImportUnderADeadlineOmitsExecutedRows(t *testing.T) {
 		var node *mockNode
 		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == whoamiPath {
-				number, err := strconv.Atoi(request.Header.Get(headerFindRequest))
-				fmt.Fprintf(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.7","request_executed":%t}`, err == nil && number <= row.executedCount)
+				fmt.Fprint(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.7"}`)
+				return
+			}
+			if request.URL.Path == transactionsPath {
+				respondWith(http.StatusConflict, fmt.Sprintf(`{"error":{"code":"out_of_order","last_request_number":"%d"}}`, row.executedCount))(writer, request)
 				return
 			}
 			requests := node.getRequests()

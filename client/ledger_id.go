@@ -1,17 +1,19 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"slices"
+	"time"
 )
 
 const (
 	headerLedgerID = "Ledger-Id"
 	// anyLedgerID asks a node to serve the request, and to name its ledger.
 	anyLedgerID = "*"
-	// minWrongLedgerCount responses end a call. One address can lead to several nodes, of which only some serve another ledger.
-	minWrongLedgerCount = 5
+	// minUnsuitableCount responses end a call. One address can lead to several nodes, of which only some serve another ledger or run an old release.
+	minUnsuitableCount = 5
 )
 
 // GetConfiguredLedgerID returns Options.LedgerID. A node reports its status whichever ledger it serves.
@@ -25,6 +27,44 @@ func (c *Client) getLedgerID() string {
 		return *ledgerID
 	}
 	return anyLedgerID
+}
+
+// executeChange is executeRequest for a request that changes the cluster. It fixes the ledger first, because a request ID executes once in each.
+func (c *Client) executeChange(ctx context.Context, r request) callResult {
+	if failure := c.probeCluster(ctx, r.deadline, false); failure != nil {
+		return callResult{failure: failure}
+	}
+	return c.executeRequest(ctx, r)
+}
+
+// probeCluster sends a request if no response has yet named the ledger or, with needsDate, the cluster's time.
+func (c *Client) probeCluster(ctx context.Context, deadline time.Time, needsDate bool) *Error {
+	if c.getLedgerID() == anyLedgerID && !c.hasAskedForLedgerID.Load() || needsDate && c.clock.needsMeasurement(time.Now()) {
+		return c.sendProbe(ctx, deadline, probePath)
+	}
+	return nil
+}
+
+func (c *Client) sendProbe(ctx context.Context, deadline time.Time, path string) *Error {
+	result := c.executeRequest(ctx, request{target: path, class: classLocalRead, deadline: deadline})
+	// Any final response will do. Behind a proxy that drops the header, no request can learn the ID.
+	if result.failure != nil && (result.endpoint == nil || result.failure.Code.isRetryable()) {
+		result.failure.Outcome = "" // It describes the probe.
+		return result.failure
+	}
+	c.hasAskedForLedgerID.Store(true)
+	return nil
+}
+
+// requireLedgerID returns nil once a request has been answered and the ledger is known. A proxy may answer probePath itself.
+func (c *Client) requireLedgerID(ctx context.Context) *Error {
+	deadline := c.getDeadline(ctx)
+	for _, path := range []string{probePath, transactionsPath} {
+		if failure := c.sendProbe(ctx, deadline, path); failure != nil || c.getLedgerID() != anyLedgerID {
+			return failure
+		}
+	}
+	return newError(ErrInvalidResponse, "response has no header %s; set Options.LedgerID", headerLedgerID)
 }
 
 // checkLedgerID binds the client to the first ledger that a response names, and
@@ -55,11 +95,15 @@ func (u *unsuitableEndpoints) recordFailure(source *endpoint, failure *Error, is
 		return false
 	}
 	u.endpoints, u.failureCount = append(u.endpoints, source), u.failureCount+1
-	return containsAll(u.endpoints, all) && (failure.Code != ErrWrongLedger || u.failureCount >= minWrongLedgerCount)
+	return containsAll(u.endpoints, all) && (isUntrusted(failure) || u.failureCount >= minUnsuitableCount)
 }
 
 // isForeign reports whether a failure shows that the endpoint is no node of the client's cluster.
 func isForeign(failure *Error) bool {
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](failure)
-	return isUntrusted || failure.Code == ErrWrongLedger
+	return isUntrusted(failure) || failure.Code == ErrWrongLedger
+}
+
+func isUntrusted(failure *Error) bool {
+	_, hasCause := errors.AsType[*tls.CertificateVerificationError](failure)
+	return hasCause
 }

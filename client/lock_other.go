@@ -13,8 +13,4 @@ func lockFile(*os.File) error {
 
 func unlockFile(*os.File) error { return nil }
 
-func getInode(os.FileInfo) uint64 { return 0 }
-
-func getChangeTime(os.FileInfo) int64 { return 0 }
-
 func isDiskFull(error) bool { return false }

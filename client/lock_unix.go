@@ -18,10 +18,6 @@ func unlockFile(file *os.File) error {
 	return syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
 }
 
-func getInode(info os.FileInfo) uint64 {
-	return info.Sys().(*syscall.Stat_t).Ino
-}
-
 func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -94,5 +95,5 @@ func (f membersFile) saveMembers(saved savedMembers) error {
 		return err
 	}
 	// Several processes may share the file.
-	return replaceFile(f.path, f.path+"."+generateClientID(""), append(content, '\n'), 0o644)
+	return replaceFile(f.path, f.path+"."+rand.Text(), append(content, '\n'), 0o644)
 }

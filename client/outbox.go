@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -15,9 +17,7 @@ import (
 
 const (
 	maxReferenceBytes = 1 << 10
-	// maxOutboxNameBytes leaves room for the random part, the index in the batch and the ledger's tag.
-	maxOutboxNameBytes = transaction.MaxClientIDBytes - len(".1234567890123456.31@12345678")
-	maxOutboxBackoff   = 5 * time.Second
+	maxOutboxBackoff  = 5 * time.Second
 )
 
 // OutboxEntry is a transaction that waits in an Outbox.
@@ -64,8 +64,8 @@ type OutboxStatus struct {
 // docs/outbox.md states what holds for a copied or restored directory.
 type Outbox struct {
 	client *Client
-	// clientID is new at each opening, because a disk image cannot tell that it is a copy.
-	clientID string
+	// session is new at each opening, because a disk image cannot tell that it is a copy.
+	session string
 	// inheritedSequence is the last entry of the newest batch at the opening.
 	inheritedSequence uint64
 	// lifetime ends at Close.
@@ -73,12 +73,10 @@ type Outbox struct {
 	endLifetime context.CancelFunc
 	appended    chan struct{}
 
-	// sendSemaphore admits one sender, which owns principal.
+	// sendSemaphore admits one sender, which owns hasResponse.
 	sendSemaphore chan struct{}
-	// principal is nil until the cluster has named it, and after a failure.
-	principal *string
-	// backlogSequence was the last entry when the cluster named the principal.
-	backlogSequence uint64
+	// hasResponse is set if the cluster has answered since the opening and the last failure.
+	hasResponse bool
 
 	mutex       sync.Mutex
 	log         *outboxLog
@@ -90,14 +88,14 @@ func (c *Client) OpenOutbox(directory string) (*Outbox, error) {
 	if directory == "" {
 		return nil, errors.New("open outbox: directory is empty")
 	}
-	if _, isDated := ledger.ParseClientDate([]byte(c.options.ClientID)); isDated || len(c.options.ClientID) > maxOutboxNameBytes {
-		return nil, fmt.Errorf("open outbox: Options.ClientID is %.128q, expected at most %d bytes and no date", c.options.ClientID, maxOutboxNameBytes)
+	if _, isDated := ledger.ParseClientDate([]byte(c.options.ClientID)); isDated || len(c.options.ClientID) > maxClientNameBytes {
+		return nil, fmt.Errorf("open outbox: Options.ClientID is %.128q, expected at most %d bytes and no date", c.options.ClientID, maxClientNameBytes)
 	}
 	log, err := openOutboxLog(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open outbox %s: %w", directory, err)
 	}
-	o := &Outbox{client: c, clientID: generateClientID(c.options.ClientID), inheritedSequence: log.batch.LastSequence, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
+	o := &Outbox{client: c, session: rand.Text(), inheritedSequence: log.batch.LastSequence, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
 	o.lifetime, o.endLifetime = context.WithCancel(c.lifetime)
 	return o, nil
 }
@@ -113,15 +111,14 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	identity, ledgerTag := o.log.lastIdentity, o.log.batch.LedgerTag
-	if ledgerID := o.client.getLedgerID(); ledgerID != anyLedgerID {
-		ledgerTag = ledger.GetClientTag(ledgerID)
-	}
+	identity := entryIdentity{Label: o.client.options.ClientID, Session: o.session, RequestNumber: o.log.lastIdentity.RequestNumber}
 	for index := range records {
 		previousSequence := o.log.lastSequence + uint64(index)
-		identity = identity.generateSuccessor(o.clientID, o.log.directoryInode, previousSequence > o.log.acknowledgedSequence)
-		identity.LedgerTag, identity.OriginChangeTime = ledgerTag, o.log.originChangeTime
+		identity.RequestNumber = generateRequestNumber(identity.RequestNumber, previousSequence > o.log.acknowledgedSequence)
 		records[index].Sequence, records[index].Identity = previousSequence+1, identity
+	}
+	if o.log.formatVersion < outboxFormatVersion {
+		records = slices.Insert(records, 0, outboxRecord{Type: recordFormat, FormatVersion: outboxFormatVersion})
 	}
 	if err := o.log.appendDurably(records...); err != nil {
 		return 0, fmt.Errorf("append to the outbox: %w", err)
@@ -173,9 +170,7 @@ func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
 			o.mutex.Lock()
 			o.lastFailure = sendErr
 			o.mutex.Unlock()
-			if sendErr != nil {
-				o.principal = nil
-			}
+			o.hasResponse = o.hasResponse && sendErr == nil
 			if err := o.deliverResults(results, handleResult); err != nil {
 				return err
 			}
@@ -186,7 +181,7 @@ func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
 	})
 }
 
-// Run sends entries as they are appended, and retries for as long as the cluster is unreachable. It returns
+// Run sends entries as they are appended, and retries for as long as the cluster is unreachable or needs an upgrade. It returns
 // when ctx ends, after Close, or with an error that no retry corrects, such as ErrPermissionDenied or that of handleResult.
 func (o *Outbox) Run(ctx context.Context, handleResult OutboxHandler) error {
 	ctx, cancel := o.bindContext(ctx)

@@ -5,51 +5,47 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
-	// requestNumberRandomBits are the low bits of a request number, below the Unix time in milliseconds.
+	// requestNumberRandomBits is the size of the random step between request numbers, and the shift of the Unix time in milliseconds.
 	requestNumberRandomBits = 20
 	// maxRequestMilliseconds keeps request numbers below 2^63 with any clock.
 	maxRequestMilliseconds = 1 << 42
 )
 
-// entryIdentity determines the request ID of an outbox entry. It is stored with the entry, so every copy of
-// the directory sends that entry under one ID. It is random, so entries that copies append later get distinct IDs.
+// entryIdentity determines the request ID of an outbox entry. It is stored with the entry, so every copy of the
+// directory sends that entry under one ID. Each opening has its own session, so later entries of copies differ.
 //
-// Invariant: a client ID has at most one sent request without a durable acknowledgement, and no date. The
-// cluster keeps the last outcome of such a client for ever, so no outcome expires before it is handled.
+// Invariant: a session has no date, and at most maxOutboxBatchEntries sent requests without a durable acknowledgement.
+// The cluster keeps that many outcomes of such a session for ever, so none expires before it is handled.
 type entryIdentity struct {
-	ClientID string `json:"client_id"`
-	// ClientIndex differs among any maxOutboxBatchEntries consecutive pending entries.
-	ClientIndex   uint   `json:"client_index"`
+	Label         string `json:"client_id"`
+	Session       string `json:"session,omitzero"`
 	RequestNumber uint64 `json:"request_number"`
-	// DirectoryInode and OriginChangeTime, in Unix nanoseconds, each identify the directory in which the entry was appended.
-	DirectoryInode   uint64 `json:"directory_inode"`
-	OriginChangeTime int64  `json:"origin_ctime_ns,omitzero"`
-	// LedgerTag is that of the ledger which the outbox knew when the entry was appended, if any.
-	LedgerTag string `json:"ledger_tag,omitzero"`
+	// ClientIndex and LedgerTag complete the client ID of an entry of format 2, which has no Session.
+	ClientIndex uint   `json:"client_index,omitzero"`
+	LedgerTag   string `json:"ledger_tag,omitzero"`
 }
 
-// generateSuccessor returns the identity of the next entry. isPending states that the entry of i has no acknowledgement.
-func (i entryIdentity) generateSuccessor(clientID string, directoryInode uint64, isPending bool) entryIdentity {
-	next := entryIdentity{ClientID: clientID, DirectoryInode: directoryInode}
-	if isPending {
-		next.ClientIndex = (i.ClientIndex + 1) % maxOutboxBatchEntries
-	}
-	// The time puts the new entries of a restored directory above the numbers that have expired since its backup.
+// generateRequestNumber returns a number above previous. Time and chance make it unique among the copies of a directory too.
+// The pending entries of a batch differ modulo its size, by which cluster version 2 divides a session.
+func generateRequestNumber(previous uint64, isPreviousPending bool) uint64 {
 	milliseconds := uint64(min(max(time.Now().UnixMilli(), 0), maxRequestMilliseconds))
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never fails.
-	next.RequestNumber = max(i.RequestNumber, milliseconds<<requestNumberRandomBits) + 1 + binary.LittleEndian.Uint64(random[:])%(1<<requestNumberRandomBits)
-	return next
+	quotient := max(previous, milliseconds<<requestNumberRandomBits)/maxOutboxBatchEntries + 1 + binary.LittleEndian.Uint64(random[:])%(1<<requestNumberRandomBits)
+	if !isPreviousPending {
+		return quotient * maxOutboxBatchEntries
+	}
+	return quotient*maxOutboxBatchEntries + (previous+1)%maxOutboxBatchEntries
 }
 
-// getAge returns the time since the append.
-func (i entryIdentity) getAge() time.Duration {
-	return time.Since(time.UnixMilli(int64(i.RequestNumber >> requestNumberRandomBits)))
-}
-
-func (i entryIdentity) getRequestID(ledgerTag string) RequestID {
-	return RequestID{ClientID: fmt.Sprintf("%s.%d%s", i.ClientID, i.ClientIndex, ledgerTag), Number: i.RequestNumber}
+func (i entryIdentity) getRequestID() RequestID {
+	if i.Session == "" {
+		return RequestID{ClientID: fmt.Sprintf("%s.%d%s", i.Label, i.ClientIndex, i.LedgerTag), Number: i.RequestNumber}
+	}
+	return RequestID{ClientID: ledger.FormatSessionID(i.Label, i.Session), Number: i.RequestNumber, Session: i.Session}
 }

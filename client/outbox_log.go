@@ -17,12 +17,10 @@ const (
 
 // outboxLog is the append-only file of an outbox. Its memory does not grow with the backlog. It is not safe for concurrent use.
 type outboxLog struct {
-	path             string
-	directory        *os.File // locked
-	directoryInode   uint64
-	originChangeTime int64
-	file             *os.File
-	syncMarker       *os.File
+	path       string
+	directory  *os.File // locked
+	file       *os.File
+	syncMarker *os.File
 	// writeAt writes to any file of the outbox. Tests replace it to simulate a full disk.
 	writeAt func(file *os.File, content []byte, offset int64) (int, error)
 	// failure is set once the content of the file is unknown, or after closeFiles.
@@ -34,6 +32,7 @@ type outboxLog struct {
 	// acknowledgedReference is the newest reference before pendingOffset.
 	acknowledgedReference string
 
+	formatVersion                      int
 	headerSequence                     uint64
 	lastSequence, acknowledgedSequence uint64
 	lastReference                      string
@@ -50,12 +49,7 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 		err = createDirectory(directory)
 	}
 	l := &outboxLog{path: filepath.Join(directory, outboxLogName), writeAt: (*os.File).WriteAt}
-	var info os.FileInfo
 	if err == nil {
-		info, err = os.Stat(directory)
-	}
-	if err == nil {
-		l.directoryInode = getInode(info)
 		l.directory, err = os.Open(directory)
 	}
 	if err != nil {
@@ -70,7 +64,6 @@ func openOutboxLog(directory string) (*outboxLog, error) {
 		_ = l.closeFiles() // The first error is the cause.
 		return nil, err
 	}
-	l.originChangeTime = loadOriginChangeTime(directory)
 	return l, nil
 }
 
@@ -146,11 +139,13 @@ func (l *outboxLog) recoverFile() (err error) {
 func (l *outboxLog) applyRecord(record outboxRecord) error {
 	switch {
 	case l.sizeBytes == 0:
-		if record.Type != recordHeader || record.FormatVersion != outboxFormatVersion {
-			return fmt.Errorf("type=%.32q format_version=%d, expected a header with format_version=%d", record.Type, record.FormatVersion, outboxFormatVersion)
+		if record.Type != recordHeader || record.FormatVersion < minOutboxFormatVersion || record.FormatVersion > outboxFormatVersion {
+			return fmt.Errorf("type=%.32q format_version=%d, expected a header with format_version from %d to %d", record.Type, record.FormatVersion, minOutboxFormatVersion, outboxFormatVersion)
 		}
-		l.headerSequence = record.Sequence
+		l.formatVersion, l.headerSequence = record.FormatVersion, record.Sequence
 		l.lastSequence, l.acknowledgedSequence, l.lastReference, l.lastIdentity = record.Sequence, record.Sequence, record.Reference, record.Identity
+	case record.Type == recordFormat && record.FormatVersion == outboxFormatVersion:
+		l.formatVersion = record.FormatVersion
 	case record.Type == recordEntry && record.Sequence == l.lastSequence+1:
 		l.lastSequence, l.lastIdentity = record.Sequence, record.Identity
 		if record.setsReference() {
@@ -204,7 +199,7 @@ func (l *outboxLog) writeRecordsOnce(records []outboxRecord, isDurable bool) (er
 			return err
 		}
 	}
-	if len(records) > 0 && records[0].Type == recordEntry {
+	if len(records) > 0 && records[len(records)-1].Type == recordEntry {
 		pendingCount := int64(l.lastSequence-l.acknowledgedSequence) + int64(len(records))
 		if err := l.releaseIfDiskFull(l.allocateReserve(pendingCount, int64(len(lines)))); err != nil {
 			return err

@@ -13,15 +13,19 @@ import (
 
 // The format of an outbox's log, which docs/writing-a-client.md specifies.
 const (
-	outboxFormatVersion = 2
-	maxRecordBytes      = 16 << 20
-	checksumPrefixBytes = len("00000000 ")
+	outboxFormatVersion = 3
+	// minOutboxFormatVersion has entries without a session.
+	minOutboxFormatVersion = 2
+	maxRecordBytes         = 16 << 20
+	checksumPrefixBytes    = len("00000000 ")
 )
 
 type recordType string
 
 const (
-	recordHeader          recordType = "header"
+	recordHeader recordType = "header"
+	// recordFormat precedes the first entry with a session in a log of format 2. A client that would ignore the session rejects it.
+	recordFormat          recordType = "format"
 	recordEntry           recordType = "entry"
 	recordBatch           recordType = "batch"
 	recordAbandonment     recordType = "abandonment"
@@ -45,7 +49,6 @@ type outboxRecord struct {
 	// A batch has the entries from Sequence through LastSequence.
 	LastSequence uint64 `json:"last_sequence,omitzero"`
 	LedgerTag    string `json:"ledger_tag,omitzero"`
-	Principal    string `json:"principal,omitzero"`
 
 	SyncedBytes int64 `json:"synced_bytes,omitzero"`
 }

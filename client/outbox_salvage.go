@@ -48,7 +48,7 @@ func (l *outboxLog) salvageFile() error {
 		entry := intact[sequence]
 		if entry.Type != recordEntry {
 			// The request number only identifies the result.
-			identity = identity.generateSuccessor("", l.directoryInode, true)
+			identity = entryIdentity{RequestNumber: generateRequestNumber(identity.RequestNumber, true)}
 			entry = outboxRecord{Type: recordEntry, Sequence: sequence, Reference: entry.Reference, Identity: identity}
 		}
 		entries = append(entries, entry)

@@ -1,22 +1,16 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"strings"
 
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxOutboxBatchEntries keeps the client IDs of 4,000 outboxes within the cluster's 200,000 active clients.
+// maxOutboxBatchEntries is the number of outcomes that the cluster keeps for an inactive session.
 const maxOutboxBatchEntries = 32
-
-// maxUncheckedEntryAge is too short for a copy of the directory to be made and to send an entry.
-const maxUncheckedEntryAge = 10 * time.Second
-
-const copiedEntryRemedy = "check the history of its keys, abandon it, and append it again if it is still needed"
 
 // outboxSendError is the reason why the oldest entry has no outcome.
 type outboxSendError struct {
@@ -30,42 +24,32 @@ func (e *outboxSendError) Error() string {
 
 func (e *outboxSendError) Unwrap() error { return e.cause }
 
-// isTransient includes ErrInvalidResponse, which a gateway can cause while its link is down.
+// isTransient includes ErrInvalidResponse, which a gateway can cause while its link is down, and ErrUpgradeRequired, which ends with the upgrade.
 func (e *outboxSendError) isTransient() bool {
 	failure, isFailure := errors.AsType[*Error](e.cause)
-	return isFailure && (failure.Code.isRetryable() || failure.Code == ErrInvalidResponse)
+	return isFailure && (failure.Code.isRetryable() || failure.Code == ErrInvalidResponse || failure.Code == ErrUpgradeRequired)
 }
 
-// prepareBatch returns the durable batch record that contains pending[0].
+// prepareBatch returns the durable batch record that contains pending[0]. That record names the first ledger to which
+// its entries are sent. It is written only after a response, so that an entry which waits offline still executes after a restore.
 func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outboxRecord, error) {
-	if o.principal == nil {
-		own, err := o.client.fetchOwnPrincipal(ctx)
-		if err != nil {
-			return outboxRecord{}, err
+	if !o.hasResponse {
+		if failure := o.client.requireLedgerID(ctx); failure != nil {
+			return outboxRecord{}, failure
 		}
-		if o.client.getLedgerID() == anyLedgerID {
-			return outboxRecord{}, newError(ErrInvalidResponse, "response has no header %s; set Options.LedgerID", headerLedgerID)
-		}
-		o.principal, o.backlogSequence = &own.Name, o.GetStatus().LastSequence
+		o.hasResponse = true
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	batch := o.log.batch
-	if pending[0].Sequence > batch.LastSequence {
-		batch = outboxRecord{
-			Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: pending[len(pending)-1].Sequence,
-			LedgerTag: ledger.GetClientTag(o.client.getLedgerID()), Principal: *o.principal, Reference: pending[len(pending)-1].Reference,
-		}
-		if o.log.isCopied(pending[0].Identity) && (batch.LedgerTag != o.log.batch.LedgerTag || batch.Principal != o.log.batch.Principal) {
-			return batch, newError(ErrOutboxCopied, "the entry was copied from another directory, which may have sent it as another principal than %q or before a restore of the ledger; %s", batch.Principal, copiedEntryRemedy)
-		}
-		return batch, o.log.appendDurably(batch)
+	if pending[0].Sequence <= o.log.batch.LastSequence {
+		return o.log.batch, nil
 	}
-	// Request IDs are scoped to the principal.
-	if batch.Principal != *o.principal {
-		return batch, newError(ErrPrincipalChanged, "the entries through %d may have been sent as principal %q, and could execute again as %q", batch.LastSequence, batch.Principal, *o.principal)
+	last := pending[len(pending)-1]
+	batch := outboxRecord{
+		Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: last.Sequence, Reference: last.Reference,
+		LedgerTag: ledger.GetClientTag(o.client.getLedgerID()),
 	}
-	return batch, nil
+	return batch, o.log.appendDurably(batch)
 }
 
 // sendBatch returns a prefix of pending, the decoded records, with its outcomes. The error is why the next entry has none.
@@ -77,67 +61,37 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if err != nil {
 		return nil, err
 	}
-	matching := requestMatching{principalName: batch.Principal, taggedPrefix: "*", claimsIDs: true, batchTag: batch.LedgerTag, includesPrincipals: o.needsPrincipalSearch(&records[0])}
-	commitRange := func(first, end int, ledgerTag string) ([]OutboxResult, error) {
-		transactions := make([]Transaction, end-first)
-		for index := range transactions {
-			transactions[index] = pending[first+index].Transaction
-			transactions[index].RequestID = records[first+index].Identity.getRequestID(ledgerTag)
+	// The cluster orders only the requests of one session, so any other entry waits for the preceding result.
+	var entries []streamEntry
+	session := records[0].Identity.Session
+	for index, record := range records {
+		if index > 0 && (session == "" || record.Identity.Session != session || record.Sequence > batch.LastSequence || pending[index].Failure != nil) {
+			break
 		}
-		results, err := o.commitEntries(ctx, transactions, matching, pending[first:])
-		return pending[:first+len(results)], err
+		entry := newStreamEntry(record.Identity.getRequestID(), &pending[index].Transaction)
+		entry.isOrdered, entry.firstLedger = session != "", strings.TrimPrefix(batch.LedgerTag, "@")
+		entries = append(entries, entry)
 	}
-	hasOtherTag := func(record outboxRecord) bool {
-		return cmp.Or(record.Identity.LedgerTag, batch.LedgerTag) != batch.LedgerTag
-	}
-	count := 1
-	for count < len(records) && pending[count].Failure == nil && records[count].Sequence <= batch.LastSequence && hasOtherTag(records[count]) == hasOtherTag(records[0]) {
-		count++
-	}
-	if !hasOtherTag(records[0]) {
-		return commitRange(0, count, batch.LedgerTag)
-	}
-	// A copy of the directory may have sent an entry before a restore. The tag from the time of the append therefore
-	// comes first, and only ErrLedgerRestored, which proves that the entry has no effect here, permits the batch's tag.
-	// Each entry goes alone, since a later one might execute under its first tag, and overtake it.
-	var results []OutboxResult
-	for index := 0; index < count && err == nil; index++ {
-		results, err = commitRange(index, index+1, records[index].Identity.LedgerTag)
-		if err == nil && results[index].Failure != nil && results[index].Failure.Code == ErrLedgerRestored {
-			results, err = commitRange(index, index+1, batch.LedgerTag)
-		}
-	}
-	return results, err
-}
-
-// needsPrincipalSearch reports whether an image of the directory may have sent entry as another principal, without a claim. An earlier release makes none,
-// and a restore drops them. The search is too slow for every handoff.
-func (o *Outbox) needsPrincipalSearch(entry *outboxRecord) bool {
-	return entry.Sequence <= o.backlogSequence || entry.Identity.getAge() > maxUncheckedEntryAge
-}
-
-// commitEntries executes transactions, which belong to a prefix of pending, and has the results of sendBatch.
-func (o *Outbox) commitEntries(ctx context.Context, transactions []Transaction, matching requestMatching, pending []OutboxResult) ([]OutboxResult, error) {
 	// An earlier process got no result, and its link limit is lost. A context's deadline may leave no time to find that limit again.
-	if _, hasDeadline := ctx.Deadline(); hasDeadline && pending[0].Sequence <= o.inheritedSequence {
-		if _, sizeBytes := newStreamEntries(transactions); sizeBytes > minLinkLimitBytes {
-			o.client.link.recordTimeout()
-		}
+	if _, hasDeadline := ctx.Deadline(); hasDeadline && pending[0].Sequence <= o.inheritedSequence && countEntryBytes(entries) > minLinkLimitBytes {
+		o.client.link.recordTimeout()
 	}
 	decidedCount := 0
-	err := o.client.commitInOrder(ctx, transactions, matching, func(result Result, err error) {
+	failure := o.client.commitInOrder(ctx, entries, func(result Result, err error) {
 		pending[decidedCount].TransactionID, pending[decidedCount].Sums = result.TransactionID, result.GetSums()
 		pending[decidedCount].Failure, _ = errors.AsType[*Error](err)
 		decidedCount++
 	})
-	if failure, isFailure := errors.AsType[*Error](err); isFailure {
-		// An earlier call or process may have submitted the entry.
-		failure.Outcome, failure.RequestID = OutcomeUnknown, transactions[decidedCount].RequestID
-		if failure.Code == ErrRequestExpired || failure.Code == ErrRequestConflict {
-			failure.Code, failure.Message = ErrOutboxCopied, fmt.Sprintf("the cluster answered %s, so another copy of the directory has been used and may have sent the entry; %s", failure.Code, copiedEntryRemedy)
-		}
+	if failure == nil {
+		return pending[:decidedCount], nil
 	}
-	return pending[:decidedCount], err
+	// An earlier call or process may have submitted the entry.
+	failure.Outcome, failure.RequestID = OutcomeUnknown, entries[decidedCount].requestID
+	if failure.Code == ErrRequestExpired || failure.Code == ErrRequestConflict {
+		failure.Code, failure.Message = ErrOutboxCopied, fmt.Sprintf("the cluster answered %s, so another copy of the directory has been used and may have sent the entry; "+
+			"check the history of its keys, abandon it, and append it again if it is still needed", failure.Code)
+	}
+	return pending[:decidedCount], failure
 }
 
 // isFinalOutcome reports whether err shows that its request can never execute in this ledger.
@@ -145,35 +99,26 @@ func isFinalOutcome(err error) bool {
 	return GetOutcome(err) == OutcomeRefused || errors.Is(err, ErrLedgerRestored)
 }
 
-// commitInOrder executes transactions that have request IDs, and reports their final outcomes until one has none.
-func (c *Client) commitInOrder(ctx context.Context, transactions []Transaction, matching requestMatching, handleResult func(Result, error)) error {
-	if len(transactions) == 1 {
-		result, err := c.commitTransaction(ctx, transactions[0], matching)
-		if err != nil && !isFinalOutcome(err) {
-			if failure, isFailure := errors.AsType[*Error](err); isFailure {
-				c.link.recordCallFailure(transactions[0].countContentBytes(), failure, failure.Outcome == OutcomeUnknown)
-			}
-			return err
-		}
-		handleResult(result, err)
-		return nil
+// commitInOrder reports the final outcomes of entries until one has none, and returns the reason.
+func (c *Client) commitInOrder(ctx context.Context, entries []streamEntry, handleResult func(Result, error)) *Error {
+	class := classWrite
+	if countEntryBytes(entries) >= bulkBodyBytes {
+		class = classBulk
 	}
-	entries, sizeBytes := newStreamEntries(transactions)
-	stream := &Stream{client: c, handleResult: handleResult, identity: &clientIdentity{}, class: classWrite, requiresOutcomes: true, matching: matching}
-	if sizeBytes >= bulkBodyBytes {
-		stream.class = classBulk
-	}
-	if _, result := stream.executeBatch(ctx, entries); result.failure != nil {
+	if len(entries) > 1 {
+		stream := &Stream{client: c, handleResult: handleResult, class: class, requiresOutcomes: true}
+		_, result := stream.executeBatch(ctx, entries)
 		return result.failure
 	}
-	return nil
-}
-
-func newStreamEntries(transactions []Transaction) (entries []streamEntry, sizeBytes int) {
-	entries = make([]streamEntry, len(transactions))
-	for index := range transactions {
-		entries[index] = newStreamEntry(&transactions[index])
-		sizeBytes += len(entries[index].line)
+	r := request{target: transactionsPath, contentType: contentTypeJSON, body: joinLines(entries), class: class, deadline: c.getDeadline(ctx), needsSessions: true}
+	switch body, failure := c.decodeWriteResult(c.executeChange(ctx, r), entries[0].requestID, StatusCommitted); {
+	case failure == nil:
+		handleResult(body.convertToResult(entries[0].requestID), nil)
+	case isFinalOutcome(failure):
+		handleResult(Result{}, failure)
+	default:
+		c.link.recordCallFailure(len(r.body), failure, failure.Outcome == OutcomeUnknown)
+		return failure
 	}
-	return entries, sizeBytes
+	return nil
 }

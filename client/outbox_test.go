@@ -20,8 +20,6 @@ import (
 func newOutboxClient(t *testing.T) (*Client, *mockNode) {
 	node := startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
-		case "/v1/whoami":
-			fmt.Fprint(writer, `{"name":"gate"}`)
 		case "/v1/transactions":
 			fmt.Fprint(writer, committedBody)
 		default:
@@ -99,8 +97,8 @@ func TestOutboxCompactionKeepsItsState(t *testing.T) {
 	require.Equal(t, OutboxStatus{LastSequence: 2, LastReference: "2", PendingCount: 1}, outbox.GetStatus())
 	require.NoError(t, outbox.Flush(t.Context(), func(OutboxResult) error { return nil }))
 	requests := node.getRequests()
-	require.Len(t, requests, 5)
-	require.Equal(t, requests[2], requests[4])
+	require.Len(t, requests, 3)
+	require.Equal(t, requests[1], requests[2])
 }
 
 func TestOutboxSyncsBeforeItSends(t *testing.T) {
@@ -118,7 +116,7 @@ func TestOutboxSyncsBeforeItSends(t *testing.T) {
 	appendTestEntries(t, outbox, slices.Repeat([]OutboxEntry{newTestEntry("", 1)}, 2*maxOutboxBatchEntries+1)...)
 	assertSynced()
 	require.NoError(t, outbox.Flush(t.Context(), func(OutboxResult) error { return nil }))
-	require.Len(t, node.getRequests(), 4)
+	require.Len(t, node.getRequests(), 3)
 }
 
 func TestOutboxRunsUntilItIsClosed(t *testing.T) {
@@ -134,7 +132,7 @@ func TestOutboxRunsUntilItIsClosed(t *testing.T) {
 		appendTestEntries(t, outbox, newTestEntry("scan", 1))
 		result := <-results
 		require.Equal(t, OutboxResult{OutboxEntry: newTestEntry("scan", 1), Sequence: sequence, RequestNumber: result.RequestNumber, TransactionID: committedID}, result)
-		require.Contains(t, fmt.Sprint(node.getRequests()[sequence]), fmt.Sprintf(`"request_number":%d,`, result.RequestNumber))
+		require.Contains(t, fmt.Sprint(node.getRequests()[sequence-1]), fmt.Sprintf(`"request_number":"%d",`, result.RequestNumber))
 	}
 	require.NoError(t, outbox.Close())
 	require.ErrorIs(t, <-done, ErrClosed)

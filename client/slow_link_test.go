@@ -44,12 +44,12 @@ func TestBatchShrinksAfterATimeout(t *testing.T) {
 		}
 	})
 	c := newMockClient(t, Options{AttemptTimeout: slowLinkAttemptTimeout}, node)
-	var transactions []Transaction
+	var entries []streamEntry
 	for index := range uint64(transactionCount) {
-		transactions = append(transactions, Transaction{RequestID: RequestID{"gate", index + 1}, Writes: []Write{{Key: "photo", Value: bytes.Repeat([]byte{'v'}, minLinkLimitBytes)}}})
+		entries = append(entries, newStreamEntry(c.session.getRequestID(index+1), &Transaction{Writes: []Write{{Key: "photo", Value: bytes.Repeat([]byte{'v'}, minLinkLimitBytes)}}}))
 	}
 	committedCount := 0
-	require.NoError(t, c.commitInOrder(t.Context(), transactions, requestMatching{}, func(_ Result, err error) {
+	require.Nil(t, c.commitInOrder(t.Context(), entries, func(_ Result, err error) {
 		require.NoError(t, err)
 		committedCount++
 	}))
@@ -67,8 +67,6 @@ func TestReopenedOutboxDividesAnUnfinishedBatchUnderADeadline(t *testing.T) {
 		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
 			requests := node.getRequests()
 			switch strings.Count(requests[len(requests)-1], "request_number") {
-			case 0:
-				respondWith(http.StatusOK, `{"name":"gate"}`)(writer, request)
 			case 1:
 				respondWith(http.StatusOK, committedBody+"\n")(writer, request)
 			default:

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -32,16 +34,8 @@ var errNoStreamResult = errors.New("the response has no final result for the fir
 type Stream struct {
 	client       *Client
 	handleResult func(Result, error)
-	// identity is the stream's own, so that other calls cannot evict its outcomes.
-	identity *clientIdentity
-	// acceptsUntagged is set once the ledger has committed a request of identity without a tag, after committedBefore.
-	acceptsUntagged bool
-	// committedBefore bounds the outcomes that identity may have from earlier streams.
-	committedBefore TransactionID
-	// executedNumber is a request of identity that an earlier stream has executed, so nothing can overtake a lower one.
-	executedNumber uint64
-	// matching is that of every request.
-	matching requestMatching
+	// session is the stream's own, so that other calls cannot evict its outcomes.
+	session *clientSession
 	// requestLimitBytes, unless zero, is half of the last request that a proxy refused for its size.
 	requestLimitBytes int
 	class             latencyClass
@@ -59,23 +53,30 @@ type Stream struct {
 }
 
 type streamEntry struct {
-	requestID   RequestID
-	line        []byte
-	hasAddition bool
-	// hasAssignedID is set if Send, and not its caller, chose requestID.
-	hasAssignedID bool
+	requestID RequestID
+	// content follows the request ID in the entry's line.
+	content []byte
+	// isOrdered is set if the sender, and not its caller, chose requestID. The entry then executes only after its predecessor.
+	isOrdered bool
+	// firstLedger, unless empty, identifies the first ledger to which the entry was sent.
+	firstLedger string
 }
 
-func (e *streamEntry) setClientID(clientID string) {
-	if clientID != e.requestID.ClientID {
-		content := e.line[len(e.requestID.appendJSONPrefix(nil)):]
-		e.requestID.ClientID = clientID
-		e.line = append(e.requestID.appendJSONPrefix(nil), content...)
+func newStreamEntry(id RequestID, transaction *Transaction) streamEntry {
+	return streamEntry{requestID: id, content: append(transaction.appendContentJSON(make([]byte, 0, transaction.estimateJSONBytes()), appendValue), '\n')}
+}
+
+// estimateLineBytes is an upper bound, unless the client ID needs escapes.
+func (e *streamEntry) estimateLineBytes() int {
+	const syntaxBytes = 128
+	return syntaxBytes + len(e.requestID.ClientID) + len(e.requestID.Session) + len(e.content)
+}
+
+func countEntryBytes(entries []streamEntry) (sizeBytes int) {
+	for index := range entries {
+		sizeBytes += entries[index].estimateLineBytes()
 	}
-}
-
-func newStreamEntry(transaction *Transaction) streamEntry {
-	return streamEntry{requestID: transaction.RequestID, line: append(transaction.appendJSON(nil), '\n'), hasAddition: transaction.hasAddition()}
+	return sizeBytes
 }
 
 // NewStream starts a stream, which the caller must close. handleResult runs on
@@ -84,7 +85,7 @@ func newStreamEntry(transaction *Transaction) streamEntry {
 // The stream fails when ctx ends or, if ctx has no deadline, when a batch gets
 // no result for Options.Timeout.
 func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
-	s := &Stream{client: c, handleResult: handleResult, identity: generateIdentity(c.options.ClientID, &c.clock), class: classBulk, done: make(chan struct{})}
+	s := &Stream{client: c, handleResult: handleResult, session: generateSession(c.options.ClientID, &c.clock), class: classBulk, done: make(chan struct{})}
 	s.changed.L = &s.mutex
 	go s.sendBatches(ctx)
 	return s
@@ -93,7 +94,7 @@ func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)
 // Send queues a transaction, and blocks while the queue is full. If it returns
 // an error, the transaction is not sent. It is safe for concurrent use.
 func (s *Stream) Send(transaction Transaction) error {
-	if failure := cmp.Or(transaction.validate(), s.client.checkCallerRequestID(transaction.RequestID)); failure != nil {
+	if failure := cmp.Or(transaction.validate(), s.client.completeCallerRequestID(&transaction.RequestID)); failure != nil {
 		return failure
 	}
 	s.mutex.Lock()
@@ -110,12 +111,12 @@ func (s *Stream) Send(transaction Transaction) error {
 	needsID := transaction.RequestID.Number == 0
 	if needsID {
 		s.lastNumber++
-		transaction.RequestID = RequestID{ClientID: s.identity.getClientID(), Number: s.lastNumber}
+		transaction.RequestID = s.session.getRequestID(s.lastNumber)
 	}
-	entry := newStreamEntry(&transaction)
-	entry.hasAssignedID = needsID
+	entry := newStreamEntry(transaction.RequestID, &transaction)
+	entry.isOrdered = needsID
 	s.queue = append(s.queue, entry)
-	s.queueBytes += len(entry.line)
+	s.queueBytes += entry.estimateLineBytes()
 	s.changed.Broadcast()
 	return nil
 }
@@ -161,11 +162,11 @@ func (s *Stream) sendBatches(ctx context.Context) {
 
 // dateEntries gives the current client ID to the entries that Send numbered. None of batch has been sent.
 func (s *Stream) dateEntries(ctx context.Context, batch []streamEntry) *Error {
-	failure := s.client.probeCluster(ctx, s.client.getDeadline(ctx), s.identity.isDated)
-	clientID := s.identity.getClientID()
+	failure := s.client.probeCluster(ctx, s.client.getDeadline(ctx), true)
+	id := s.session.getRequestID(0)
 	for index := range batch {
-		if batch[index].hasAssignedID {
-			batch[index].setClientID(clientID)
+		if batch[index].isOrdered {
+			batch[index].requestID.ClientID = id.ClientID
 		}
 	}
 	return failure
@@ -186,7 +187,7 @@ func (s *Stream) takeBatch() []streamEntry {
 
 func (s *Stream) reportFailure(entries []streamEntry, maybeSubmitted bool) {
 	for _, entry := range entries {
-		s.handleResult(Result{RequestID: entry.requestID}, s.failure.attributeToWrite(entry.requestID, maybeSubmitted))
+		s.handleResult(newResult(TransactionID{}, entry.requestID), s.failure.attributeToWrite(entry.requestID, maybeSubmitted))
 	}
 }
 
@@ -195,10 +196,10 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	deadline := s.client.getDeadline(ctx)
 	maybeSubmitted, hasRenewedDeadline := false, false
 	for retryCount := 0; ; retryCount++ {
-		sent := s.selectOrderedPrefix(s.selectFittingPrefix(batch))
-		r := request{target: streamPath, contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, matching: s.matching}
+		sent := s.selectFittingPrefix(batch)
+		r := request{target: streamPath, contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, needsSessions: true}
 		r.isDivisible = len(sent) > 1
-		result := s.client.executeTransactions(ctx, r)
+		result := s.client.executeTransactions(ctx, r, slices.ContainsFunc(sent, func(entry streamEntry) bool { return entry.requestID.Session == "" }))
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
 			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted && !result.isLinkSufficient)
@@ -229,7 +230,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			continue
 		}
 		maybeSubmitted = true
-		if !lineFailure.Code.isRetryable() {
+		if !isResendable(lineFailure.Code) {
 			return batch, callResult{failure: lineFailure, maybeSubmitted: true}
 		}
 		s.client.recordFailure(result.endpoint, lineFailure)
@@ -242,49 +243,42 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 
 // selectFittingPrefix returns the entries within requestLimitBytes and the limit of the link, and at least one.
 func (s *Stream) selectFittingPrefix(batch []streamEntry) []streamEntry {
-	sizeBytes := len(batch[0].line)
+	sizeBytes := batch[0].estimateLineBytes()
 	for index := 1; index < len(batch); index++ {
-		if sizeBytes += len(batch[index].line); s.requestLimitBytes > 0 && sizeBytes > s.requestLimitBytes || s.client.link.isExceeded(sizeBytes) {
+		if sizeBytes += batch[index].estimateLineBytes(); s.requestLimitBytes > 0 && sizeBytes > s.requestLimitBytes || s.client.link.isExceeded(sizeBytes) {
 			return batch[:index]
 		}
 	}
 	return batch
 }
 
-// selectOrderedPrefix ends a request before an entry that could overtake an earlier one. A node continues
-// after a line that lacks the ledger's tag, and release 0.1.0 after an addition, although both may execute later.
-func (s *Stream) selectOrderedPrefix(batch []streamEntry) []streamEntry {
-	supportsAdditions := s.client.supportsAdditions.Load()
-	for index := 1; index < len(batch); index++ {
-		previous := &batch[index-1]
-		mayNeedTag := !s.acceptsUntagged && previous.requestID.Number >= s.executedNumber &&
-			s.identity.isUntaggedID(previous.requestID.ClientID) && !s.identity.isUntaggedID(batch[index].requestID.ClientID)
-		if mayNeedTag || previous.hasAddition && !supportsAdditions {
-			return batch[:index]
-		}
-	}
-	return batch
-}
-
-// tagEntries adds the ledger's tag to each of the stream's own entries whose result line in body is ErrLedgerRestored.
-func (s *Stream) tagEntries(batch []streamEntry, body []byte) {
-	s.acceptsUntagged = false
-	for index := range batch {
-		var line []byte
-		var decoded failureBody
-		line, body, _ = bytes.Cut(body, []byte{'\n'})
-		if entry := &batch[index]; s.identity.isTaggable(entry.requestID) && decodeBody(line, &decoded) == nil && decoded.Error.Code == ErrLedgerRestored {
-			entry.setClientID(s.identity.addTag(s.client.getLedgerID()))
-		}
-	}
-}
-
+// joinLines makes each ordered entry name the preceding line, if that has the same client ID. Any earlier entry has its result.
+// The numbers are strings, which release 0.2.0 rejects, so no line overtakes another there.
 func joinLines(batch []streamEntry) []byte {
-	lines := make([][]byte, len(batch))
-	for index := range batch {
-		lines[index] = batch[index].line
+	appendNumber := func(body []byte, name string, number uint64) []byte {
+		return append(strconv.AppendUint(append(append(body, name...), `:"`...), number, 10), `",`...)
 	}
-	return bytes.Join(lines, nil)
+	body := make([]byte, 0, countEntryBytes(batch))
+	var previous RequestID
+	for _, entry := range batch {
+		body = appendNumber(entry.requestID.appendClientJSON(body), `"request_number"`, entry.requestID.Number)
+		if entry.isOrdered {
+			if previous.ClientID != entry.requestID.ClientID || previous.Number >= entry.requestID.Number {
+				previous.Number = 0
+			}
+			body = appendNumber(body, `"after"`, previous.Number)
+		}
+		if entry.firstLedger != "" {
+			body = append(appendString(append(body, `"first_ledger":`...), entry.firstLedger), ',')
+		}
+		body, previous = append(body, entry.content...), entry.requestID
+	}
+	return body
+}
+
+// isResendable reports whether the entry of a result line with code goes first in another request.
+func isResendable(code Code) bool {
+	return code.isRetryable() || code == ErrOutOfOrder
 }
 
 // decodeStreamFailure returns a retryable failure if body, a response with status 200, lets a batch make no progress.
@@ -298,7 +292,9 @@ func decodeStreamFailure(body []byte) *Error {
 	} else if !isComplete {
 		failure = newError(ErrUnavailable, "response has 0 result lines")
 	}
-	if failure == nil || !failure.Code.isRetryable() {
+	if failure != nil && failure.Code == ErrInvalidRequest && failure.part == "" {
+		return failure // The node is too old for any line.
+	} else if failure == nil || !failure.Code.isRetryable() {
 		return nil
 	}
 	failure.Outcome, failure.causes = "", []error{errNoStreamResult}
@@ -306,13 +302,12 @@ func decodeStreamFailure(body []byte) *Error {
 }
 
 // reportResults reports the leading final results in body. Unless they cover
-// the batch, it also returns why the next entry has none, or nil if that entry now has the
-// ledger's tag. resent states that another copy of the batch may be in a log.
+// the batch, it also returns why the next entry has none.
+// resent states that another copy of the batch may be in a log.
 func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (reportedCount int, failure *Error) {
 	for index, entry := range batch {
 		var line []byte
 		var isComplete bool
-		unread := body
 		if line, body, isComplete = bytes.Cut(body, []byte{'\n'}); len(line) == 0 {
 			return index, newError(ErrUnavailable, "response has %d result lines, expected %d", index, len(batch))
 		}
@@ -326,22 +321,15 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 			}
 			return index, failure
 		}
-		if code := decoded.Error.Code; entry.hasAddition && (code == "" || decoded.Outcome == OutcomeRefused && code != ErrInvalidRequest && code != ErrTooLarge) {
-			s.client.supportsAdditions.Store(true) // The leader has evaluated it.
-		}
 		switch code := decoded.Error.Code; {
-		case code.isRetryable() || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
+		case isResendable(code) || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
 			return index, decoded.convertToError()
-		case code == ErrLedgerRestored && s.identity.isTaggable(entry.requestID):
-			s.tagEntries(batch[index:], unread)
-			return index, nil
 		case code != "":
-			s.handleResult(Result{RequestID: entry.requestID}, decoded.convertToError().attributeToWrite(entry.requestID, resent))
+			s.handleResult(newResult(TransactionID{}, entry.requestID), decoded.convertToError().attributeToWrite(entry.requestID, resent))
 		default:
 			if failure := s.client.acceptResult(decoded.resultBody, StatusCommitted); failure != nil {
 				return index, failure
 			}
-			s.acceptsUntagged = s.acceptsUntagged || s.identity.isUntaggedID(entry.requestID.ClientID) && decoded.TransactionID.IsAfter(s.committedBefore)
 			s.handleResult(decoded.convertToResult(entry.requestID), nil)
 		}
 	}

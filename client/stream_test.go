@@ -49,6 +49,7 @@ func TestStreamResumesOnAnotherNode(t *testing.T) {
 			require.Equal(t, 2, requireFailure(t, errs[0], ErrConditionFailed, OutcomeRefused).ConditionIndex)
 			require.Equal(t, []error{nil, nil}, errs[1:])
 			_, remainder, _ := strings.Cut(first.getRequests()[1], "\n")
+			remainder = strings.Replace(remainder, `"after":"2"`, `"after":"0"`, 1)
 			require.Equal(t, []string{"/v1/transactions/stream " + remainder}, second.getRequests())
 		})
 	}

@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // Transaction applies every write if every condition holds, and otherwise none.
@@ -86,6 +88,10 @@ func (t *Transaction) validate() *Error {
 	if id := t.RequestID; (id.ClientID == "") != (id.Number == 0) || !utf8.ValidString(id.ClientID) {
 		return refuse("client_id=%.64q request_number=%d: a request ID needs a UTF-8 client_id and a request_number from 1", id.ClientID, id.Number)
 	}
+	if id := t.RequestID; id.Session != "" && (!utf8.ValidString(id.Session) || id.ClientID != ledger.FormatSessionID(id.getLabel(), id.Session)) {
+		failure := newError(ErrInvalidRequest, "client_id=%.128q does not belong to the given session", id.ClientID)
+		return failure.attributeToWrite(id, false)
+	}
 	for index := range t.Conditions {
 		if err := validateKey(t.Conditions[index].key); err != nil {
 			return refuse("conditions[%d]: %v", index, err)
@@ -108,7 +114,7 @@ func (t *Transaction) validate() *Error {
 // estimateJSONBytes is an upper bound of the encoded size, unless keys need escapes.
 func (t *Transaction) estimateJSONBytes() int {
 	const syntaxBytes = 48
-	sizeBytes := 2*syntaxBytes + len(t.RequestID.ClientID)
+	sizeBytes := 2*syntaxBytes + len(t.RequestID.ClientID) + len(t.RequestID.Session)
 	for index := range t.Conditions {
 		sizeBytes += syntaxBytes + len(t.Conditions[index].key) + base64.StdEncoding.EncodedLen(len(t.Conditions[index].value))
 	}
@@ -125,12 +131,6 @@ func (t *Transaction) estimateJSONBytes() int {
 // without reflection because it runs once per commit.
 func (t *Transaction) appendJSON(buffer []byte) []byte {
 	return t.appendContentJSON(t.RequestID.appendJSONPrefix(slices.Grow(buffer, t.estimateJSONBytes())), appendValue)
-}
-
-// appendJSONPrefix starts a transaction's object, which appendContentJSON completes.
-func (id RequestID) appendJSONPrefix(buffer []byte) []byte {
-	buffer = appendString(append(buffer, `{"client_id":`...), id.ClientID)
-	return append(strconv.AppendUint(append(buffer, `,"request_number":`...), id.Number, 10), ',')
 }
 
 func (t *Transaction) appendContentJSON(buffer []byte, encodeValue func(buffer, value []byte) []byte) []byte {

@@ -11,13 +11,6 @@ import (
 // maxRequestSpan is the number of outcomes that the cluster retains per client.
 const maxRequestSpan = transaction.RetainedOutcomeCount
 
-// RequestID identifies a request across retries, nodes and processes.
-type RequestID struct {
-	ClientID string
-	// Number starts at 1 and increases per client.
-	Number uint64
-}
-
 // requestWindow allocates request numbers.
 //
 // Invariant: next-oldest <= maxRequestSpan, so later requests never evict the

@@ -22,6 +22,10 @@ type Result struct {
 	sums string
 }
 
+func newResult(id TransactionID, requestID RequestID) Result {
+	return Result{TransactionID: id, RequestID: RequestID{ClientID: requestID.ClientID, Number: requestID.Number}}
+}
+
 // resultBody is the JSON form of a transaction's status.
 type resultBody struct {
 	TransactionID TransactionID          `json:"transaction_id"`
@@ -32,16 +36,12 @@ type resultBody struct {
 // Commit executes a transaction. A nil error means that it is durable on a
 // majority of the nodes. Any other error is an *Error with an Outcome.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (Result, error) {
-	return c.commitTransaction(ctx, transaction, requestMatching{})
-}
-
-func (c *Client) commitTransaction(ctx context.Context, transaction Transaction, matching requestMatching) (Result, error) {
-	body, failure := c.sendTransaction(ctx, &transaction, StatusCommitted, matching)
+	body, failure := c.sendTransaction(ctx, &transaction, StatusCommitted)
 	if failure != nil {
 		if failure.Outcome == OutcomeUnknown {
 			failure.Transaction = new(transaction)
 		}
-		return Result{RequestID: transaction.RequestID}, failure
+		return newResult(TransactionID{}, transaction.RequestID), failure
 	}
 	return body.convertToResult(transaction.RequestID), nil
 }
@@ -58,45 +58,34 @@ func (c *Client) Delete(ctx context.Context, key string, conditions ...Condition
 
 // sendTransaction assigns a request ID if there is none, and waits until the
 // transaction has minStatus, which is StatusPending or StatusCommitted.
-func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus, matching requestMatching) (resultBody, *Error) {
+func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus) (resultBody, *Error) {
 	if failure := transaction.validate(); failure != nil {
 		return resultBody{}, failure
 	}
-	r := request{target: "/v1/transactions", contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx), matching: matching}
+	r := request{target: transactionsPath, contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx)}
 	if transaction.RequestID.Number == 0 {
 		number, err := c.window.acquireNumber(ctx, r.deadline)
 		if err != nil {
 			return resultBody{}, newContextError(err, nil).attributeToWrite(RequestID{}, false)
 		}
 		defer c.window.releaseNumber(number)
-		failure := c.probeCluster(ctx, r.deadline, c.identity.isDated)
-		transaction.RequestID = RequestID{ClientID: c.identity.getClientID(), Number: number}
+		failure := c.probeCluster(ctx, r.deadline, c.session.secret != "")
+		transaction.RequestID = c.session.getRequestID(number)
 		if failure != nil {
-			failure.Outcome = "" // It describes the probe.
 			return resultBody{}, failure.attributeToWrite(transaction.RequestID, false)
 		}
-	} else if failure := c.checkCallerRequestID(transaction.RequestID); failure != nil {
+	} else if failure := c.completeCallerRequestID(&transaction.RequestID); failure != nil {
 		return resultBody{}, failure
 	}
 	if minStatus == StatusPending {
 		r.target += "?wait=accepted"
 	}
-	body, failure := c.executeWrite(ctx, r, transaction, minStatus)
-	if failure != nil && failure.Code == ErrLedgerRestored && c.identity.isTaggable(transaction.RequestID) {
-		transaction.RequestID.ClientID = c.identity.addTag(c.getLedgerID())
-		return c.executeWrite(ctx, r, transaction, minStatus)
-	}
-	return body, failure
-}
-
-// executeWrite sends r with transaction as its body.
-func (c *Client) executeWrite(ctx context.Context, r request, transaction *Transaction, minStatus TransactionStatus) (resultBody, *Error) {
 	buffer := bodyBuffers.Get().(*[connectionBufferBytes]byte)
 	if r.body = transaction.appendJSON(buffer[:0]); len(r.body) >= bulkBodyBytes {
 		r.class = classBulk
 	}
-
-	result := c.executeTransactions(ctx, r)
+	r.needsSessions = transaction.RequestID.Session != ""
+	result := c.executeTransactions(ctx, r, !r.needsSessions)
 	if result.attemptCount == 1 { // Otherwise an attempt that lost may still read the buffer.
 		bodyBuffers.Put(buffer)
 	}
@@ -118,13 +107,16 @@ func (c *Client) decodeWriteResult(result callResult, requestID RequestID, minSt
 	return body, nil
 }
 
-// checkCallerRequestID refuses an ID that this client would later assign to another request.
-func (c *Client) checkCallerRequestID(id RequestID) *Error {
-	if id.ClientID != c.identity.getClientID() && !c.identity.isUntaggedID(id.ClientID) || id.Number < c.window.getNextNumber() {
+// completeCallerRequestID adds the session to an ID of this client. It refuses one that the client would later assign to another request.
+func (c *Client) completeCallerRequestID(id *RequestID) *Error {
+	if !c.session.hasClientID(id.ClientID) {
+		return nil
+	}
+	if id.Session = c.session.secret; id.Number < c.window.getNextNumber() {
 		return nil
 	}
 	return newError(ErrInvalidRequest, "request_number=%d of client_id=%q is reserved for this client's own requests; use another client_id",
-		id.Number, id.ClientID).attributeToWrite(id, false)
+		id.Number, id.ClientID).attributeToWrite(*id, false)
 }
 
 // acceptResult checks a successful write's response and advances the session token.
@@ -148,7 +140,7 @@ type Submission struct {
 
 // Submit returns as soon as the leader has accepted the transaction.
 func (c *Client) Submit(ctx context.Context, transaction Transaction) (Submission, error) {
-	body, failure := c.sendTransaction(ctx, &transaction, StatusPending, requestMatching{})
+	body, failure := c.sendTransaction(ctx, &transaction, StatusPending)
 	if failure != nil {
 		return Submission{}, failure
 	}
@@ -165,15 +157,15 @@ func (c *Client) WaitForCommit(ctx context.Context, submission Submission) (Resu
 		return Result{}, newError(ErrInvalidRequest, "Submission.Transaction has no request ID").attributeToWrite(requestID, false)
 	}
 	// A repeated request waits for the commit on the node, so no polling is needed.
-	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted, requestMatching{})
+	body, failure := c.sendTransaction(ctx, &submission.Transaction, StatusCommitted)
 	if failure == nil {
 		return body.convertToResult(requestID), nil
 	}
 	// The status of an ID outlives the retained outcome of its request.
 	if failure.Code == ErrRequestExpired {
 		if status, err := c.GetTransactionStatus(ctx, submission.TransactionID); err == nil && status == StatusCommitted {
-			return Result{TransactionID: submission.TransactionID, RequestID: requestID}, nil
+			return newResult(submission.TransactionID, requestID), nil
 		}
 	}
-	return Result{RequestID: requestID}, failure.attributeToWrite(requestID, true)
+	return newResult(TransactionID{}, requestID), failure.attributeToWrite(requestID, true)
 }

@@ -13,7 +13,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 )
 
-// Request IDs are scoped to the principal, so a repetition under another one would execute again.
+// Chosen client IDs are scoped to the principal, so a repetition under another one would execute again.
 func TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t)
@@ -58,8 +58,10 @@ func TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced(t *testing.T) {
 		})
 		require.ErrorIs(t, err, client.ErrUnauthenticated, name)
 
+		_, err = connection.Commit(c.ctx, increment)
+		require.ErrorIs(t, err, client.ErrUnauthenticated, "chosen ID after %s", name)
 		_, err = connection.Put(c.ctx, "new", nil)
-		require.ErrorIs(t, err, client.ErrUnauthenticated, "new request after %s", name)
+		require.NoError(t, err, "request of the session after %s", name)
 		_, err = connection.Import(c.ctx, strings.NewReader(formatRows(`{"key":"row/%d","value":""}`)), client.ImportOptions{})
 		require.ErrorIs(t, err, client.ErrUnauthenticated, "import after %s", name)
 	}

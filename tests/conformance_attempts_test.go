@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,14 +16,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
-	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// mockCommitBody answers /v1/whoami too.
-const mockCommitBody = `{"name":"gate","transaction_id":"2.2","status":"committed"}`
+const mockCommitBody = `{"transaction_id":"2.2","status":"committed"}`
 
 // startMockLedger serves ledgerID. It passes each transaction that it accepts to handleWrite, and holds no key.
 func startMockLedger(t *testing.T, ledgerID string, handleWrite http.HandlerFunc) (url string) {
@@ -132,10 +128,6 @@ func TestConformanceBehindAProxyThatRoutesOnlyWrites(t *testing.T) {
 					return
 				}
 				assert.Equal(t, mockLedgerID, request.Header.Get("Ledger-Id"))
-				if request.Header.Get("Authorization") != "" && request.Header.Get("Ledger-Principal") != "gate" {
-					http.Error(writer, `{"error":{"code":"unauthenticated","message":"the credential belongs to principal \"gate\""},"outcome":"not_submitted"}`, http.StatusUnauthorized)
-					return
-				}
 				bodies <- readRequestBody(request)
 				fmt.Fprint(writer, mockCommitBody)
 			})
@@ -159,7 +151,7 @@ func TestConformanceOfARequestThatIsTruncatedInTransit(t *testing.T) {
 			case 1:
 				panic(http.ErrAbortHandler)
 			case 2:
-				http.Error(writer, `{"error":{"code":"invalid_request","message":"malformed HTTP request: \"unexpected EOF\""},"outcome":"refused"}`, http.StatusBadRequest)
+				http.Error(writer, `{"error":{"code":"invalid_request","message":"mock","part":"http"},"outcome":"refused"}`, http.StatusBadRequest)
 			default:
 				fmt.Fprint(writer, mockCommitBody)
 			}
@@ -170,31 +162,26 @@ func TestConformanceOfARequestThatIsTruncatedInTransit(t *testing.T) {
 
 func TestConformanceOfARetryWithRejectedHeaders(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		for _, test := range []struct{ code, message, expectedOutcome string }{
-			{"too_large", "the request line and headers exceed the limit of 8192 bytes", "unknown"},
-			{"invalid_request", "the request target contains #", "unknown"},
-			{"invalid_request", "header Content-Encoding is gzip", "unknown"},
-			{"invalid_request", "headers Content-Length and Transfer-Encoding are both present", "unknown"},
-			{"invalid_request", "trailer If-Match: must be sent as a header", "unknown"},
-			{"invalid_request", "duplicate query parameter timeout", "unknown"},
-			{"invalid_request", "unknown query parameter trace", "unknown"},
-			{"invalid_request", "query parameter timeout: is 0", "unknown"},
-			{"invalid_request", "body: is empty or not JSON, expected a JSON object", "unknown"},
-			{"invalid_request", "body.writes[0].value: malformed JSON: unexpected EOF", "unknown"},
-			{"invalid_request", "body: unexpected data after the JSON object", "unknown"},
-			{"invalid_request", "body: is UTF-16, expected UTF-8", "unknown"},
-			{"too_large", "writes: the limit is 1000 conditions plus writes", "refused"},
+		for _, test := range []struct{ code, part, expectedOutcome string }{
+			{"too_large", "header", "unknown"},
+			{"too_large", "", "unknown"},
+			{"invalid_request", "header", "unknown"},
+			{"invalid_request", "query", "unknown"},
+			{"invalid_request", "syntax", "unknown"},
+			{"invalid_request", "part of a later release", "unknown"},
+			{"invalid_request", "content", "refused"},
+			{"too_large", "content", "refused"},
 		} {
 			var writeCount atomic.Int64
 			endpoint := startMockLedger(t, mockLedgerID, func(writer http.ResponseWriter, _ *http.Request) {
 				if writeCount.Add(1) == 1 {
 					panic(http.ErrAbortHandler)
 				}
-				http.Error(writer, fmt.Sprintf(`{"error":{"code":%q,"message":%q},"outcome":"refused"}`, test.code, test.message), http.StatusBadRequest)
+				http.Error(writer, fmt.Sprintf(`{"error":{"code":%q,"message":"mock","part":%q},"outcome":"refused"}`, test.code, test.part), http.StatusBadRequest)
 			})
 			d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{endpoint}})
 			_, completion := d.tryCommand(newCommit(newPutEntry("key", nil)))
-			require.Equal(t, []string{test.code, test.expectedOutcome}, []string{completion.Code, completion.Outcome}, "code and outcome after: %s", test.message)
+			require.Equal(t, []string{test.code, test.expectedOutcome}, []string{completion.Code, completion.Outcome}, "code and outcome after a rejection of the part %q", test.part)
 		}
 	})
 }
@@ -223,25 +210,4 @@ func TestConformanceOfAnUpdateWithAnUnknownOutcome(t *testing.T) {
 func readRequestBody(request *http.Request) string {
 	body, _ := io.ReadAll(request.Body) // A truncated body fails the comparison.
 	return string(body)
-}
-
-func TestConformanceOfAnAdditionOnRelease010(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, Binary: getOldBinary(t)})
-		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
-		const addition = `{"writes":[{"key":"count","add":1}]}`
-		d.requireFailure(newCommit(formatEntry(addition)), "upgrade_required", "not_submitted")
-		_, err := newClient(t, cluster.GetEndpoints()...).Import(ctx, strings.NewReader(`{"key":"imported","value":""}`+addition), client.ImportOptions{})
-		require.ErrorIs(t, err, client.ErrUpgradeRequired)
-
-		d.openOutbox(t.TempDir())
-		d.appendEntries(newPutEntry("earlier", nil), formatEntry(addition), newPutEntry("later", nil))
-		results := d.requireFailure(flushCommand, "upgrade_required", "unknown")
-		require.Len(t, results, 1)
-		require.Equal(t, []conformance.Message{{Key: "earlier", TransactionID: results[0].TransactionID}}, d.runCommand(conformance.Command{Operation: conformance.Scan}), "a write overtook the addition")
-
-		replaceBinaries(ctx, t, cluster, binaryPath, cluster.Nodes...)
-		finalizeUpgrade(ctx, t, cluster)
-		require.Equal(t, map[string]int64{"count": 1}, d.runCommand(flushCommand)[0].Sums)
-	})
 }

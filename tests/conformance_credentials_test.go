@@ -31,19 +31,14 @@ import (
 )
 
 // startCertificateLedger authenticates by the common name of any certificate. It closes every connection after one response.
-func startCertificateLedger(t *testing.T, handleWrite func(principalName string)) (url string, authorityPEM []byte) {
+func startCertificateLedger(t *testing.T, handleWrite func(principalName, body string)) (url string, authorityPEM []byte) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name := request.TLS.PeerCertificates[0].Subject.CommonName
 		writer.Header().Set("Connection", "close")
-		switch {
-		case !slices.Contains([]string{"", "*", name}, request.Header.Get("Ledger-Principal")):
-			http.Error(writer, `{"error":{"code":"permission_denied","message":"mock"},"outcome":"not_submitted"}`, http.StatusForbidden)
-		case request.Method == http.MethodPost:
-			handleWrite(name)
-			fmt.Fprint(writer, mockCommitBody)
-		default:
-			fmt.Fprintf(writer, `{"name":%q}`, name)
+		if request.Method == http.MethodPost {
+			handleWrite(name, readRequestBody(request))
 		}
+		fmt.Fprint(writer, mockCommitBody)
 	}))
 	server.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true}
 	server.StartTLS()
@@ -58,7 +53,7 @@ func writeCertificateFiles(directory string, authorityPEM, certificatePEM, keyPE
 		os.WriteFile(filepath.Join(directory, client.AuthorityFileName), authorityPEM, 0o600))
 }
 
-// OpenSSL keeps one key pair per key type in a context, and prefers any other type to RSA.
+// The retry may present either certificate, since a session executes its request once under any principal.
 func TestConformanceOfACertificateThatIsReplacedDuringAWrite(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		key, err := rsa.GenerateKey(rand.Reader, 2048)
@@ -73,8 +68,9 @@ func TestConformanceOfACertificateThatIsReplacedDuringAWrite(t *testing.T) {
 
 		directory := t.TempDir()
 		var nextAuthorityPEM atomic.Pointer[[]byte]
-		endpoint, authorityPEM := startCertificateLedger(t, func(principalName string) {
-			assert.Equal(t, "first", principalName, "principal of an attempt")
+		bodies := make(chan string, 100)
+		endpoint, authorityPEM := startCertificateLedger(t, func(_, body string) {
+			bodies <- body
 			if content := nextAuthorityPEM.Swap(nil); content != nil {
 				assert.NoError(t, writeCertificateFiles(directory, *content, second.Certificate, second.Key))
 				panic(http.ErrAbortHandler)
@@ -86,9 +82,10 @@ func TestConformanceOfACertificateThatIsReplacedDuringAWrite(t *testing.T) {
 			pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})))
 
 		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: directory, Endpoints: []string{endpoint}})
-		if _, completion := d.tryCommand(newCommit(newPutEntry("key", nil))); completion.Error != "" {
-			require.Equal(t, []string{"permission_denied", "unknown"}, []string{completion.Code, completion.Outcome}, completion.Error)
-		}
+		d.putValue("key", nil)
+		first := <-bodies
+		require.Contains(t, first, `"session":`)
+		require.Equal(t, first, <-bodies, "body of the retry")
 		require.Nil(t, nextAuthorityPEM.Load(), "no attempt reached the node")
 	})
 }
@@ -97,7 +94,7 @@ func TestConformanceOfCredentialsInNamedPipes(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		pair, err := pki.CreateSelfSignedClientCertificate("gate", time.Hour)
 		require.NoError(t, err)
-		endpoint, authorityPEM := startCertificateLedger(t, func(string) {})
+		endpoint, authorityPEM := startCertificateLedger(t, func(_, _ string) {})
 		for name, content := range map[string][]byte{client.AuthorityFileName: authorityPEM, client.CertificateFileName: pair.Certificate, client.KeyFileName: pair.Key} {
 			directory := t.TempDir()
 			require.NoError(t, writeCertificateFiles(directory, authorityPEM, pair.Certificate, pair.Key))

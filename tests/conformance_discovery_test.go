@@ -191,7 +191,7 @@ func TestConformanceOfDiscoveryWithARemovedNode(t *testing.T) {
 			handshakeCount := removed.handshakeCount.Load()
 			d.sendCommand(newCommit(newPutEntry("key", nil)))
 			waitUntil(ctx, t, "the client has dialled the removed node twice", func() bool {
-				require.Equal(t, int64(4), removed.requestCount.Load(), "one probe, one principal query and two writes; restartCount=%d", restartCount)
+				require.Equal(t, int64(3), removed.requestCount.Load(), "one probe and two writes; restartCount=%d", restartCount)
 				return removed.handshakeCount.Load() >= handshakeCount+2
 			})
 			member.isUnavailable.Store(false)

@@ -3,22 +3,16 @@
 package tests
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -37,17 +31,6 @@ func (d *driverProcess) restoreOutbox(directory string, content []byte) *driverP
 	require.NoError(d.t, os.WriteFile(filepath.Join(directory, "outbox.log"), content, 0o600))
 	d.openOutbox(directory)
 	return d
-}
-
-// replaceDirectoryInodes returns a log whose entries name another inode number than that of their directory.
-func replaceDirectoryInodes(log []byte) (replaced []byte) {
-	pattern := regexp.MustCompile(`"directory_inode":\d+`)
-	for line := range bytes.Lines(log) {
-		_, body, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
-		body = pattern.ReplaceAll(body, []byte(`"directory_inode":0`))
-		replaced = fmt.Appendf(replaced, "%08x %s\n", crc32.ChecksumIEEE(body), body)
-	}
-	return replaced
 }
 
 func TestConformanceOfOutboxCopies(t *testing.T) {
@@ -94,45 +77,37 @@ func TestConformanceOfOutboxCopies(t *testing.T) {
 		})
 		t.Run("other-principal", func(t *testing.T) {
 			d, _, backup := startOriginal(t, 1, 1)
-			d.runCommand(flushCommand)
+			shared := d.runCommand(flushCommand)[0]
 			credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write:Test")
 			d = startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials}).restoreOutbox(t.TempDir(), backup)
 			appendIncrements(d, 1)
-			require.Empty(t, d.requireFailure(flushCommand, "outbox_copied", ""))
-			d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: 2})
-			require.Len(t, d.runCommand(flushCommand), 1)
+			require.Equal(t, shared, d.runCommand(flushCommand)[0])
 			requireCount(d, "3")
-		})
-		t.Run("renumbered-directory", func(t *testing.T) {
-			d, directory, backup := startOriginal(t, 0, 3)
-			d.killProcess()
-			d = startTerminal(t).restoreOutbox(directory, replaceDirectoryInodes(backup))
-			require.Len(t, d.runCommand(flushCommand), 3, "results after a mount that renumbers inodes")
-			requireCount(d, "3")
-		})
-		t.Run("changed-permissions", func(t *testing.T) {
-			d, directory, _ := startOriginal(t, 0, 3)
-			d.killProcess()
-			require.NoError(t, os.Chmod(filepath.Join(directory, "outbox.origin"), 0o640))
-			d = startTerminal(t)
-			d.openOutbox(directory)
-			require.Len(t, d.runCommand(flushCommand), 3)
 		})
 		t.Run("archive-copy", func(t *testing.T) {
-			d, directory, _ := startOriginal(t, 0, 1)
-			d.killProcess()
-			time.Sleep(20 * time.Millisecond) // A change time can be as coarse as the kernel's tick.
+			original, directory, _ := startOriginal(t, 0, 3)
 			target := filepath.Join(t.TempDir(), "copy")
 			require.NoError(t, exec.CommandContext(ctx, "cp", "-a", directory, target).Run())
-			d = startTerminal(t)
+			d := startTerminal(t)
 			d.openOutbox(target)
-			require.Empty(t, d.requireFailure(flushCommand, "outbox_copied", ""))
+			expected := d.runCommand(flushCommand)
+			require.Len(t, expected, 3)
+			require.Equal(t, expected, original.runCommand(flushCommand))
+			requireCount(d, "3")
+		})
+		t.Run("abandoned-by-the-original", func(t *testing.T) {
+			d, _, backup := startOriginal(t, 0, 2)
+			d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: 1})
+			second := d.runCommand(flushCommand)[0]
+			d = startTerminal(t).restoreOutbox(t.TempDir(), backup)
+			require.Equal(t, []conformance.Message{{Sequence: 1, Code: "request_superseded", Outcome: "refused"}, second}, d.runCommand(flushCommand))
+			requireCount(d, "1")
 		})
 		t.Run("expired-outcome", func(t *testing.T) {
 			d, directory, backup := startOriginal(t, 0, 1)
 			d.runCommand(flushCommand)
+			d.expireOutboxEntries()
 			d.killProcess()
-			expireLastRequest(ctx, t, connectToCluster(t, cluster.GetClientOptions()), t.Name())
 			d = startTerminal(t).restoreOutbox(directory, backup)
 			require.Empty(t, d.requireFailure(flushCommand, "outbox_copied", "unknown"))
 			requireCount(d, "1")
@@ -140,16 +115,10 @@ func TestConformanceOfOutboxCopies(t *testing.T) {
 	})
 }
 
-// expireLastRequest evicts the outcome of the last write of key with later requests of its client.
-func expireLastRequest(ctx context.Context, t *testing.T, connection *client.Client, key string) {
-	page, err := connection.GetHistory(ctx, key, client.HistoryOptions{Limit: 1})
-	require.NoError(t, err)
-	requestID, stream := page.Entries[0].RequestID, connection.NewStream(ctx, func(client.Result, error) {})
-	for range transaction.RetainedOutcomeCount {
-		requestID.Number++
-		require.NoError(t, stream.Send(client.Transaction{RequestID: requestID, Writes: []client.Write{{Key: "later"}}}))
-	}
-	require.NoError(t, stream.Close())
+// expireOutboxEntries evicts the outcomes of an outbox's entries with later ones of the same opening.
+func (d *driverProcess) expireOutboxEntries() {
+	d.appendEntries(slices.Repeat([]conformance.Entry{newPutEntry("later", nil)}, transaction.RetainedOutcomeCount)...)
+	d.runCommand(flushCommand)
 }
 
 func TestConformanceOfOutboxCrashAfterAbandoning(t *testing.T) {

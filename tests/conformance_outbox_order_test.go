@@ -58,27 +58,27 @@ func TestConformanceOfTheOrderAfterACopiedEntry(t *testing.T) {
 				original, directory := startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory}), t.TempDir()
 				original.openOutbox(directory)
 				original.appendEntries(newPutEntry("installed", nil))
+				sentImage := readOutboxLog(t, directory)
+				if sharesLaterEntries {
+					original.appendEntries(laterEntries...)
+				}
 				image := readOutboxLog(t, directory)
-				original.runCommand(flushCommand)
+				original.killProcess()
+				original = startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory}).restoreOutbox(directory, sentImage)
+				installed := original.runCommand(flushCommand)[0]
 				original.killProcess()
 
 				// New credentials have no discovered members, which would bypass the proxy.
 				credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, fmt.Sprint("copy-", sharesLaterEntries), "--grant", "read,write")
 				sender := startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials, Endpoints: []string{endpoint}})
-				sender.restoreOutbox(directory, image).appendEntries(laterEntries...)
-				image = readOutboxLog(t, directory)
-				sender.requireFailure(flushCommand, "outbox_copied", "unknown")
-				if sharesLaterEntries {
-					// The first principal continues with the same entries, so the stopped copy must have claimed none.
-					sender.killProcess()
-					sender = startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory}).restoreOutbox(directory, image)
-				} else {
-					sender.runCommand(conformance.Command{Operation: conformance.Abandon, Number: 1})
+				if sender.restoreOutbox(directory, image); !sharesLaterEntries {
+					sender.appendEntries(laterEntries...)
 				}
 				results := sender.runCommand(flushCommand)
-				require.GreaterOrEqual(t, len(results), laterEntryCount)
+				require.Len(t, results, 1+laterEntryCount)
+				require.Equal(t, installed, results[0])
 				var versions []ledger.Version
-				for _, result := range results[len(results)-laterEntryCount:] {
+				for _, result := range results {
 					id, err := ledger.ParseTransactionID(result.TransactionID)
 					require.NoError(t, err)
 					versions = append(versions, id.Version)

@@ -5,7 +5,6 @@ package tests
 import (
 	"bytes"
 	"context"
-	"os/exec"
 	"slices"
 	"testing"
 
@@ -79,39 +78,16 @@ func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
 			d.killProcess()
 			image := readOutboxLog(t, directory)
 			d = startTerminal(test.first).restoreOutbox(directory, image)
-			require.Len(t, d.runCommand(flushCommand), 2)
+			expected := d.runCommand(flushCommand)
 			d.killProcess()
 
 			d = startTerminal(test.second).restoreOutbox(directory, image)
 			d.appendEntries(increment)
-			for sequence := range uint64(2) {
-				require.Empty(t, d.requireFailure(flushCommand, "outbox_copied", "unknown"), test.key)
-				d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: sequence + 2})
-			}
-			require.Equal(t, map[string]int64{test.key: 3}, d.runCommand(flushCommand)[0].Sums)
+			results := d.runCommand(flushCommand)
+			require.Len(t, results, 3)
+			require.Equal(t, expected, results[:2], test.key)
+			require.Equal(t, map[string]int64{test.key: 3}, results[2].Sums)
 		}
-	})
-}
-
-// A restore by release 0.1.0 retires only the client IDs that it knows, so the others of a batch could overtake them.
-func TestConformanceOfOutboxOrderAfterARestoreByRelease010(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		parent, directory, location := startCluster(ctx, t, localcluster.Options{NodeCount: 1, Binary: getOldBinary(t)}), t.TempDir(), t.TempDir()
-		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
-		d.openOutbox(directory)
-		d.appendEntries(newPutEntry("holder", []byte("ship")))
-		d.runCommand(flushCommand)
-		d.appendEntries(newPutEntry("holder", []byte("yard")), newPutEntry("holder", []byte("truck")))
-		d.killProcess()
-		output, err := exec.CommandContext(ctx, getOldBinary(t), listBackupArguments(parent, location)...).CombinedOutput()
-		require.NoError(t, err, string(output))
-		child := startCluster(ctx, t, localcluster.Options{NodeCount: 1, Binary: getOldBinary(t), CreateCommand: []string{"restore", location, "--trust", parent.TrustPath}})
-		replaceBinaries(ctx, t, child, binaryPath, child.Nodes...)
-
-		d = startDriver(ctx, t, program, conformance.Configuration{Endpoints: child.GetEndpoints()})
-		d.openOutbox(directory)
-		require.Len(t, d.runCommand(flushCommand), 2)
-		require.Equal(t, "truck", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "holder"})[0].Value))
 	})
 }
 
@@ -144,7 +120,8 @@ func TestConformanceOfOutboxImageAfterLedgerRestored(t *testing.T) {
 		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
 		increment := formatEntry(`{"writes":[{"key":"count","add":1}]}`)
 		d.putValue("count", []byte("0"))
-		configuration := conformance.Configuration{Endpoints: restoreWholeCluster(ctx, t, parent).GetEndpoints()}
+		child := restoreWholeCluster(ctx, t, parent)
+		configuration := conformance.Configuration{Endpoints: child.GetEndpoints()}
 		d.openOutbox(directory)
 		d.appendEntries(increment, increment)
 		image := readOutboxLog(t, directory)
@@ -154,19 +131,16 @@ func TestConformanceOfOutboxImageAfterLedgerRestored(t *testing.T) {
 		require.Contains(t, string(original), `"batch"`)
 		original = slices.Concat(image, original, []byte("\n"))
 
-		for range 2 {
-			d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, original)
-			expected := []conformance.Message{{Sequence: 1, Code: "ledger_restored", Outcome: "unknown"}, {Sequence: 2, Code: "ledger_restored", Outcome: "unknown"}}
-			require.Equal(t, expected, d.runCommand(flushCommand))
-			d.killProcess()
-
-			d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, image)
-			for sequence := range uint64(2) {
-				_, completion := d.tryCommand(flushCommand)
-				require.Equal(t, "outbox_copied", completion.Code, "result of an image without the batch record")
-				d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: sequence + 1})
+		expected := []conformance.Message{{Sequence: 1, Code: "ledger_restored", Outcome: "unknown"}, {Sequence: 2, Code: "ledger_restored", Outcome: "unknown"}}
+		for restoreCount := 1; restoreCount <= 2; restoreCount++ {
+			if restoreCount == 2 {
+				configuration.Endpoints = restoreWholeCluster(ctx, t, child).GetEndpoints()
 			}
-			d.killProcess()
+			for _, log := range [][]byte{original, image, original, image} {
+				d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, log)
+				require.Equal(t, expected, d.runCommand(flushCommand), "results after %d restores, with a log of %d bytes", restoreCount, len(log))
+				d.killProcess()
+			}
 		}
 		d = startDriver(ctx, t, program, configuration)
 		d.openOutbox(directory)

@@ -221,15 +221,14 @@ func TestConformanceOfOutboxWhenCredentialsChange(t *testing.T) {
 		require.Len(t, d.requireFailure(flushCommand, "permission_denied", "unknown"), 1)
 		d.killProcess()
 
-		d = startTerminal(cluster.AdminDirectory)
-		require.Empty(t, d.requireFailure(flushCommand, "principal_changed", ""))
-		require.Len(t, d.runCommand(conformance.Command{Operation: conformance.Scan}), 1)
+		d = startTerminal(gate)
 		_, completion := d.tryCommand(conformance.Command{Operation: conformance.Abandon, Number: 3})
 		require.NotEmpty(t, completion.Error)
 		require.Equal(t, []conformance.Message{{Sequence: 2, Code: "abandoned", Outcome: "unknown"}}, d.runCommand(conformance.Command{Operation: conformance.Abandon, Number: 2}))
 		d.killProcess()
 
-		results := startTerminal(gate).runCommand(flushCommand)
+		// Another principal continues the batch.
+		results := startTerminal(cluster.AdminDirectory).runCommand(flushCommand)
 		item, err := connectToCluster(t, cluster.GetClientOptions()).Get(ctx, "scan/3")
 		require.NoError(t, err)
 		require.Equal(t, []conformance.Message{{Sequence: 3, TransactionID: item.TransactionID.String()}}, results)

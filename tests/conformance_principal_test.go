@@ -80,6 +80,21 @@ func startLossyProxy(t *testing.T, node client.Options, whoamiStatus int, execut
 	return server.URL
 }
 
+// requireOneExecution requires that the running command, which adds 1 to key, succeeds and reports the only execution.
+func requireOneExecution(ctx context.Context, t *testing.T, admin *client.Client, d *driverProcess, key string) {
+	t.Helper()
+	var sums []int64
+	for message := (conformance.Message{}); !message.Done; {
+		message = d.readMessage()
+		require.Empty(t, message.Error, key)
+		sums = slices.AppendSeq(sums, maps.Values(message.Sums))
+	}
+	item, err := admin.Get(ctx, key)
+	require.NoError(t, err)
+	require.Equal(t, "1", string(item.Value), "count of executions of %s", key)
+	require.Equal(t, []int64{1}, sums, "reported sums of %s", key)
+}
+
 func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
@@ -87,7 +102,6 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 		admin := connectToCluster(t, options)
 		addPrincipal := func(name, token string) { addTokenPrincipal(ctx, t, options, name, token) }
 		whoamiStatuses := map[string]int{"commit": 200, "outbox": 200, "commit-after-404": 404, "commit-after-503": 503}
-		// A commit comes first, since a claim hides a missing header from the outbox's count of executions.
 		for _, name := range slices.Sorted(maps.Keys(whoamiStatuses)) {
 			directory, token := t.TempDir(), strings.Repeat(name, 8)
 			addPrincipal(name, token)
@@ -112,21 +126,12 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 			addPrincipal(name+"-2", token)
 			close(resumed)
 
-			completion := d.readMessage()
-			item, err := admin.Get(ctx, name)
-			require.NoError(t, err)
-			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
-			require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
-			if name == "outbox" {
-				d.requireFailure(flushCommand, "principal_changed", "")
-			} else {
-				d.requireFailure(newCommit(increment), "unauthenticated", "unknown")
-			}
+			requireOneExecution(ctx, t, admin, d, name)
+			d.runCommand(newCommit(increment))
 		}
 	})
 }
 
-// A proxy can report not_submitted for a write that committed, so even such a request ID must not pass to the new principal.
 func TestConformanceOfATokenThatIsReassignedBetweenWrites(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
@@ -143,78 +148,31 @@ func TestConformanceOfATokenThatIsReassignedBetweenWrites(t *testing.T) {
 
 		runCommand(ctx, t, "principal", "revoke", "former", "--credentials", cluster.AdminDirectory)
 		addTokenPrincipal(ctx, t, options, "current", token)
-		for range 2 {
-			d.requireFailure(newCommit(increment), "unauthenticated", "unknown")
-		}
+		d.runCommand(newCommit(increment, increment))
 		d.appendEntries(increment)
-		d.requireFailure(flushCommand, "unauthenticated", "unknown")
-		d.requireFailure(flushCommand, "principal_changed", "")
-		require.Equal(t, "2", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "count"})[0].Value))
+		require.Len(t, d.runCommand(flushCommand), 1)
+		require.Equal(t, "5", string(d.runCommand(conformance.Command{Operation: conformance.Get, Key: "count"})[0].Value))
 	})
 }
 
-func writePrincipalMismatch(writer http.ResponseWriter, actualName string) {
-	http.Error(writer, fmt.Sprintf(`{"error":{"code":"unauthenticated","message":"the credential belongs to principal \"%s\""},"outcome":"not_submitted"}`, actualName), http.StatusUnauthorized)
-}
-
-func TestConformanceOfPrincipalQueriesBehindAProxy(t *testing.T) {
+// A proxy may close, ignore or answer any other path than those of writes and probes.
+func TestConformanceOfWritesWithoutAPrincipalQuery(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		for _, fault := range []string{"closes", "ignores", "answers", "replaces 401"} {
-			var queryCount atomic.Int64
-			endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
-				isWhoami := request.URL.Path == "/v1/whoami"
-				switch {
-				case isWhoami && fault == "closes":
-					panic(http.ErrAbortHandler)
-				case isWhoami && fault == "ignores":
-					<-request.Context().Done()
-				case isWhoami && fault == "answers":
-					fmt.Fprint(writer, `{"status":"ok"}`)
-				case isWhoami && queryCount.Add(1) == 1:
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				case request.Method == http.MethodGet:
-					fmt.Fprint(writer, `{"name":"gate"}`)
-				case request.Header.Get("Ledger-Principal") == "gate":
-					fmt.Fprint(writer, mockCommitBody)
-				case fault == "replaces 401":
-					writer.WriteHeader(http.StatusUnauthorized)
-				default:
-					assert.Equal(t, "?", request.Header.Get("Ledger-Principal"), fault)
-					writePrincipalMismatch(writer, "gate")
-				}
-			})
-			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: []string{endpoint}, AttemptTimeoutSeconds: 1})
-			_, completion := d.tryCommand(newCommit(newPutEntry("key", nil)))
-			require.Empty(t, completion.Error, fault)
-		}
-	})
-}
-
-func TestConformanceOfATokenOnARelayingNodeOfAnEarlierRelease(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
-		var isUpgraded atomic.Bool
-		principalHeaders := make(chan string, 100)
 		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
-			switch {
-			case request.ContentLength > 0:
-				principalHeaders <- request.Header.Get("Ledger-Principal")
-				fmt.Fprint(writer, mockCommitBody)
-			case request.Method == http.MethodPost:
-				http.Error(writer, `{"error":{"code":"invalid_request","message":"mock"},"outcome":"refused"}`, http.StatusBadRequest)
-			case request.URL.Path == "/v1/whoami" && !isUpgraded.Load():
-				writeUnavailableResponse(writer, request, 1)
-			default:
-				fmt.Fprint(writer, `{"name":"gate"}`)
+			assert.Contains(t, []string{"/healthz", "/v1/transactions"}, request.URL.Path)
+			assert.Empty(t, request.Header.Get("Ledger-Principal"))
+			if request.URL.Path == "/healthz" {
+				writer.WriteHeader(http.StatusNotFound)
+				return
 			}
+			writer.Header().Set("Ledger-Id", mockLedgerID)
+			fmt.Fprint(writer, mockCommitBody)
 		})
-		directory := t.TempDir()
-		require.NoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte("token"), 0o600))
-		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: directory, Endpoints: []string{endpoint}, AttemptTimeoutSeconds: 3600})
+		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: writeTokenDirectory(t, "token"), Endpoints: []string{endpoint}})
+		d.openOutbox(t.TempDir())
+		d.appendEntries(newPutEntry("key", nil))
+		require.Len(t, d.runCommand(flushCommand), 1)
 		d.putValue("key", nil)
-		require.Empty(t, <-principalHeaders)
-		isUpgraded.Store(true)
-		d.putValue("key", nil)
-		require.Equal(t, "gate", <-principalHeaders, "header Ledger-Principal after the upgrade")
 	})
 }
 
@@ -261,11 +219,7 @@ func TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal(t *testing.
 			addTokenPrincipal(ctx, t, options, name+"-2", token)
 			close(resumed)
 
-			completion := d.readMessage()
-			item, err := admin.Get(ctx, name)
-			require.NoError(t, err)
-			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
-			require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
+			requireOneExecution(ctx, t, admin, d, name)
 		}
 	})
 }
@@ -275,7 +229,7 @@ func TestConformanceOfAReassignedTokenThatAProxyAdds(t *testing.T) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		options := cluster.GetClientOptions()
 		admin := connectToCluster(t, options)
-		for _, name := range []string{"commit", "anonymous-reads", "replaced-401", "outbox"} {
+		for _, name := range []string{"commit", "anonymous-reads", "outbox"} {
 			token := strings.Repeat(name, 8)
 			addTokenPrincipal(ctx, t, options, name, token)
 			executed, resumed := make(chan struct{}), make(chan struct{})
@@ -284,10 +238,6 @@ func TestConformanceOfAReassignedTokenThatAProxyAdds(t *testing.T) {
 			proxy := httputil.NewSingleHostReverseProxy(upstream)
 			proxy.Transport = &http.Transport{DisableKeepAlives: true}
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if name == "replaced-401" && request.Header.Get("Ledger-Principal") == "?" {
-					writer.WriteHeader(http.StatusUnauthorized)
-					return
-				}
 				if name != "anonymous-reads" || request.Method == http.MethodPost {
 					request.Header.Set("Authorization", "Bearer "+token)
 				}
@@ -312,13 +262,7 @@ func TestConformanceOfAReassignedTokenThatAProxyAdds(t *testing.T) {
 			addTokenPrincipal(ctx, t, options, name+"-2", token)
 			close(resumed)
 
-			completion := d.readMessage()
-			item, err := admin.Get(ctx, name)
-			require.NoError(t, err)
-			require.Equal(t, "1", string(item.Value), "count of executions of %s", name)
-			if name != "outbox" { // The entry's claim refuses the retry.
-				require.Equal(t, []string{"unauthenticated", "unknown"}, []string{completion.Code, completion.Outcome}, "%s: %s", name, completion.Error)
-			}
+			requireOneExecution(ctx, t, admin, d, name)
 		}
 	})
 }
@@ -329,11 +273,9 @@ func TestClientWithLedgerIDAndRequestNumbersNamesThePrincipalOfAProxy(t *testing
 	options := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}).GetClientOptions()
 	require.NotEmpty(t, options.LedgerID)
 	addTokenPrincipal(ctx, t, options, "gate", token)
-	proxy := newReverseProxy(t, options)
+	proxy, principalHeaders := newReverseProxy(t, options), make(chan string, 100)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ContentLength > 0 {
-			assert.Equal(t, "gate", request.Header.Get("Ledger-Principal"), "principal of the write")
-		}
+		principalHeaders <- request.Header.Get("Ledger-Principal")
 		request.Header.Set("Authorization", "Bearer "+token)
 		proxy.ServeHTTP(writer, request)
 	}))
@@ -341,4 +283,5 @@ func TestClientWithLedgerIDAndRequestNumbersNamesThePrincipalOfAProxy(t *testing
 	terminal := connectToCluster(t, client.Options{Endpoints: []string{server.URL}, LedgerID: options.LedgerID, ClientID: "gate", FirstRequestNumber: 1})
 	_, err := terminal.Put(ctx, "key", nil)
 	require.NoError(t, err)
+	require.Equal(t, []string{"?", "gate"}, []string{<-principalHeaders, <-principalHeaders}, "principals of the write's requests")
 }

@@ -35,7 +35,7 @@ type historyItem struct {
 
 // writeAndDeleteKeys writes at random, then deletes every key in one transaction, whose version it returns.
 func (m expiryModel) writeAndDeleteKeys(ctx context.Context, t *testing.T, c *localcluster.Cluster, random *rand.Rand) ledger.Version {
-	connection := connectToCluster(t, c.GetClientOptions())
+	connection := connectWithChosenID(t, c.GetClientOptions())
 	commitWrites := func(writes ...client.Write) ledger.Version {
 		result, err := connection.Commit(ctx, client.Transaction{Writes: writes})
 		require.NoError(t, err)

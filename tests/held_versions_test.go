@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -29,7 +30,7 @@ func startPruningCluster(t *testing.T, options localcluster.Options) *copyCluste
 	ctx, location := newContext(t), t.TempDir()
 	options.ChunkSizeBytes, options.SnapshotInterval, options.Archive = 256<<10, storageSnapshotInterval, config.ArchiveOptions{Location: location, LocalRetention: "0"}
 	local := startCluster(ctx, t, options)
-	c := &copyCluster{storageCluster: &storageCluster{Cluster: local, ctx: ctx, t: t, writer: newClient(t, local.GetEndpoints()...)}, location: location}
+	c := &copyCluster{storageCluster: &storageCluster{Cluster: local, ctx: ctx, t: t, writer: connectWithChosenID(t, client.Options{Endpoints: local.GetEndpoints(), DisableDiscovery: true})}, location: location}
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {
 		c.startWithSetting(node, `wal_retention = "64 KiB"`)

@@ -87,7 +87,11 @@ func TestHistorySurvivesRestoresAndRecoveries(t *testing.T) {
 	t.Parallel()
 	ctx, location, keptPath := newContext(t), t.TempDir(), filepath.Join(t.TempDir(), "kept.note")
 	first := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
-	oldest := extendCustody(ctx, t, first)
+	oldest, writer := extendCustody(ctx, t, first), newClient(t, first.GetEndpoints()...)
+	submission, err := writer.Submit(ctx, client.Transaction{Writes: []client.Write{{Key: "retried"}}})
+	require.NoError(t, err)
+	committed, err := writer.WaitForCommit(ctx, submission)
+	require.NoError(t, err)
 	runCommand(ctx, t, listBackupArguments(first, location)...)
 	runCommand(ctx, t, "checkpoint", "--trust", first.TrustPath, "--save-checkpoint", keptPath, "--endpoints", first.Nodes[0].Endpoint)
 
@@ -113,9 +117,9 @@ func TestHistorySurvivesRestoresAndRecoveries(t *testing.T) {
 	fourth, _ := startChildCluster(ctx, t, third, 1, "restore", location)
 	requireCustody(ctx, t, fourth, expected)
 	runCommand(ctx, t, "checkpoint", "--trust", fourth.TrustPath, "--checkpoint", keptPath, "--endpoints", fourth.Nodes[0].Endpoint)
-	retry, err := newClient(t, fourth.GetEndpoints()...).Commit(ctx, client.Transaction{RequestID: oldest[1].RequestID, Writes: []client.Write{oldest[1].Write}})
+	retry, err := newClient(t, fourth.GetEndpoints()...).Commit(ctx, submission.Transaction)
 	require.NoError(t, err)
-	require.Equal(t, oldest[1].TransactionID, retry.TransactionID)
+	require.Equal(t, committed, retry)
 	stopAndAudit(ctx, t, fourth)
 
 	// The third ledger's backup restores a version of the second by a replay through the first restore.

@@ -54,6 +54,9 @@ func startStorageClusterWithOptions(t *testing.T, options localcluster.Options) 
 	options.NodeCount, options.ChunkSizeBytes, options.SnapshotInterval = 3, 128<<10, storageSnapshotInterval
 	local := startCluster(ctx, t, options)
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
+	if options.Binary != "" {
+		c.writer = connectWithChosenID(t, client.Options{Endpoints: local.GetEndpoints()[:2], DisableDiscovery: true})
+	}
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {
 		editFile(t, c.getConfigPath(node), func(content []byte) []byte {

@@ -4,6 +4,7 @@ package tests
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,14 +56,10 @@ func getPreviousBinary(t *testing.T) string {
 	return path
 }
 
-// getOldBinary returns the executable of release 0.1.0.
-func getOldBinary(t *testing.T) string {
-	t.Helper()
-	path := os.Getenv("LEDGERKV_TEST_OLD_BINARY")
-	if path == "" {
-		t.Skip("needs release 0.1.0 in LEDGERKV_TEST_OLD_BINARY")
-	}
-	return path
+// connectWithChosenID returns a client that can also write to the previous release, which rejects sessions.
+func connectWithChosenID(t *testing.T, options client.Options) *client.Client {
+	options.ClientID, options.FirstRequestNumber = rand.Text(), 1
+	return connectToCluster(t, options)
 }
 
 // replaceBinaries restarts nodes with binary, one at a time.
@@ -115,7 +112,7 @@ func startCounters(ctx context.Context, t *testing.T, c *localcluster.Cluster) (
 	const counterCount = 4
 	options := c.GetClientOptions()
 	options.Timeout = testTimeout
-	connection := connectToCluster(t, options)
+	connection := connectWithChosenID(t, options)
 	var isStopped atomic.Bool
 	var writers errgroup.Group
 	for index := range counterCount {

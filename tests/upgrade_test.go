@@ -243,7 +243,7 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 		return output
 	}
 	const keyCount = 35
-	writer := newClient(t, node.Endpoint)
+	writer := connectWithChosenID(t, node.GetClientOptions())
 	writeKeys := func(prefix string) (id client.TransactionID) {
 		for index := range keyCount {
 			result, err := writer.Commit(ctx, client.Transaction{Writes: []client.Write{{Key: fmt.Sprint(prefix, index), Value: make([]byte, 200)}}})

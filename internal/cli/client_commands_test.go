@@ -81,7 +81,7 @@ func TestWriteCommandsSendConditionsAndValues(t *testing.T) {
 func TestRefusalExitsWithFailure(t *testing.T) {
 	useFixedResponse(t, http.StatusConflict, mockRefusal)
 	stdout, stderr := runClientCommand(t, exitFailure, "", "put", "k", "v", "--json", "--client-id", "gate", "--request-number", "9")
-	require.JSONEq(t, strings.TrimSuffix(mockRefusal, "}")+`,"client_id":"gate","request_number":9}`, stdout)
+	require.JSONEq(t, strings.TrimSuffix(mockRefusal, "}")+`,"client_id":"gate","request_number":9,"request_number_string":"9"}`, stdout)
 	require.Contains(t, stderr, `key \x1b[2J differs (condition_index=0 outcome=refused)`)
 }
 

@@ -112,6 +112,7 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 	set.BoolVar(&flags.ifAbsent, "if-absent", false, "only if the key does not exist")
 	set.StringVar(&flags.requestID.ClientID, "client-id", "", "with --request-number: a request ID under which the command executes at most once")
 	set.Var((*decimalFlag)(&flags.requestID.Number), "request-number", "see --client-id; from 1")
+	set.StringVar(&flags.requestID.Session, "session", "", "with --client-id: the session that an error with outcome=unknown printed")
 	for _, name := range []string{"if-value", "if-transaction-id", "if-exists"} {
 		command.MarkFlagsMutuallyExclusive("if-absent", name)
 	}

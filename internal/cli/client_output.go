@@ -37,7 +37,7 @@ func (p *resultPrinter) finishOutput(commandErr error) error {
 			p.printJSON(convertFailureToJSON(failure))
 		}
 		// The message of a node or a proxy may contain users' text.
-		commandErr = errors.New(escapeControlCharacters(commandErr.Error(), ""))
+		commandErr = errors.New(formatFailure(commandErr, failure))
 	}
 	return errors.Join(commandErr, p.err, p.Flush())
 }
@@ -115,12 +115,32 @@ func convertFailureToJSON(failure *client.Error) any {
 	default:
 	}
 	return struct {
-		Error         map[string]any       `json:"error"`
-		Outcome       client.Outcome       `json:"outcome,omitempty"`
-		ClientID      string               `json:"client_id,omitempty"`
-		RequestNumber uint64               `json:"request_number,omitempty"`
-		ReadAt        client.TransactionID `json:"read_at,omitzero"`
-	}{detail, failure.Outcome, failure.RequestID.ClientID, failure.RequestID.Number, failure.ReadAt}
+		Error         map[string]any `json:"error"`
+		Outcome       client.Outcome `json:"outcome,omitempty"`
+		ClientID      string         `json:"client_id,omitempty"`
+		Session       string         `json:"session,omitempty"`
+		RequestNumber uint64         `json:"request_number,omitempty"`
+		// ExactNumber serves the JSON parsers that round integers above 2^53.
+		ExactNumber uint64               `json:"request_number_string,omitempty,string"`
+		ReadAt      client.TransactionID `json:"read_at,omitzero"`
+	}{detail, failure.Outcome, failure.RequestID.ClientID, getSessionToResolve(failure), failure.RequestID.Number, failure.RequestID.Number, failure.ReadAt}
+}
+
+// getSessionToResolve returns the secret that the repetition of a request with an unknown outcome needs.
+func getSessionToResolve(failure *client.Error) string {
+	if failure.Outcome != client.OutcomeUnknown {
+		return ""
+	}
+	return failure.RequestID.Session
+}
+
+// formatFailure returns the text of err, which is or wraps failure.
+func formatFailure(err error, failure *client.Error) string {
+	text := err.Error()
+	if session := getSessionToResolve(failure); session != "" {
+		text += " session=" + session
+	}
+	return escapeControlCharacters(text, "")
 }
 
 // isPrintableASCII reports the common case in which text needs no escaping.

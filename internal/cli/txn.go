@@ -88,5 +88,5 @@ func (p *resultPrinter) printFailure(failure *client.Error) {
 		p.printJSON(convertFailureToJSON(failure))
 		return
 	}
-	fmt.Fprintln(p, escapeControlCharacters(failure.Error(), ""))
+	fmt.Fprintln(p, formatFailure(failure, failure))
 }

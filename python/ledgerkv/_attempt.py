@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from ._balancer import Endpoint
 from ._dial import dial_endpoint
-from ._errors import LedgerError, is_retryable
+from ._errors import LedgerError, OldNodeError, is_retryable
 from ._http import Connection
 from ._steps import Steps, Wait, wait_for_sockets
 from ._transport import FALLBACK_PROBE_REQUEST, PROBE_REQUEST, STREAM_PATH, Request, Transport, decode_stream_failure, describe_io_error, describe_response
@@ -90,6 +90,10 @@ class Attempt:
                 self.failure = describe_response(endpoint, head.status, self.body)
             elif request.target == STREAM_PATH:
                 self.failure, self.has_stream_response = decode_stream_failure(self.body), True
+            # Only release 0.2.0 and its predecessors omit the part. They reject every line of a stream too.
+            if request.needs_sessions and self.failure and self.failure.code == "invalid_request" and self.failure._part is None:
+                message = f"{endpoint.url}: the node runs release 0.2.0 or earlier, which has no sessions; upgrade the nodes before their clients"
+                self.failure = OldNodeError("upgrade_required", message, "not_submitted")
             if self.failure and is_retryable(self.failure) and self.failure.code != "overloaded" and not transport.is_single_node(endpoint):
                 self.rotate_addresses()
                 is_reusable = False

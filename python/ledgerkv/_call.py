@@ -28,8 +28,8 @@ STALL_TIMEOUT_DIVISOR = 5
 COMPARISON_INTERVAL_DIVISOR = 20
 # A copy that is behind continues only if it is this many times as fast as the leading one.
 MIN_SPEED_RATIO = 2
-# One address can lead to several nodes, of which only some serve another ledger.
-MIN_WRONG_LEDGER_COUNT = 5
+# One address can lead to several nodes, of which only some serve another ledger or run an old release.
+MIN_UNSUITABLE_COUNT = 5
 
 
 def _compute_mean_gains(samples: deque[int]) -> list[int]:
@@ -53,7 +53,7 @@ class UnsuitableEndpoints:
             return False
         self._endpoints.add(source)
         self._consecutive_count += 1
-        return self._endpoints.issuperset(self._balancer.endpoints) and (failure.code != "wrong_ledger" or self._consecutive_count >= MIN_WRONG_LEDGER_COUNT)
+        return self._endpoints.issuperset(self._balancer.endpoints) and (failure.code == "untrusted_certificate" or self._consecutive_count >= MIN_UNSUITABLE_COUNT)
 
 
 class Call:
@@ -87,7 +87,6 @@ class Call:
         self._has_stream_response = False
         # Set if a batch timed out although a node answered it, and no attempt was pending for half of the call.
         self.is_link_sufficient = False
-        self.has_reached_deadline = False
 
     def execute_request(self) -> Attempt:
         """Returns the attempt that got status 200. The LedgerError of a write has an outcome that covers every attempt."""
@@ -125,8 +124,6 @@ class Call:
                     return attempt
                 self._has_stream_response |= attempt.has_stream_response
                 self._schedule_retry(attempt.endpoint, attempt.failure)
-                if self._request.has_alternative and attempt.was_sent() and not is_unsuitable(attempt.failure) and self._failure_count >= len(self._transport.balancer.endpoints):
-                    raise attempt.failure
                 self._postpone_next_copy(attempt)
                 if attempt.has_timed_out and attempt.may_be_submitted() and self._size_bytes > MIN_LINK_LIMIT_BYTES:
                     self._record_link_timeout(attempt.failure)
@@ -134,7 +131,6 @@ class Call:
             if self._canceled.is_set() or self._transport.closed.is_set():
                 raise LedgerError("closed", "the client or the outbox was closed during the call")
             if now >= self._deadline:
-                self.has_reached_deadline = True
                 self.is_link_sufficient = self._has_stream_response and all(attempt.start_time >= midpoint for attempt in self._in_flight)
                 failure = create_timeout_error(self._last_failure)
                 for attempt in self._in_flight:

@@ -38,7 +38,7 @@ from ._model import (
     Write,
 )
 from ._request_ids import RequestIdAllocator
-from ._transport import Request, Transport
+from ._transport import WHOAMI_REQUEST, Request, Transport
 from ._writes import EncodedWrite, commit_request, probe_cluster
 
 BULK_KEY_COUNT = 32
@@ -49,7 +49,6 @@ TARGET_PAGE_BYTES = 1 << 20
 ITEM_OVERHEAD_BYTES = 128
 MIN_CONFLICT_BACKOFF_SECONDS = 0.002
 MAX_CONFLICT_BACKOFF_SECONDS = 0.1
-WHOAMI_REQUEST = Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ)
 
 T = TypeVar("T")
 
@@ -282,6 +281,7 @@ class Client:
         try:
             probe_cluster(self._transport, deadline, needs_date=True)
         except LedgerError as failure:
+            failure.outcome = "not_submitted"
             raise attribute_to_write(failure, unsent_id) from None
         return self._request_ids.format_id(unsent_id.number)
 
@@ -290,9 +290,6 @@ class Client:
         if isinstance(result, CommitResult):
             self.advance_session_token(result.transaction_id)
             return result
-        ledger_id = self._transport.ledger_id
-        if result.code == "ledger_restored" and ledger_id and (tagged_id := self._request_ids.add_tag(request_id, ledger_id)):
-            return self._commit_content(content, tagged_id, deadline)
         raise attribute_to_write(result, request_id)
 
     def _format_page_timeout(self) -> str:

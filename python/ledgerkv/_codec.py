@@ -39,13 +39,6 @@ DECODING_ERRORS = (ValueError, LookupError, TypeError, AttributeError, Recursion
 # Beyond this size a transaction is refused before encoding multiplies its memory. Nodes judge all others.
 MAX_ENCODED_BYTES = 32 << 20
 
-# The answer of release 0.1.0 to an addition.
-_UNKNOWN_ADDITION_PATTERN = re.compile(r'writes\[[0-9]+\]: unknown field "add"')
-# A rejection of the request line or the headers, which a proxy can alter in one attempt only.
-_ENVELOPE_ERROR_PATTERN = re.compile(r"(the request (line|target)|headers?|trailer|((unknown|duplicate) )?query parameters?) ")
-# A rejection of a body that is not JSON. The client encodes every write itself, so that body was altered in transit.
-_SYNTAX_ERROR_PATTERN = re.compile(r"[^ ]+: (is empty or not JSON|malformed JSON|unexpected data after|is UTF-16)")
-
 _TIME_PATTERN = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9:.]+(Z|[-+][0-9:]+)")
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
@@ -88,6 +81,7 @@ def check_key(key: str) -> str:
 def check_request_id(request_id: RequestId) -> RequestId:
     check_integer("request_id.number", check_type("request_id", request_id, RequestId).number, 1, (1 << 64) - 1)
     check_integer("the size of request_id.client_id", len(check_type("request_id.client_id", request_id.client_id, str).encode()), 1, 128)
+    check_type("request_id.session", request_id.session, str)
     return request_id
 
 
@@ -187,17 +181,19 @@ def decode_read_at(body: JsonObject) -> TransactionId:
 
 
 def decode_failure(body: JsonObject) -> LedgerError:
-    """Keeps the outcome refused only for a verdict that every attempt of the request would get."""
+    """Keeps the outcome refused only for a verdict that every attempt of the request would get.
+
+    A proxy can alter the headers or the syntax of one attempt, since the client encodes every write itself.
+    """
     error = body["error"]
-    if error["code"] == "invalid_request" and _UNKNOWN_ADDITION_PATTERN.match(error["message"]):
-        return LedgerError("upgrade_required", 'add needs cluster version 2; upgrade every node, then run "ledgerkv upgrade finalize"', "not_submitted")
-    if error["code"] == "invalid_request" and error["message"].startswith("malformed HTTP request"):
-        return LedgerError("unavailable", f"the request was truncated or altered in transit: {error['message']}", "not_submitted")
     failure = LedgerError(str(error["code"]), str(error["message"]), condition_index=error.get("condition_index"), write_index=error.get("write_index"))
+    failure._part, failure._principal = error.get("part"), error.get("principal")
     if body.get("outcome") in ("refused", "not_submitted", "unknown"):
         failure.outcome = body["outcome"]
-    if failure.outcome == "refused" and (_ENVELOPE_ERROR_PATTERN.match(failure.message) or _SYNTAX_ERROR_PATTERN.match(failure.message)):
+    if failure.outcome == "refused" and failure.code in ("invalid_request", "too_large") and failure._part != "content":
         failure.outcome = "not_submitted"
+    if failure._part == "http":
+        failure.code, failure.message = "unavailable", f"the request was truncated or altered in transit: {failure.message}"
     if "read_at" in body:
         failure.read_at = decode_read_at(body)
     return failure

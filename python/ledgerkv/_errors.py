@@ -9,7 +9,7 @@ from ._model import RequestId, Transaction, TransactionId
 
 Outcome: TypeAlias = Literal["refused", "not_submitted", "unknown"]
 
-_RETRYABLE_CODES = {"overloaded", "unavailable", "timeout", "quorum_lost", "request_timeout", "internal", "wrong_ledger", "untrusted_certificate"}
+_RETRYABLE_CODES = {"overloaded", "unavailable", "timeout", "quorum_lost", "request_timeout", "internal"}
 
 
 @dataclass(eq=False)
@@ -25,6 +25,9 @@ class LedgerError(Exception):
     read_at: TransactionId | None = None
     transaction: Transaction | None = field(default=None, repr=False)
     """The transaction of a call whose outcome is unknown."""
+    # The fields part and principal of a node's error, which only the client interprets.
+    _part: str | None = field(default=None, repr=False)
+    _principal: str | None = field(default=None, repr=False)
 
     def __str__(self) -> str:
         details = f" (outcome={self.outcome})" if self.outcome else ""
@@ -44,13 +47,17 @@ class UnknownOutcomeError(LedgerError):
     """A write that may have committed, or may yet. Commit its transaction with its request_id to resolve it."""
 
 
+class OldNodeError(LedgerError):
+    """The rejection of a session by a node of release 0.2.0. Another node may have been upgraded."""
+
+
 def is_unsuitable(failure: LedgerError) -> bool:
-    """Reports whether the endpoint belongs to another cluster."""
-    return failure.code in ("wrong_ledger", "untrusted_certificate")
+    """Reports whether the endpoint belongs to another cluster, or is too old for the request."""
+    return isinstance(failure, OldNodeError) or failure.code in ("wrong_ledger", "untrusted_certificate")
 
 
 def is_retryable(failure: LedgerError) -> bool:
-    return failure.code in _RETRYABLE_CODES
+    return failure.code in _RETRYABLE_CODES or is_unsuitable(failure)
 
 
 def decide_outcome(failure: LedgerError, may_be_submitted: bool) -> Outcome:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import Literal, TypeAlias
 
@@ -44,6 +44,8 @@ class RequestId:
 
     client_id: str
     number: int
+    session: str = field(default="", repr=False, compare=False)
+    """The secret of a generated client_id, which a repetition of the request needs. History does not have it."""
 
 
 @dataclass(frozen=True)

@@ -13,23 +13,21 @@ from pathlib import Path
 
 from ._background import CLOSE_POLL_SECONDS
 from ._balancer import compute_backoff
-from ._call import MIN_BACKOFF_SECONDS, Call
-from ._client import WHOAMI_REQUEST, Client
-from ._codec import JsonObject, check_string, check_type, decode_json, decode_transaction, encode_json, encode_transaction
+from ._call import MIN_BACKOFF_SECONDS
+from ._client import Client
+from ._codec import JsonObject, check_string, check_type, decode_transaction, encode_json, encode_transaction
 from ._errors import LedgerError, attribute_to_write, is_retryable
-from ._model import CommitResult, RequestId, Transaction, TransactionId
-from ._outbox_identity import generate_identity, get_age_seconds, get_request_id
-from ._outbox_log import OutboxLog
-from ._request_ids import generate_client_id, get_ledger_tag
+from ._model import CommitResult, Transaction, TransactionId
+from ._outbox_identity import generate_request_number, get_request_id
+from ._outbox_log import FORMAT_VERSION, OutboxLog
+from ._request_ids import generate_session
 from ._signal_safety import CleanupLock, Flag
-from ._writes import EncodedWrite, commit_in_order, format_principal_header
+from ._writes import EncodedWrite, commit_in_order, require_ledger_id
 
 MAX_REFERENCE_BYTES = 1 << 10
 # The limit of a node, less room for the request ID.
 MAX_CONTENT_BYTES = (8 << 20) - (1 << 10)
 MAX_BACKOFF_SECONDS = 5.0
-# Too short for a copy of the directory to be made and to send an entry.
-MAX_UNCHECKED_ENTRY_AGE_SECONDS = 10.0
 COPIED_ENTRY_REMEDY = "check the history of its keys, abandon it, and append it again if it is still needed"
 
 _logger = logging.getLogger("ledgerkv")
@@ -109,16 +107,15 @@ class Outbox:
         self._client = client
         self._transport = client._transport
         # It is new at each opening, because a disk image cannot tell that it is a copy.
-        self._client_id = generate_client_id(client._name)
+        self._session = generate_session()
         self._closed = Flag()
         self._appended = Flag()
         self._log_lock = CleanupLock()
         self._log = OutboxLog(Path(name).absolute())
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
-        self._principal: str | None = None
-        # The last entry when the cluster named the principal.
-        self._backlog_sequence = 0
+        # It is None until the cluster has answered, and after a failure.
+        self._ledger_id: str | None = None
         self._last_failure: LedgerError | None = None
 
     def __enter__(self) -> Outbox:
@@ -142,11 +139,12 @@ class Outbox:
         self._transport.check_usable()
         records = [_encode_entry(entry) for entry in entries]
         with self._log_lock.hold_lock():
-            identity, ledger_id = self._log.last_identity, self._transport.ledger_id
-            ledger_tag = get_ledger_tag(ledger_id) if ledger_id else (self._log.batch or {}).get("ledger_tag", "")
+            number = self._log.last_identity.get("request_number", 0)
             for sequence, record in enumerate(records, self._log.last_sequence + 1):
-                identity = generate_identity(identity, self._client_id, self._log.directory_inode, sequence - 1 > self._log.acknowledged_sequence)
-                record["sequence"], record["identity"] = sequence, {**identity, "ledger_tag": ledger_tag, "origin_ctime_ns": self._log.origin_change_time}
+                number = generate_request_number(number, sequence - 1 > self._log.acknowledged_sequence)
+                record["sequence"], record["identity"] = sequence, {"client_id": self._client._name, "session": self._session, "request_number": number}
+            if self._log.format_version < FORMAT_VERSION:  # A client that would ignore the session rejects this record.
+                records.insert(0, {"type": "format", "sequence": 0, "format_version": FORMAT_VERSION})
             self._log.append_records(records, is_durable=True)
             self._appended.set()
             return self._log.last_sequence
@@ -161,7 +159,7 @@ class Outbox:
             raise failure
 
     def run_sender(self, handle_result: Callable[[OutboxResult], object]) -> None:
-        """Sends entries as they are appended, and retries while the cluster is unreachable, until the outbox or its client is closed.
+        """Sends entries as they are appended, and retries while the cluster is unreachable or needs an upgrade, until the outbox or its client is closed.
 
         Raises an error that no retry corrects, such as permission_denied or an exception of handle_result.
         """
@@ -178,7 +176,7 @@ class Outbox:
                 failure_count = 0
                 while not self._is_closed() and not self._appended.wait(10 * CLOSE_POLL_SECONDS):
                     pass
-            elif is_retryable(failure) or failure.code == "invalid_response":  # A gateway can cause that while its link is down.
+            elif is_retryable(failure) or failure.code in ("invalid_response", "upgrade_required"):  # A gateway can cause the first while its link is down.
                 _logger.warning("the outbox will retry: %s", failure)
                 self._closed.wait(compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, failure_count))
                 failure_count += 1
@@ -216,7 +214,7 @@ class Outbox:
                         results.append(result)
                     self._last_failure = None
                 except LedgerError as failure:
-                    self._principal, self._last_failure = None, failure
+                    self._ledger_id, self._last_failure = None, failure
                 for result in results:
                     self._deliver_result(result, handle_result)
                 if self._last_failure:
@@ -235,34 +233,12 @@ class Outbox:
             return
         deadline = time.monotonic() + self._client._timeout
         batch = self._prepare_batch(entries, deadline)
-
-        def get_first_tag(entry: JsonObject) -> str:
-            return str(entry["identity"].get("ledger_tag") or batch["ledger_tag"])
-
-        # A copy of the directory may have sent an entry before a restore. The tag from the time of the append therefore
-        # comes first, and only ledger_restored, which proves that the entry has no effect here, permits the batch's tag.
-        first_tag = get_first_tag(entries[0])
-        entries = list(itertools.takewhile(lambda entry: "transaction" in entry and entry["sequence"] <= batch["last_sequence"] and get_first_tag(entry) == first_tag, entries))
-        if first_tag == batch["ledger_tag"]:
-            yield from self._commit_entries(entries, first_tag, batch["ledger_tag"], deadline)
-            return
-        # Each entry goes alone, since a later one might execute under the first tag, and overtake it.
-        for entry in entries:
-            deadline = time.monotonic() + self._client._timeout
-            [result] = self._commit_entries([entry], first_tag, batch["ledger_tag"], deadline)
-            if result.failure and result.failure.code == "ledger_restored":
-                [result] = self._commit_entries([entry], batch["ledger_tag"], batch["ledger_tag"], deadline)
-            yield result
-
-    def _commit_entries(self, entries: Sequence[JsonObject], ledger_tag: str, batch_tag: str, deadline: float) -> Iterator[OutboxResult]:
-        writes = [EncodedWrite(get_request_id(entry["identity"], ledger_tag), entry["transaction"]) for entry in entries]
-        header_lines = format_principal_header(self._principal if self._transport.may_have_credential else None) + f"Ledger-Match-Tags: *\r\nLedger-Batch-Tag: {batch_tag}\r\n"
-        # An image of the directory may have sent an entry as another principal, without a claim. The search is too slow for every handoff.
-        if entries[0]["sequence"] <= self._backlog_sequence or get_age_seconds(entries[0]["identity"]) > MAX_UNCHECKED_ENTRY_AGE_SECONDS:
-            header_lines += "Ledger-Match-Principals: retained\r\n"
-        else:
-            header_lines += "Ledger-Match-Principals: claimed\r\n"
-        outcomes = commit_in_order(self._transport, writes, deadline, self._closed, header_lines)
+        # The cluster orders only the requests of one session, so any other entry waits for the preceding result.
+        session = entries[0]["identity"].get("session")
+        successors = itertools.takewhile(lambda entry: session and entry["identity"].get("session") == session and entry["sequence"] <= batch["last_sequence"], entries[1:])
+        entries = [entries[0], *successors]
+        writes = [EncodedWrite(get_request_id(entry["identity"]), entry["transaction"], batch["ledger_tag"].removeprefix("@")) for entry in entries]
+        outcomes = commit_in_order(self._transport, writes, deadline, self._closed)
         for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
@@ -281,36 +257,15 @@ class Outbox:
             yield _create_result(entry, outcome)
 
     def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:
-        """Returns the durable batch record that contains entries[0]."""
-        if self._principal is None:
-            winner = Call(self._transport, WHOAMI_REQUEST, deadline, self._closed).execute_request()
-            self._principal = decode_json(winner.body, lambda body: str(body["name"]))
-            self._backlog_sequence = self.get_status().last_sequence
-        if self._transport.ledger_id is None:
-            raise LedgerError("invalid_response", "response has no header Ledger-Id; set ledger_id in the credentials")
+        """Returns the durable batch record that contains entries[0]. That record names the first ledger to which its entries are sent.
+
+        It is written only after a response, so that an entry which waits offline still executes after a restore.
+        """
+        if self._ledger_id is None:
+            self._ledger_id = require_ledger_id(self._transport, deadline, self._closed)
         with self._log_lock.hold_lock():
-            batch = self._log.batch
+            batch, last = self._log.batch, entries[-1]
             if batch is None or entries[0]["sequence"] > batch["last_sequence"]:
-                batch = {
-                    "type": "batch",
-                    "sequence": entries[0]["sequence"],
-                    "last_sequence": entries[-1]["sequence"],
-                    "reference": entries[-1].get("reference", ""),
-                    "ledger_tag": get_ledger_tag(self._transport.ledger_id),
-                    "principal": self._principal,
-                }
-                previous_batch = self._log.batch or {}
-                is_copied = self._log.is_copied(entries[0]["identity"])
-                if is_copied and any(batch[field] != previous_batch.get(field, "") for field in ("ledger_tag", "principal")):
-                    raise LedgerError(
-                        "outbox_copied",
-                        f"outbox entry {batch['sequence']} was copied from another directory, which may have sent it "
-                        f"as another principal than {self._principal!r} or before a restore of the ledger; {COPIED_ENTRY_REMEDY}",
-                    )
+                batch = {"type": "batch", "sequence": entries[0]["sequence"], "last_sequence": last["sequence"], "reference": last.get("reference", ""), "ledger_tag": "@" + self._ledger_id[:8]}
                 self._log.append_records([batch], is_durable=True)
-        # Request IDs are scoped to the principal.
-        if (sender := batch.get("principal", "")) != self._principal:
-            raise LedgerError(
-                "principal_changed", f"the entries through {batch['last_sequence']} may have been sent as principal {sender!r}, and could execute again as {self._principal!r}"
-            )
         return batch

@@ -12,11 +12,13 @@ from pathlib import Path
 
 from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._errors import LedgerError
-from ._files import create_directory, lock_file, replace_file, sync_directory, sync_file, unlock_file
-from ._outbox_identity import MAX_BATCH_ENTRIES, generate_identity
+from ._files import create_directory, lock_file, replace_file, sync_file, unlock_file
+from ._outbox_identity import MAX_BATCH_ENTRIES, generate_request_number
 from ._outbox_reserve import SpaceReserve, is_disk_full
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+# This format has entries without a session.
+MIN_FORMAT_VERSION = 2
 MAX_RECORD_BYTES = 16 << 20
 # Follows the checksum of a record, and occurs nowhere else.
 RECORD_START = b' {"type":"'
@@ -27,8 +29,6 @@ MIN_COMPACTED_BYTES = 1 << 20
 # last append, so without the marker its damage would equal a write that a power loss interrupted.
 SYNC_MARKER_NAME = "outbox.synced"
 MAX_SYNC_MARKER_BYTES = 1 << 10
-# This empty file is never written. Its change time survives a mount that renumbers inodes, and no program can set it in a copy.
-ORIGIN_NAME = "outbox.origin"
 
 
 class OutboxFileError(OSError):
@@ -54,25 +54,12 @@ def _sets_reference(record: JsonObject) -> bool:
     return bool(record["type"] == "header" or record["type"] == "entry" and ("transaction" in record or record.get("reference")))
 
 
-def _load_origin_change_time(directory: Path) -> int:
-    """Creates the file if it is missing. Returns 0 on an error, such as a full disk, which must not prevent sending."""
-    try:
-        descriptor = os.open(directory / ORIGIN_NAME, os.O_RDONLY | os.O_CREAT, 0o600)
-        try:
-            sync_file(descriptor)
-            sync_directory(directory)
-            return os.fstat(descriptor).st_ctime_ns
-        finally:
-            os.close(descriptor)
-    except OSError:
-        return 0
-
-
 class OutboxLog:
     """Its memory does not grow with the backlog. It is not thread-safe."""
 
     def __init__(self, directory: Path) -> None:
         self.last_sequence = self.acknowledged_sequence = self._header_sequence = 0
+        self.format_version = FORMAT_VERSION
         self.last_reference = ""
         self.last_identity: JsonObject = {}
         # The newest abandoned entry, which is never sent again.
@@ -91,7 +78,6 @@ class OutboxLog:
         self._is_consistent = True
         self._is_closed = False
         create_directory(directory)
-        self.directory_inode = directory.stat().st_ino
         self._directory_descriptor = os.open(directory, os.O_RDONLY)
         _open_logs.add(self)
         try:
@@ -100,7 +86,6 @@ class OutboxLog:
             except BlockingIOError as error:
                 raise OutboxFileError(f"cannot lock {directory}, which another outbox has open") from error
             self._reserve.retry_if_full(self._open_files)
-            self.origin_change_time = _load_origin_change_time(directory)
         except BaseException:
             self.close_files()
             raise
@@ -114,11 +99,6 @@ class OutboxLog:
             if not self._is_loss_accepted():
                 raise OutboxFileError(f"{self._path} is missing, but {SYNC_MARKER_NAME} shows that it existed; to discard its entries, delete that file too") from None
             self._rewrite_file([])
-
-    def is_copied(self, identity: JsonObject) -> bool:
-        """Either value can change without a copy: the inode number at a mount, and the change time at a chown."""
-        has_same_origin = self.origin_change_time != 0 and identity.get("origin_ctime_ns") == self.origin_change_time
-        return identity["directory_inode"] != self.directory_inode and not has_same_origin
 
     def close_files(self) -> None:
         if not self._is_closed:
@@ -158,7 +138,7 @@ class OutboxLog:
             if record["sequence"] == self.last_sequence:
                 record = {**record, "reference": self.last_reference}
             lines += encode_record(record, self._size_bytes - self._synced_bytes + len(lines))
-        if records and records[0]["type"] == "entry":
+        if records and records[-1]["type"] == "entry":
             self._check_usable()
             with self._reserve.release_if_full():
                 self._reserve.allocate_space(self.last_sequence - self.acknowledged_sequence + len(records), self._size_bytes, len(lines))
@@ -325,7 +305,7 @@ class OutboxLog:
             entry = intact.get(sequence, {})
             if "identity" not in entry:
                 # The request number only identifies the result.
-                identity = generate_identity(identity, "", self.directory_inode, bool(identity))
+                identity = {"client_id": "", "request_number": generate_request_number(identity.get("request_number", 0), True)}
                 entry = {"type": "entry", "sequence": sequence, "identity": identity, **entry}
             entries.append(entry)
         self._rewrite_file(entries)
@@ -368,10 +348,13 @@ class OutboxLog:
     def _apply_record(self, record: JsonObject) -> None:
         record_type, sequence = record["type"], record["sequence"]
         if self._size_bytes == 0:
-            if record_type != "header" or record.get("format_version") != FORMAT_VERSION:
-                raise ValueError(f"type={record_type!r:.32} format_version={record.get('format_version')}, expected a header with format_version={FORMAT_VERSION}")
+            if record_type != "header" or record.get("format_version") not in (MIN_FORMAT_VERSION, FORMAT_VERSION):
+                raise ValueError(f"type={record_type!r:.32} format_version={record.get('format_version')}, expected a header with format_version from {MIN_FORMAT_VERSION} to {FORMAT_VERSION}")
+            self.format_version = record["format_version"]
             self.last_sequence = self.acknowledged_sequence = self._header_sequence = int(sequence)
             self.last_reference, self.last_identity = record.get("reference", ""), record.get("identity", {})
+        elif record_type == "format" and record["format_version"] == FORMAT_VERSION:
+            self.format_version = FORMAT_VERSION
         elif record_type == "entry" and sequence == self.last_sequence + 1:
             self.last_sequence, self.last_identity = sequence, record["identity"]
             if _sets_reference(record):

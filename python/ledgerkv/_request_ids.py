@@ -2,39 +2,50 @@
 
 from __future__ import annotations
 
+import hashlib
 import re
 import secrets
 import threading
 import time
 
 from ._cluster_clock import MAX_DATE_AGE_SECONDS, ClusterClock
+from ._codec import JsonObject
 from ._errors import LedgerError
 from ._model import RequestId
 
 RETAINED_OUTCOME_COUNT = 1024
-MAX_NAME_BYTES = 128 - len(".12345678901234567890~t1234567890@12345678")
+_SESSION_SUFFIX_BYTES = len("~s") + 32
+MAX_NAME_BYTES = 128 - len("~t1234567890") - _SESSION_SUFFIX_BYTES
 _DATE_PATTERN = re.compile(r"~t[0-9]{10}")
 
 
-def get_ledger_tag(ledger_id: str) -> str:
-    """Returns the text that a restored ledger requires in a client ID."""
-    return "@" + ledger_id[:8]
+def generate_session() -> str:
+    return secrets.token_hex(16)
 
 
-def generate_client_id(name: str) -> str:
-    """Appends 80 random bits, without which a restarted process could receive its predecessor's outcomes."""
-    if len(name.encode()) > MAX_NAME_BYTES or _DATE_PATTERN.search(name):
-        raise ValueError(f"client_name is {name!r:.128}, expected at most {MAX_NAME_BYTES} bytes and no date")
-    return (name and name + ".") + secrets.token_hex(10)
+def create_request_id(label: str, session: str, number: int) -> RequestId:
+    """The client ID is the public one, which the ledger shows."""
+    return RequestId(f"{label}~s{hashlib.sha256(session.encode()).hexdigest()[:32]}", number, session)
+
+
+def encode_request_id(request_id: RequestId) -> JsonObject:
+    if not request_id.session:
+        return {"client_id": request_id.client_id, "request_number": request_id.number}
+    label = request_id.client_id[:-_SESSION_SUFFIX_BYTES]
+    if create_request_id(label, request_id.session, request_id.number) != request_id:
+        raise ValueError(f"request_id.client_id is {request_id.client_id!r}, which does not belong to request_id.session")
+    return {**({"client_id": label} if label else {}), "session": request_id.session, "request_number": request_id.number}
 
 
 class RequestIdAllocator:
     """Invariant: the numbers in flight span at most RETAINED_OUTCOME_COUNT, so no write evicts the outcome of one that is being retried."""
 
     def __init__(self, name: str, clock: ClusterClock) -> None:
+        if len(name.encode()) > MAX_NAME_BYTES or _DATE_PATTERN.search(name):
+            raise ValueError(f"client_name is {name!r:.128}, expected at most {MAX_NAME_BYTES} bytes and no date")
         self._clock = clock
-        self._base = generate_client_id(name)
-        self._tag = ""
+        self._name = name
+        self._session = generate_session()
         self._date = int(time.time())
         self._next_number = 1
         self._in_flight: dict[int, None] = {}  # in ascending order
@@ -54,19 +65,12 @@ class RequestIdAllocator:
         with self._released:
             if abs((now := self._clock.get_time()) - self._date) > MAX_DATE_AGE_SECONDS:
                 self._date = int(now)
-            return RequestId(f"{self._base}~t{self._date:010d}{self._tag}", number)
+            return create_request_id(f"{self._name}~t{self._date:010d}", self._session, number)
 
     def release_id(self, request_id: RequestId) -> None:
         with self._released:
             del self._in_flight[request_id.number]
             self._released.notify_all()
-
-    def add_tag(self, request_id: RequestId, ledger_id: str) -> RequestId | None:
-        """Returns the replacement of an own ID without the tag. That ID was sent to this ledger only, where it never executes."""
-        if not request_id.client_id.startswith(self._base) or not _DATE_PATTERN.fullmatch(request_id.client_id, len(self._base)):
-            return None
-        self._tag = get_ledger_tag(ledger_id)
-        return RequestId(request_id.client_id + self._tag, request_id.number)
 
     def _has_capacity(self) -> bool:
         return self._next_number - next(iter(self._in_flight), self._next_number) < RETAINED_OUTCOME_COUNT

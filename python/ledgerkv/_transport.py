@@ -34,20 +34,15 @@ class Request:
     """Further headers, each with its CRLF."""
     is_divisible: bool = False
     """Ends the call with the first attempt that the link may have failed to carry."""
-    has_alternative: bool = False
-    """Ends the call once it has had as many failures as endpoints, so that the caller can send another request."""
+    needs_sessions: bool = False
+    """Is set if the body has a field that release 0.2.0 rejects."""
 
 
 STREAM_PATH = "/v1/transactions/stream"
 PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
 # Its path is routed wherever writes are. A node answers it with 405, its ledger and its time.
 FALLBACK_PROBE_REQUEST = Request("/v1/transactions", LatencyClass.LOCAL_READ)
-PRINCIPAL_QUERIES = (
-    # The header lets a relaying node answer.
-    Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ, header_lines="Ledger-Principal: *\r\n"),
-    # The fallback is routed wherever writes are. No principal has that name, so a node answers with 401 and the actual name.
-    Request("/v1/transactions", LatencyClass.LINEARIZABLE_READ, b"", header_lines="Ledger-Principal: ?\r\n"),
-)
+WHOAMI_REQUEST = Request("/v1/whoami", LatencyClass.LINEARIZABLE_READ)
 
 
 def describe_io_error(endpoint: Endpoint, error: OSError) -> LedgerError:
@@ -77,6 +72,8 @@ def decode_stream_failure(body: bytes) -> LedgerError | None:
         failure = decode_json(line, decode_failure)
     except LedgerError:
         return None
+    if failure.code == "invalid_request" and failure._part is None:
+        return failure  # The node is too old for any line.
     return LedgerError(failure.code, failure.message) if is_retryable(failure) else None
 
 
@@ -106,16 +103,8 @@ class Transport:
         # None until the credentials or a response name the ledger, and then constant.
         self.ledger_id = credentials.ledger_id and check_string("ledger_id", credentials.ledger_id)
         self.has_asked_for_ledger_id = False
-        self.may_have_credential = bool(credentials.token or "https" in schemes and credentials.tls_context)
-        # None until the first write, and then constant.
+        # None until the first write under a chosen client ID, and then constant.
         self.principal_name: str | None = None
-        # An index of PRINCIPAL_QUERIES. It changes when a query outlasts its call.
-        # Without a credential it starts at the fallback, since a proxy may add another credential, or none, to a read.
-        self.first_principal_query = 0 if self.may_have_credential else 1
-        # Set by the first response with the header Ledger-Authenticates.
-        self.is_cluster_authenticating = False
-        # Set once every node is known to decode an addition.
-        self.supports_additions = False
         self.discovery: MemberDiscovery | None = None
         # Without TLS, nothing authenticates an address for the token.
         if discover_members and (schemes == {"https"} or schemes == {"http"} and not credentials.token):
@@ -167,10 +156,6 @@ class Transport:
                     self.ledger_id = actual
             if actual != self.ledger_id:
                 raise LedgerError("wrong_ledger", f"{source.url} serves ledger {actual!r:.64}, expected {self.ledger_id!r}")
-        if "ledger-authenticates" in head.headers:
-            self.is_cluster_authenticating = True
-        if actual:
-            self.has_asked_for_ledger_id = True
         if head.status < 500:
             self.clock.record_response(head.headers.get("date", ""))
         if head.status == 200:

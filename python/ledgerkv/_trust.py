@@ -32,7 +32,7 @@ def create_tls_context(authority_pem: str | None = None) -> ssl.SSLContext:
 
 
 class KeyPair:
-    """The first content of client.crt and client.key. A later one may belong to another principal, under which a retry would execute again."""
+    """The first content of client.crt and client.key. A running client never presents another pair."""
 
     def __init__(self, directory: Path) -> None:
         self._paths = (directory / "client.crt", directory / "client.key")

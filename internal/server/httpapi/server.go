@@ -194,7 +194,10 @@ func (s *Server) dispatchRequest(e *exchange) (failure *service.Error) {
 	}
 	e.selectScheduler()
 	failure = s.runHandler(e)
-	s.refusals.recordFailure(failure, e.Conn(), e.route.pattern)
+	// A client asks for its principal's name with the value "?", and that answer is no refusal of access.
+	if failure != nil && (failure.Principal == nil || string(e.Request.Header.Peek(headerPrincipal)) != "?") {
+		s.refusals.recordFailure(failure, e.Conn(), e.route.pattern)
+	}
 	return failure
 }
 

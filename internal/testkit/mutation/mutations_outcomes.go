@@ -21,42 +21,38 @@ func init() {
 		"client/import_rows.go", "*add.Min > *add.Max", "false")
 	register("import-omits-read-right", "./tests", "TestImportChecksTheReadRightOfAnAddition", "not_found",
 		"client/import_rows.go", "requireRight(RightRead, write.Key)", "")
-	register("import-forgets-earlier-tags", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "counts of the import",
-		"client/import.go", " matching: requestMatching{taggedPrefix: r.result.ClientID},", "")
 	register("own-id-overtakes-stopped-row", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "not_found",
-		"client/stream.go", "if mayNeedTag ||", "if mayNeedTag && s.identity.mayTakeTag ||")
+		"client/import.go", "index < len(batch) && !r.isAccepted", "index < len(batch) && false")
 	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",
-		"client/import.go", "stream.findExecutedRows(ctx, batch)", "")
+		"client/import.go", "r.executedNumber = failure.lastRequestNumber", "")
 	register("import-skips-conditional-row", "./client", "TestImportUnderADeadlineOmitsExecutedRows", "sent, committed and skipped rows",
-		"client/import.go", " && r.pending[candidateCount].traits == 0", "")
-	register("rejected-header-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
-		"client/attempt.go", "outcome == OutcomeRefused && (envelopeErrorPattern", "false && (envelopeErrorPattern")
-	register("altered-body-is-refusal", "./tests", "TestConformanceOfARetryWithRejectedHeaders", "code and outcome after",
-		"client/attempt.go", "|| syntaxErrorPattern.MatchString(b.Error.Message)", "")
-	register("backlog-is-only-claimed", "./tests", "TestConformanceOfTheSearchForABacklog", "header of a backlog",
-		"client/outbox_send.go", "entry.Sequence <= o.backlogSequence ||", "")
-	register("principal-is-not-bound", "./tests", "TestClientKeepsItsPrincipalWhenItsCertificateIsReplaced", "unauthenticated",
-		"client/request_scope.go", "r.principalName = *name", "")
-	register("repeated-delivery-is-not-submitted", "./tests", "TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal", "Not equal",
-		"client/request_scope.go", "result.maybeSubmitted = true", "")
-	register("token-is-not-bound", "./tests", "TestConformanceOfATokenThatIsReassignedDuringAWrite", "count of executions",
-		"client/request_scope.go", "if !c.options.hasCredential() {", "if !c.options.reloadsCertificate() {\nreturn c.executeChange(ctx, r)\n} else if !c.options.hasCredential() {")
-	register("token-of-proxy-is-not-bound", "./tests", "TestConformanceOfAReassignedTokenThatAProxyAdds", "count of executions",
-		"client/request_scope.go", "r.matching.claimsIDs || !c.isClusterAuthenticating.Load()", "true")
+		"client/import.go", "return row.traits != 0", "return false")
+	register("rejected-header-is-refusal", "./client", "TestOnlyAVerdictOnTheContentIsARefusal", "outcome after a rejection",
+		"client/attempt.go", "failure.part != partContent", "false")
+	register("outbox-names-no-predecessor", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "predecessors of the lines",
+		"client/stream.go", "`\"after\"`, previous.Number)", "`\"after\"`, 0)")
+	register("outbox-names-no-first-ledger", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "lines with an order and a first ledger",
+		"client/stream.go", "entry.firstLedger != \"\"", "false")
+	register("outbox-mixes-sessions", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "one request for each session",
+		"client/outbox_send.go", " || record.Identity.Session != session", "")
+	register("principal-is-not-bound", "./client", "TestChosenIDNamesTheFirstPrincipal", "outcome under a second principal",
+		"client/chosen_id.go", "r.principalName = *c.principalName.Load()", "r.principalName = \"\"")
+	register("repeated-delivery-is-not-submitted", "./client", "TestChosenIDNamesTheFirstPrincipal", "outcome under a second principal",
+		"client/chosen_id.go", "result.maybeSubmitted = true", "")
 	register("closing-address-is-dialled-again", "./tests", "TestConformanceOfANameWithAFailedAddress", "no final response",
 		"client/attempt.go", "(!isReused || errors.Is(err, errNoResponse))", "(isReused || errors.Is(err, errNoResponse))")
 	register("transfer-is-repeated", "./client", "TestTransferToAnyVoterIsSubmittedOnce", "count of transfer requests",
 		"client/members.go", ", isUnrepeatable: id == 0", "")
 	register("first-write-has-no-ledger", "./client", "TestFirstWriteWaitsForTheLedgerID", "count of requests for the ledger ID",
-		"client/request_scope.go", "!c.hasAskedForLedgerID.Load() || needsDate", "false")
+		"client/ledger_id.go", "!c.hasAskedForLedgerID.Load() || needsDate", "false")
 	register("stream-keeps-local-date", "./client", "TestStreamTakesTheClusterDateAfterAStepOfTheLocalClock", "date of the client ID",
-		"client/stream.go", "entry.hasAssignedID = needsID", "")
+		"client/stream.go", "entry.isOrdered = needsID", "")
 	register("paused-address-is-dialled-again", "./client", "TestNameWithAPausedAddressLeadsToTheNextOne", "no response",
 		"client/dialer.go", "rotationCount, rotationCount+1", "rotationCount, rotationCount")
-	register("old-node-refuses-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "upgrade_required",
-		"client/attempt.go", "case unknownAdditionPattern.MatchString(b.Error.Message):", "case false:")
-	register("entry-overtakes-addition", "./client", "TestNoEntryFollowsAnAdditionToRelease010", "should not contain",
-		"client/stream.go", "previous.hasAddition && !supportsAdditions", "false && supportsAdditions")
+	register("old-node-refuses-entry", "./client", "TestOutboxKeepsTheEntriesThatAnOldNodeRejects", "upgrade_required",
+		"client/attempt.go", "isOldNode := r.needsSessions &&", "isOldNode := false &&")
+	register("mistyped-session-is-sent", "./client", "TestRequestIDOfASessionNeedsItsOwnSecret", "error",
+		"client/transaction.go", "id.Session != \"\" && (", "false && (")
 	register("outbox-reserves-no-space", "./client", "TestOutboxSendsAfterAnotherProgramFillsTheDisk", "no space left on device",
 		"client/outbox_reserve.go", "err == nil && sizeBytes < neededBytes", "false && sizeBytes < neededBytes")
 	register("outbox-reserves-nothing-per-entry", "./client", "TestOutboxReserveCoversEachPendingEntry", "the size that docs/outbox.md states",

@@ -1,10 +1,19 @@
-"""Input: an addition is pending in an outbox of the Python client of release 0.2.0-dev, and in a disk image of it.
-The original sends it and 1,100 more entries to a current node. The image then sends it as another principal.
-Expected: the addition executes once, and the image stops with outbox_copied.
-Actual: it executes twice, because its claim has expired, and that client asks for no search among the principals.
+"""Input: an addition is pending in an outbox of the Python client of release 0.2.0-dev, and in a disk image of it. The original sends it
+and 1,100 more entries. The cluster and the image's client are upgraded, and the image sends at each stage, as another principal.
+Expected: the addition executes once, and the image stops with upgrade_required or outbox_copied.
+Actual: it executed twice, because its claim had expired.
 
-The case needs commit 1ef112a in the checkout's history. With CASE_CONTROL=1 both copies send as one principal."""
-from earlier_client_repeats_outbox_entry import check_earlier_client
+The case needs LEDGERKV_TEST_PREVIOUS_BINARY and the checkout's history."""
 from harness import run_case
+from outbox_upgrade import ADDITION, FILLER, FLUSH, Terminal, UpgradingCluster
 
-run_case(lambda: check_earlier_client(later_entry_count=1100), "the counter is 1")
+
+def check_outbox():
+    upgrading, terminal = UpgradingCluster(), Terminal()
+    terminal.run_steps("0.2.0-dev", upgrading.first, ADDITION)
+    image = terminal.create_image()
+    terminal.run_steps("0.2.0-dev", upgrading.first, FLUSH, *[FILLER, FLUSH] * 1100)
+    return upgrading.check_image(terminal, image, upgrading.second, final_codes=("outbox_copied",))
+
+
+run_case(check_outbox, "the counter is 1")

@@ -1,46 +1,25 @@
-"""After a restore by release 0.1.0, an outbox executes its backlog out of order, and drops valid handoffs as refused.
-
-Input: a scanner uses an outbox against a cluster of release 0.1.0, and sends one handoff. Offline, it appends ship to yard, yard to gate and gate to
-truck, each on condition of the previous holder. Release 0.1.0 restores a complete backup, and the binary under test serves it. The scanner flushes.
+"""Input: a scanner of the previous release sends one handoff. Offline, it appends ship to yard, yard to gate and gate to truck, each on condition
+of the previous holder. That release restores a complete backup. The current client flushes before and after the upgrade is finalized.
 Expected: the three handoffs commit in order, and the truck holds the container.
-Actual: that restore retires only the client IDs that it knows. Entry 1 has one, and gets ledger_restored, while entries 2 and 3 of the same stream
-execute and are refused. Entry 1 then executes under the new tag. The yard holds the container.
-CASE_CONTROL=1 lets the binary under test do the restore."""
-import os
-import shutil
-import sys
+Actual: after a restore by 0.1.0, entry 1 got ledger_restored under its first tag, while entries 2 and 3 of the same stream executed and were refused.
 
-import harness
-
-sys.path.insert(0, "python")
-from ledgerkv import Client, Outbox, Put, RequireValue, Transaction, load_credentials
-
-KEY = "container/MSCU1234566"
+The case needs LEDGERKV_TEST_PREVIOUS_BINARY and the checkout's history."""
+from harness import run_case
+from outbox_upgrade import CURRENT, FLUSH, Terminal, UpgradingCluster
 
 
-def check_behavior():
-    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "LEDGERKV_TEST_OLD_BINARY names release 0.1.0", "it is not set")
-    sys.argv[1] = old_binary
-    cluster, directory, results = harness.start_cluster(1), harness.create_directory("outbox"), []
-    credentials = cluster.add_principal("scanner", "read,write:container/")
-    with Client(load_credentials(credentials)) as client, Outbox(client, directory) as outbox:
-        outbox.append_transaction(Transaction([Put(KEY, b"ship")]))
-        outbox.flush_entries(lambda result: None)
-        for giver, receiver in (("ship", "yard"), ("yard", "gate"), ("gate", "truck")):
-            outbox.append_transaction(Transaction([Put(KEY, receiver.encode())], [RequireValue(KEY, giver.encode())]), f"{giver} to {receiver}")
-    backup_directory = cluster.create_backup()
-    sys.argv[1] = new_binary if os.environ.get("CASE_CONTROL") else old_binary
-    cluster.run_restore(backup_directory)
-    sys.argv[1] = new_binary
-    cluster.start_restored_cluster()
-    shutil.copy(cluster.config_directory / "admin/ca.crt", credentials)
-    (credentials / "ledger_id").write_text(cluster.get_ledger_id())
-    with Client(load_credentials(credentials)) as client, Outbox(client, directory) as outbox:
-        outbox.flush_entries(results.append)
-    holder = cluster.get_value(KEY)
-    outcomes = "; ".join(f"{result.reference}: {result.failure.code if result.failure else 'committed'}" for result in results)
-    return holder == "truck", f"the holder is {holder}; {outcomes}"
+def check_outbox():
+    upgrading, terminal = UpgradingCluster(), Terminal()
+    holders = ("ship", "yard", "gate", "truck")
+    handoffs = [{"conditions": [{"key": "holder", "value": giver}], "writes": [{"key": "holder", "value": receiver}]} for giver, receiver in zip(holders, holders[1:])]
+    terminal.run_steps("0.2.0", upgrading.first, {"writes": [{"key": "holder", "value": "ship"}]}, FLUSH, *handoffs)
+    upgrading.restore_cluster("restored")
+    upgrading.upgrade_node()
+    outcomes = terminal.run_steps(CURRENT, upgrading.first, FLUSH).outcomes
+    upgrading.finalize_upgrade()
+    outcomes += terminal.run_steps(CURRENT, upgrading.first, FLUSH).outcomes
+    holder = upgrading.cluster.get_value("holder")
+    return holder == "truck" and outcomes.count("committed") == 3, f"the holder is {holder} after {outcomes}"
 
 
-harness.run_case(check_behavior, "the backlog executes in order, and the holder is truck")
+run_case(check_outbox, "the backlog executes in order, and the holder is truck")

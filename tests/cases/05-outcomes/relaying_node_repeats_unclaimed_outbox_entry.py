@@ -1,9 +1,9 @@
-"""Input: an addition is pending in two copies of an outbox. The link between the leader and a current follower is cut, so that follower relays.
-One copy sends the addition to a node of release 0.2.0-dev, which makes no claim. 15 s later the other sends it to the follower, as another principal.
-Expected: the addition executes once, and the second copy stops with outbox_copied.
-Actual: it executes twice, because the follower searches only the outcomes that it had when its link was cut.
+"""Input: an addition is pending in two copies of an outbox. The link between the leader and a follower is cut, so that follower relays.
+One copy sends the addition to another node. 15 s later the other sends it to the follower, as another principal.
+Expected: the addition executes once, and both copies get that result.
+Actual: with a node of 0.2.0-dev, which made no claim, it executed twice, because the follower searched only the outcomes that it had when its link was cut.
 
-The case needs LEDGERKV_TEST_VERSION_2_BINARY. CASE_CONTROL=1 cuts no link."""
+CASE_CONTROL=1 cuts no link."""
 from harness import run_case
 from reused_search_repeats_unclaimed_outbox_entry import IS_CONTROL, SEARCH_EXPIRY_SECONDS, check_copies
 

@@ -1,9 +1,9 @@
-"""Input: 32 puts and then an addition are pending in two copies of an outbox. One copy sends the puts to a current node, as a new principal.
-The other then sends all entries to a node of release 0.2.0-dev, which makes no claim. The first copy sends the addition at once.
-Expected: the addition executes once, and the first copy stops with outbox_copied.
-Actual: it executes twice, because the current node reuses for about 10 s the search among the principals that it made for the puts.
+"""Input: 32 puts and then an addition are pending in two copies of an outbox. One copy sends the puts to a follower, as a new principal.
+The other then sends all entries to another node. The first copy sends the addition at once.
+Expected: the addition executes once, and both copies get that result.
+Actual: with a node of 0.2.0-dev, which made no claim, it executed twice, because the follower reused for about 10 s the search among the principals that it made for the puts.
 
-The case needs LEDGERKV_TEST_VERSION_2_BINARY. With CASE_CONTROL=1 the first copy waits 15 s before it sends the addition."""
+earlier_node_repeats_outbox_entry shows that an old node executes no such entry. With CASE_CONTROL=1 the first copy waits 15 s before it sends the addition."""
 import dataclasses
 import os
 import shutil
@@ -19,7 +19,7 @@ from ledgerkv import Add, Client, LedgerError, Outbox, Put, Transaction, load_cr
 IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 BATCH_ENTRY_COUNT = 32
 SEARCH_EXPIRY_SECONDS = 15
-LEADER_ID, FOLLOWER_ID, EARLIER_NODE_ID = 1, 2, 3
+LEADER_ID, FOLLOWER_ID, OTHER_NODE_ID = 1, 2, 3
 
 
 def create_client(cluster, credentials_directory, node_id):
@@ -28,14 +28,10 @@ def create_client(cluster, credentials_directory, node_id):
 
 
 def check_copies(delay_seconds, cuts_leader_link):
-    """Sends the addition to EARLIER_NODE_ID, and delay_seconds later to FOLLOWER_ID, which relays if cuts_leader_link is true."""
-    current_binary, sys.argv[1] = sys.argv[1], os.environ.get("LEDGERKV_TEST_VERSION_2_BINARY")
-    require_setup(sys.argv[1], "LEDGERKV_TEST_VERSION_2_BINARY", "it is unset")
+    """Sends the addition to OTHER_NODE_ID, and delay_seconds later to FOLLOWER_ID, which relays if cuts_leader_link is true."""
     cluster = Cluster(3)
     links = PeerLinks(cluster)
-    links.start_nodes(EARLIER_NODE_ID)
-    sys.argv[1] = current_binary
-    links.start_nodes(LEADER_ID, FOLLOWER_ID)
+    links.start_nodes(*cluster.node_ids)
     cluster.require_ready(*cluster.node_ids)
     require_setup(wait_until(lambda: cluster.run_client("member", "transfer-leader", LEADER_ID, check=False).returncode == 0, 20), f"node {LEADER_ID} leads", None)
     previous, new = (cluster.add_principal(name, "read,write") for name in ("previous", "new"))
@@ -53,8 +49,8 @@ def check_copies(delay_seconds, cuts_leader_link):
         if result.sequence != 1 + BATCH_ENTRY_COUNT:
             return
         if cuts_leader_link:
-            links.allow_only((LEADER_ID, EARLIER_NODE_ID), (FOLLOWER_ID, EARLIER_NODE_ID))
-        with create_client(cluster, previous, EARLIER_NODE_ID) as copy_client, Outbox(copy_client, copy_directory) as copy_outbox:
+            links.allow_only((LEADER_ID, OTHER_NODE_ID), (FOLLOWER_ID, OTHER_NODE_ID))
+        with create_client(cluster, previous, OTHER_NODE_ID) as copy_client, Outbox(copy_client, copy_directory) as copy_outbox:
             copy_outbox.flush_entries(lambda _: None)
         require_setup(cluster.get_value("counter") == "1", "the counter is 1 after the copy has sent", cluster.get_value("counter"))
         time.sleep(delay_seconds)
@@ -66,7 +62,7 @@ def check_copies(delay_seconds, cuts_leader_link):
         except LedgerError as error:
             failure = error.code
     value = cluster.get_value("counter")
-    return value == "1", f"the counter is {value}, and the sender has the error {failure}"
+    return value == "1" and failure is None, f"the counter is {value}, and the sender has the error {failure}"
 
 
 if __name__ == "__main__":

@@ -1,10 +1,10 @@
-"""Input: during a rolling upgrade, node 3 is current, and nodes 1 and 2 run 0.2.0-dev. The link between node 3 and the leader fails.
+"""Input: during a rolling upgrade, node 3 is current, and nodes 1 and 2 run the previous release. The link between node 3 and the leader fails.
 A new Python client and "ledgerkv put" have a token, and their only endpoint is an nginx in front of node 3.
 Expected: both writes commit, because node 3 relays them (CORE-16), as it does a plain HTTP write.
 Actual: both time out. The relay does not supply the principals for /v1/whoami, and the fallback query needs a linearizable read.
 
 With CASE_WRITE_ONLY_PROXY=1, all nodes are current and nginx routes only /v1/transactions, with the same result.
-CASE_CONTROL=1 cuts no link. The case needs nginx and LEDGERKV_TEST_VERSION_2_BINARY."""
+CASE_CONTROL=1 cuts no link. The case needs nginx and LEDGERKV_TEST_PREVIOUS_BINARY."""
 import concurrent.futures
 import os
 import shutil
@@ -28,8 +28,8 @@ def start_nginx(client_port, routed_prefix):
 
 def check_writes():
     is_write_only, current_binary = os.environ.get("CASE_WRITE_ONLY_PROXY") == "1", sys.argv[1]
-    peer_binary = current_binary if is_write_only else os.environ.get("LEDGERKV_TEST_VERSION_2_BINARY")
-    require_setup(peer_binary and shutil.which("nginx"), "LEDGERKV_TEST_VERSION_2_BINARY, and nginx in PATH", None)
+    peer_binary = current_binary if is_write_only else os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    require_setup(peer_binary and shutil.which("nginx"), "LEDGERKV_TEST_PREVIOUS_BINARY, and nginx in PATH", None)
     sys.argv[1] = peer_binary
     cluster, links = Cluster(3), {frozenset(pair): SiteLinks() for pair in ((1, 2), (1, 3), (2, 3))}
 
