@@ -161,10 +161,6 @@ func FindViolations(rules Rules, scenario Scenario, stopsEarly bool) (violations
 	for ; len(s.queue) > 0 && (!stopsEarly || len(s.violations) == 0); s.queue = s.queue[1:] {
 		current := s.queue[0]
 		s.checkLedger(current)
-		// A step appends two events at most. Only a variant can reach this length.
-		if current.logLength+2 > maxLogLength {
-			continue
-		}
 		s.addRestores(current)
 		s.addExpiry(current)
 		for index := range scenario.CopyCount {
