@@ -201,7 +201,13 @@ func (r *importRun) findExecutedNumber(ctx context.Context, c *Client, deadline 
 		body = (&Transaction{Writes: []Write{{Key: r.writableKey}}}).appendContentJSON(fmt.Appendf(body, `"after":%d,`, int64(math.MaxInt64-1)), appendValue)
 		query := request{target: transactionsPath, contentType: contentTypeJSON, body: body, class: classWrite, deadline: deadline, needsSessions: true}
 		if failure := c.executeTransactions(ctx, query, true).failure; failure != nil && failure.Code == ErrOutOfOrder {
-			r.executedNumber = failure.lastRequestNumber
+			// A session read must include the rows that are skipped, of which the last may have committed only now.
+			ctx, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			if own, err := c.fetchOwnPrincipal(ctx); err == nil {
+				c.AdvanceSessionToken(own.ReadAt)
+				r.executedNumber = failure.lastRequestNumber
+			}
 		}
 		r.hasExecutedNumber = true
 	}

@@ -85,7 +85,7 @@ func TestImportUnderADeadlineOmitsExecutedRows(t *testing.T) {
 		var node *mockNode
 		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == whoamiPath {
-				fmt.Fprint(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.7"}`)
+				fmt.Fprintf(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.%d"}`, 4+len(node.getRequests()))
 				return
 			}
 			if request.URL.Path == transactionsPath {
@@ -105,9 +105,11 @@ func TestImportUnderADeadlineOmitsExecutedRows(t *testing.T) {
 			fmt.Fprintf(&input, `{%s"writes":[{"key":"%d","value":"%s"}]}`, conditions, number, strings.Repeat("v", minLinkLimitBytes))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		result, err := newMockClient(t, Options{}, node).Import(ctx, strings.NewReader(input.String()), ImportOptions{})
+		c := newMockClient(t, Options{}, node)
+		result, err := c.Import(ctx, strings.NewReader(input.String()), ImportOptions{})
 		cancel()
 		require.NoError(t, err)
+		require.GreaterOrEqual(t, int(c.GetSessionToken().Version), 7, "session token, which must follow the third request")
 		require.Equal(t, []int{row.expectedSentCount, row.expectedSentCount, rowCount - row.expectedSentCount},
 			[]int{int(sentCount.Load()), result.CommittedCount, result.SkippedCount}, "sent, committed and skipped rows of %+v", row)
 	}

@@ -1,4 +1,4 @@
-# An earlier node repeats an outbox entry after a restore (open)
+# An earlier node repeats an outbox entry after a restore
 
 Case: `earlier_node_repeats_outbox_entry_after_restore`. Found by a model tester.
 
@@ -12,3 +12,5 @@ Case: `earlier_node_repeats_outbox_entry_after_restore`. Found by a model tester
 But the prototype caused a new duplicate after `restore --keep-client-ids`: an unchanged client sent the entry under the new tag, and the image executed it again under the parent's. The counter was 2, and 1 without the prototype, so it was dropped.
 
 **Not tried.** A client that could verify that the ledger retires the parent's tag could limit the first attempt to such ledgers. That changes the send protocol of both clients.
+
+**How it ended.** It ended with [one request identity](155-clients-under-one-identity.md). An old node rejects `first_ledger`. The case now sends the image at each stage of an upgrade from 0.2.0.

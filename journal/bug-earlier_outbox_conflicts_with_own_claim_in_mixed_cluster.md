@@ -13,3 +13,5 @@ Case: `earlier_outbox_conflicts_with_own_claim_in_mixed_cluster`. Found by a mod
 **Rejected design.** The first patch did so unconditionally. From reading the code, after two restores that would let a copy with an earlier client repeat an entry that had committed under the intermediate ledger's tag. The conflict therefore stands if any retired tag has an outcome.
 
 **Cost.** One local lookup for each such conflict. A copy with an earlier client and a batch from before the restore again reports `ledger_restored` for an entry that another copy has executed, as the README's known issues describe for the opposite order.
+
+**How it ended.** Claims ended with [one request identity](155-clients-under-one-identity.md), and nodes and clients of 0.2.0-dev are refused, so the case is gone. `upgraded_outbox_conflicts_with_own_claim` and `tests/TestUpgradeLosesAndRepeatsNoEntryOfOldAndNewOutboxes` replace it.

@@ -1,6 +1,6 @@
-# An idle client stops after its terminal is readmitted under another name (open)
+# An idle client stops after its terminal is readmitted under another name
 
-Case `idle_client_stops_after_readmission`, which is open. Found by a model tester. It is a regression of [the binding of principals](bug-reassigned_certificate_duplicates_write.md) (5521bfd3), whose duplicate write was worse.
+Case `idle_client_stops_after_readmission`. Found by a model tester. It is a regression of [the binding of principals](bug-reassigned_certificate_duplicates_write.md) (5521bfd3), whose duplicate write was worse.
 
 **How it showed.** After a readmission or `principal add --pin-cert`, a client with no call in progress gets `unauthenticated` for its writes until it is recreated. An open outbox records its next batch under the former principal, and stops with `principal_changed`. The clients of 0.2.0-dev continue.
 
@@ -30,3 +30,5 @@ The attempt relied on `not_submitted`, which describes one delivery. A proxy can
 A refusal of the name now always has the outcome `unknown`. `tests/TestConformanceOfATokenThatIsReassignedBetweenWrites` requires that. An earlier design, which changed the name while writes were active, was never finished.
 
 **Left to try.** A client could give the new name only to request IDs that it generates after the refusal, under a new client ID, and never send a refused call again. That needs no outcome, but the first write after the change would still fail, and so would the case.
+
+**How it ended.** It ended with [one request identity](155-clients-under-one-identity.md): a session executes a request once under any principal, and the clients no longer ask for the principal's name. The case passes unchanged.

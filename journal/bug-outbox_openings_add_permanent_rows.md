@@ -1,4 +1,4 @@
-# Each opening of an outbox adds permanent rows (open)
+# Each opening of an outbox adds permanent rows
 
 Case: `outbox_openings_add_permanent_rows`. A model found it by reading. It is the cost of [a client ID per opening](bug-outbox_image_expires_new_entries.md) and of [claims](bug-outbox_copies_send_at_once.md), and breaks the rule that nothing on a node grows with time.
 
@@ -22,3 +22,5 @@ A bound has to give up disk images or unlimited time offline, or move that set o
 **Second failed attempt.** In a prototype of the Python client, closing left a single-use token in a volatile directory, named after the last entry's identity. An opening that could delete the token kept the client ID.
 Only one copy gets the token, so images within one boot stay distinct. This case passed with 1 ID, and so did the two image cases above.
 But a reboot, a crash or a new container has no token, and without tokens 100 openings again gave 100 IDs. The growth of terminals that restart daily is thus unchanged, so it was not landed: it would only have hidden the bug from this case.
+
+**How it ended.** It ended with [one request identity](155-clients-under-one-identity.md). An opening now adds one row instead of up to 64. That row is a stated limit, by the proof above. The case now requires one client ID for each opening with a backlog, where it had required a constant bound.

@@ -1,4 +1,4 @@
-# A relaying node repeats an outbox entry that has no claim (open)
+# A relaying node repeats an outbox entry that has no claim
 
 Case: `relaying_node_repeats_unclaimed_outbox_entry`. It was known as a limit of [sending through a relaying node](bug-outbox_stalls_on_relaying_node.md), and a model developer reproduced it.
 
@@ -9,3 +9,5 @@ An entry [with another tag](bug-relaying_node_repeats_outbox_entry_with_another_
 
 **Failed attempt.** The relaying node looked up the entry under every principal on its relay, through `/request-states/v1`. The counter was still 2: in the case, the only reachable peer is the node of 0.2.0-dev, which lacks that route.
 Refusing the entry there would stall uncopied outboxes in a mixed cluster. The change was dropped. It might help with a current relay, which was not tested, but it would send thousands of keys per entry in a cluster with thousands of principals.
+
+**How it ended.** It ended with [one request identity](155-clients-under-one-identity.md). Only the leader decides, and an old node executes no entry of a current client. The case now has three current nodes, and also requires that both copies succeed.

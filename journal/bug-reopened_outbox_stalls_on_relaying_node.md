@@ -1,4 +1,4 @@
-# A reopened outbox cannot send through a relaying node (open)
+# A reopened outbox cannot send through a relaying node
 
 Case: `reopened_outbox_stalls_on_relaying_node`. Found by a model tester. Release 0.2.0-dev has it.
 
@@ -8,3 +8,5 @@ Case: `reopened_outbox_stalls_on_relaying_node`. Found by a model tester. Releas
 
 **Attempts.** None. The fix of [another stall on such a node](bug-outbox_stalls_on_relaying_node.md) recorded this as a limit and left it, and the case was written at the end of the round.
 A relaying node answers that query with `Ledger-Principal: *`, which plain writes use. Whether that answer is safe for an outbox was not examined.
+
+**How it ended.** It ended with [one request identity](155-clients-under-one-identity.md). An outbox needs no linearizable read before it sends. The case passes unchanged.

@@ -11,3 +11,5 @@ Case: `request_lookup_follows_read_at`. A model tester found it by reading, and 
 **Tests.** The case, and `httpapi/TestReadAtIncludesTheFoundRequest`.
 
 **Cost and limits.** One local read for each such lookup. A relaying node's answer has no `read_at`, and so advances no token.
+
+**How it ended.** That lookup ended with [one request identity](155-clients-under-one-identity.md), and the case with it. The import now reads a position after it has learned how far it has come, which `client/TestImportUnderADeadlineOmitsExecutedRows` requires.

@@ -1,4 +1,4 @@
-# A reused search repeats an outbox entry that has no claim (open)
+# A reused search repeats an outbox entry that has no claim
 
 Case: `reused_search_repeats_unclaimed_outbox_entry`. It was known as a limit of [the shared scan](bug-backlog_search_after_restore_stalls_outboxes.md), and a model developer reproduced it.
 
@@ -10,3 +10,5 @@ Case: `reused_search_repeats_unclaimed_outbox_entry`. It was known as a limit of
 
 **Not tried.** One scan per batch would be faster, but a retry would no longer find the result, so a scan that outlasts the request's timeout would stall the outbox permanently.
 A node with few principals could search all of them without a scan, which would leave the bug in large clusters. No search covers two copies that send simultaneously, since only a claim orders them.
+
+**How it ended.** It ended with [one request identity](155-clients-under-one-identity.md). The search is gone, and an old node executes no entry of a current client. The case now has three current nodes, and also requires that both copies succeed.

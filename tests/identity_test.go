@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,7 +81,7 @@ func (w *wireClient) sendOnce(path, body string, headers ...string) (results []w
 		switch err := decoder.Decode(&result); {
 		case err == io.EOF:
 			return results
-		case err != nil, !hasFailed && strings.Contains(" unavailable timeout quorum_lost overloaded ", " "+result.Error.Code+" "):
+		case err != nil, !hasFailed && slices.Contains([]string{"unavailable", "timeout", "quorum_lost", "overloaded"}, result.Error.Code):
 			return nil
 		}
 		results, hasFailed = append(results, result), hasFailed || result.Error.Code != ""

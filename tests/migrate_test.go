@@ -199,7 +199,7 @@ func TestPreviousReleaseServesAMigratedCluster(t *testing.T) {
 	c := startMigratedCluster(ctx, t, localcluster.Options{Directory: directory, NodeCount: releaseNodeCount, UseTLS: true})
 	for _, binary := range []string{getPreviousBinary(t), binaryPath} {
 		replaceBinaries(ctx, t, c, binary, c.Nodes...)
-		admin := connectToCluster(t, c.GetClientOptions())
+		admin := connectWithChosenID(t, c.GetClientOptions())
 		for index := range 100 {
 			_, err := admin.Put(ctx, fmt.Sprint("other/", index), []byte(binary))
 			require.NoError(t, err)
