@@ -249,6 +249,10 @@ func (c *copier) requestPlan(ctx context.Context) error {
 		if err == nil {
 			c.plan, err = archive.ParseBackupPlan(content)
 		}
+		if err == nil && c.plan.ClusterVersion < ledger.MinServedClusterVersion {
+			// Release 0.1.0 could no longer restore a location with this build's objects.
+			err = fmt.Errorf("%w: it is at cluster version 1; back it up with the binary that its nodes run", errRefused)
+		}
 		if err == nil && c.plan.NeedsSnapshot() && c.plan.Snapshot.GetVersion() == 0 {
 			err = errors.New("the node has no signed snapshot of this restored ledger")
 		}

@@ -37,7 +37,7 @@ func (s ChunkSources) trySources(ctx context.Context, first ledger.Version, atte
 		if err == nil && holding.FirstVersion > first {
 			err = fmt.Errorf("its files start at version %d", holding.FirstVersion)
 		}
-		if err == nil || errors.Is(err, errEarlierRelease) {
+		if err == nil || errors.Is(err, errors.ErrUnsupported) {
 			return attempt(peer)
 		}
 		fallbacks = append(fallbacks, peer)

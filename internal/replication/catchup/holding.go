@@ -22,13 +22,10 @@ const (
 	holdingStallRatio = 6
 )
 
-// errEarlierRelease reports a peer whose release lacks a call.
-var errEarlierRelease = errors.New("it runs an earlier release")
-
 // errPeerUnavailable reports a peer that is running, but cannot serve a call.
 var errPeerUnavailable = errors.New("it is unavailable")
 
-// Holder is a member that says which chunks it has. An earlier release fails the call.
+// Holder is a member that says which chunks it has.
 type Holder interface {
 	// OpenHolding streams a chunkstore.Holding as JSON.
 	OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadCloser, error)
@@ -79,7 +76,7 @@ func (c Client) OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadClo
 func queryHolding(ctx context.Context, member any, query HoldingQuery) (holding chunkstore.Holding, _ error) {
 	holder, isHolder := member.(Holder)
 	if !isHolder {
-		return holding, errEarlierRelease
+		return holding, errors.ErrUnsupported
 	}
 	stream, err := holder.OpenHolding(ctx, query)
 	if err != nil {

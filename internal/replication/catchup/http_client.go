@@ -89,10 +89,7 @@ func (c Client) openStream(ctx context.Context, path string) (io.ReadCloser, err
 		// A truncated reason is still the best available description.
 		reason, _ := io.ReadAll(io.LimitReader(stream, maxReasonBytes))
 		err = fmt.Errorf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(reason))
-		switch response.StatusCode {
-		case http.StatusNotFound:
-			err = fmt.Errorf("%w: %w", errEarlierRelease, err)
-		case http.StatusServiceUnavailable:
+		if response.StatusCode == http.StatusServiceUnavailable {
 			err = fmt.Errorf("%w: %w", errPeerUnavailable, err)
 		}
 		return nil, errors.Join(err, stream.Close())
