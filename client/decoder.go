@@ -118,7 +118,9 @@ func (b *transactionBody) convertToRequestID() (id RequestID, err error) {
 		return id, errors.New("a request ID needs a client_id and a request_number from 1")
 	}
 	if id.Number = uint64(*b.RequestNumber); b.ClientID != nil {
-		id.ClientID = *b.ClientID
+		if id.ClientID = *b.ClientID; id.ClientID == "" {
+			return id, errors.New("a request ID needs a client_id that is not empty")
+		}
 	}
 	if b.Session != nil {
 		if id.Session = *b.Session; id.Session == "" {

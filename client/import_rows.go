@@ -19,6 +19,9 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
+// maxExactJSONNumber is the highest integer that every JSON parser reads exactly.
+const maxExactJSONNumber = 1<<53 - 1
+
 // ImportRow is the transaction of one row of a file.
 type ImportRow struct {
 	// Line is the line of the file on which the row starts.
@@ -29,7 +32,9 @@ type ImportRow struct {
 // MarshalJSON returns the transaction in the form of the HTTP API, with text values as text.
 func (r ImportRow) MarshalJSON() ([]byte, error) {
 	buffer := []byte("{")
-	if id := r.Transaction.RequestID; id.Number != 0 {
+	if id := r.Transaction.RequestID; id.Number > maxExactJSONNumber {
+		buffer = fmt.Appendf(id.appendClientJSON(nil), `"request_number":"%d",`, id.Number)
+	} else if id.Number != 0 {
 		buffer = id.appendJSONPrefix(nil)
 	}
 	return r.Transaction.appendContentJSON(buffer, func(buffer, value []byte) []byte {
@@ -99,6 +104,9 @@ func convertImportRow(row importfile.Row, options ImportOptions) (converted Tran
 		if write.Key = options.KeyPrefix + write.Key; options.IfAbsent {
 			converted.Conditions = append(converted.Conditions, RequireAbsent(write.Key))
 		}
+	}
+	if converted.RequestID.Session != "" {
+		return converted, errors.New("a row cannot have a session; give it a client_id, or no request ID")
 	}
 	if failure := converted.validate(); failure != nil {
 		return converted, errors.New(failure.Message)

@@ -57,9 +57,6 @@ func (s *importSpool) close() error {
 func (s *importSpool) appendRow(row *ImportRow) error {
 	const lengthBytes = 4
 	id := row.Transaction.RequestID
-	if id.Session != "" {
-		return fmt.Errorf("line %d: a row cannot have a session", row.Line)
-	}
 	record := codec.AppendUvarint(append(s.scratch[:0], make([]byte, lengthBytes)...), row.Line)
 	record = codec.AppendUvarint(record, getRowTraits(&row.Transaction))
 	hashedOffset := len(record)

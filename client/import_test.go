@@ -45,6 +45,7 @@ func TestImportSendsNothingIfARowIsInvalid(t *testing.T) {
 	}
 	for _, test := range [][2]string{
 		{formatWrites(0, 0), "has no writes"},
+		{`{"session":"0123456789abcdef0123456789abcdef","request_number":1,"writes":[{"key":"a","value":""}]}`, "cannot have a session"},
 		{formatWrites(1001, 0), "conditions and writes is 1001"},
 		{formatWrites(1, 1<<20+1), "size of a value is 1048577"},
 		{formatWrites(4, 1<<20), "size of the keys and values"},
@@ -112,5 +113,19 @@ func TestImportUnderADeadlineOmitsExecutedRows(t *testing.T) {
 		require.GreaterOrEqual(t, int(c.GetSessionToken().Version), 7, "session token, which must follow the third request")
 		require.Equal(t, []int{row.expectedSentCount, row.expectedSentCount, rowCount - row.expectedSentCount},
 			[]int{int(sentCount.Load()), result.CommittedCount, result.SkippedCount}, "sent, committed and skipped rows of %+v", row)
+	}
+}
+
+func TestImportRowPrintsALargeRequestNumberAsAString(t *testing.T) {
+	for number, expected := range map[string]string{`"9007199254740991"`: `9007199254740991`, `1886929958421902244`: `"1886929958421902244"`} {
+		const format = `{"client_id":"gate","request_number":%s,"conditions":[],"writes":[{"key":"a","value":""}]}`
+		var printed []string
+		for row, err := range ReadImportRows(strings.NewReader(fmt.Sprintf(format, number)), ImportOptions{}) {
+			require.NoError(t, err)
+			text, err := row.MarshalJSON()
+			require.NoError(t, err)
+			printed = append(printed, string(text))
+		}
+		require.Equal(t, []string{fmt.Sprintf(format, expected)}, printed)
 	}
 }
