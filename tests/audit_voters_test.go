@@ -13,7 +13,7 @@ func TestAuditCompareFailsIfAVoterHasNotAttested(t *testing.T) {
 	location := t.TempDir()
 	c, _ := startArchivingCluster(t, location)
 	stopped := c.Nodes[2]
-	stopped.Kill()
+	require.NoError(t, stopped.Kill())
 	archivedVersion := c.getArchiveStatus(c.Nodes[0]).ArchivedVersion
 	waitUntil(c.ctx, t, "more chunks are archived", func() bool {
 		c.writeKeys(1)
