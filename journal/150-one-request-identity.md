@@ -44,6 +44,12 @@ The design has 57,145 states and no violation. Each variant fails:
 The simulator runs the real replicas with outboxes that change their principal, lose lines, abandon entries and send old ones again, also through an upgrade.
 150 seeds had 1,567 void and 689 out-of-order answers, and no failure.
 
+## Cost
+
+Four alternating runs of `ledgerkv bench --local --rate 30000 --duration 12s` on an idle 32-core machine, with chosen IDs, gave these µs of node CPU per handoff:
+287.1, 261.0, 261.4 and 256.4 before, and 265.8, 265.0, 265.6 and 263.5 after. The median is 1.6% higher, which is inside the earlier range, although three of four pairs were worse.
+No read was added. A session also costs one SHA-256 block on the entry node, and an ordered request one more lookup in memory; neither was measured.
+
 ## Limits, and why they remain
 
 - **A chosen ID or an idempotency key under a second principal executes again.** If principal B retries A's `gate-17` number 1, it sends the bytes of its own first request. That must execute, and sharing the key would disclose A's content to a guess.

@@ -48,11 +48,12 @@ func (r *Request) recordAttempt(attempt *transaction.Request) {
 
 // checkSessionCommit checks the principal of record, and that no later ordered request precedes it.
 func (r *Request) checkSessionCommit(record *ledger.Record) error {
-	if !r.principals[string(record.Principal)] {
+	switch {
+	case !r.principals[string(record.Principal)]:
 		return fmt.Errorf("P2: principal %q never sent %v", record.Principal, r)
-	} else if r.isVoid {
+	case r.isVoid:
 		return fmt.Errorf("P2: %v committed after its void record", r)
-	} else if r.hasUnordered {
+	case r.hasUnordered:
 		return nil
 	}
 	for number, variants := range r.client {
