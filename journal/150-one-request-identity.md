@@ -48,6 +48,7 @@ The simulator runs the real replicas with outboxes that change their principal, 
 
 Four alternating runs of `ledgerkv bench --local --rate 30000 --duration 12s` on an idle 32-core machine, with chosen IDs, gave these µs of node CPU per handoff:
 287.1, 261.0, 261.4 and 256.4 before, and 265.8, 265.0, 265.6 and 263.5 after. The median is 1.6% higher, which is inside the earlier range, although three of four pairs were worse.
+Three alternating runs of `BenchmarkSequencer` showed no difference.
 No read was added. A session also costs one SHA-256 block on the entry node, and an ordered request one more lookup in memory; neither was measured.
 
 ## Limits, and why they remain

@@ -79,8 +79,11 @@ func (s *Service) RequirePrincipal(call *Call, name string) *Error {
 	if failure := call.checkExpectedPrincipal(); failure == nil || !s.needsRecentPrincipals(call) {
 		return failure
 	}
-	// This node may not yet have applied the change that gave the credential to name.
-	if failure := s.refreshPrincipal(call); failure != nil {
+	// This node may not yet have applied the change that gave the credential to name. A client takes its
+	// name from the refusal, so that must be current, and a relaying node must give it too.
+	if _, _, failure := s.GetOwnPrincipal(call, true); failure != nil && failure.Code.Outcome == outcomeUnknown {
+		return NewError(CodeUnavailable, "this node cannot check the credential now (%s); send the same request again to any node", failure.Message)
+	} else if failure != nil {
 		return failure
 	}
 	return call.operation.checkPrincipal(call.principal)

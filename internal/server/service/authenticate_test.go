@@ -126,6 +126,11 @@ func TestRelayingNodeConfirmsTheCallerOfWhoami(t *testing.T) {
 
 func TestRelayingNodeNamesThePrincipalOfAWrite(t *testing.T) {
 	s, relay, call := startGateCall(t, OperationWrite)
-	s.backend = relayingBackend{relay: relay}
+	s.backend, s.ledger = relayingBackend{relay: relay}, relayingBackend{relay: relay}
 	require.Contains(t, s.RequirePrincipal(call, "?").Message, `the credential belongs to principal "gate-old"`)
+
+	relay.pendingRecords = []access.Record{{Name: "gate-old", Revoked: true}, newGateRecord("gate-new")}
+	require.Equal(t, new("gate-new"), s.RequirePrincipal(call, "?").Principal, "principal after a change that only the relay has")
+	relay.isPartitioned = true
+	require.Equal(t, CodeUnavailable, s.RequirePrincipal(call, "?").Code)
 }
