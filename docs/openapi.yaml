@@ -1362,7 +1362,7 @@ components:
       properties:
         certificates:
           type: array
-          description: Newly pinned certificates in DER. The admin of a prefix must send them, and may pin only self-signed ones. Without them, a lagging node still accepts a certificate by its common name. They are not stored.
+          description: Newly pinned certificates in DER. The admin of a prefix must send them, and may pin only self-signed ones. They are not stored.
           items: {type: string, format: byte}
         name: {type: string, description: Equal to the name in the path.}
         grants: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Grant"}}

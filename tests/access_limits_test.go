@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
@@ -84,37 +83,6 @@ func TestPrefixAdminPinsOnlySelfSignedCertificates(t *testing.T) {
 }
 
 // The leader refuses a write that a lagging node has authorized only if the record of its principal has a later version.
-func TestPinSupersedesTheHolderOfTheCommonName(t *testing.T) {
-	t.Parallel()
-	c := startSecuredCluster(t)
-	_, directory := c.trustClientAuthority()
-	certificates, err := pki.ReadCertificates(filepath.Join(directory, client.CertificateFileName))
-	require.NoError(t, err)
-	admin := c.newClient(c.loadOptions(c.AdminDirectory, c.Nodes[0]))
-	getPrincipal := func(name string) client.Principal {
-		principal, err := admin.GetPrincipal(c.ctx, name)
-		require.NoError(t, err)
-		return principal
-	}
-	expected := getPrincipal("customs")
-	pinned := client.Principal{Name: "pinned", Grants: expected.Grants, Credentials: []client.Credential{client.NewCertificateCredential(certificates[0])}}
-	// A request without the certificate leaves the state of one that was interrupted after the pin.
-	_, err = admin.PutPrincipal(c.ctx, pinned)
-	require.NoError(t, err)
-	pinned.Certificates = [][]byte{certificates[0].Raw}
-	pinID, err := admin.PutPrincipal(c.ctx, pinned)
-	require.NoError(t, err)
-	expected.TransactionID = getPrincipal("customs").TransactionID
-	require.Greater(t, expected.TransactionID.Version, pinID.Version, "version of the holder after a repeated request")
-	_, err = admin.PutPrincipal(c.ctx, pinned)
-	require.NoError(t, err)
-	require.Equal(t, expected, getPrincipal("customs"))
-
-	c.runAs(c.AdminDirectory, 0, "principal", "revoke", "pinned")
-	c.runAs(c.AdminDirectory, 0, "principal", "add", "pinned-2", "--grant", "read", "--pin-cert", filepath.Join(directory, client.CertificateFileName))
-	require.Greater(t, getPrincipal("customs").TransactionID.Version, getPrincipal("pinned-2").TransactionID.Version, "version of the holder after --pin-cert")
-}
-
 func TestIsolatedNodeStopsAuthorizingReads(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t)

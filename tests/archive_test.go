@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -102,6 +103,16 @@ func (c *storageCluster) auditWithArchive(location string) {
 		last := getLastArchivableVersion(t, c.Cluster, status.Committed.Version)
 		return status.Archive.RestorableVersion >= last && status.Archive.LagSeconds == 0
 	})
+	waitUntil(c.ctx, t, "every node has attested the sealed chunks", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*.open"))
+		if len(paths) != 1 {
+			return false
+		}
+		open, _ := ledger.ParseChunkName(filepath.Base(paths[0]))
+		return !slices.ContainsFunc(c.Nodes, func(node *localcluster.Node) bool {
+			return c.getArchiveStatus(node).ArchivedVersion+1 < open.FirstVersion
+		})
+	})
 	require.NoError(t, c.Stop(c.ctx))
 	runAudit := func(arguments ...string) string {
 		return runCommand(c.ctx, t, append([]string{"audit", "--archive", location}, arguments...)...)
@@ -111,9 +122,12 @@ func (c *storageCluster) auditWithArchive(location string) {
 	require.GreaterOrEqual(t, verified.LastVersion, committed.Version, "a stopping cluster adds only its last checkpoint")
 	archived := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", "--archive", location, "--trust", c.TrustPath)
 	require.Equal(t, verified.TransactionCount, archived.TransactionCount, "the archive alone has every transaction")
-	require.Equal(t, c.writeCount+1, strings.Count(runAudit("export", directory), "\n"))
+	countClientLines := func(output string) int {
+		return strings.Count(output, "\n") - strings.Count(output, `"system_key":"held-versions"`)
+	}
+	require.Equal(t, c.writeCount+1, countClientLines(runAudit("export", directory)))
 	require.Contains(t, runAudit("export", "--prefix", "first"), `"value":"value"`)
-	require.Equal(t, c.writeCount+1, strings.Count(runAudit("replay", directory), "\n"))
+	require.Equal(t, c.writeCount+1, countClientLines(runAudit("replay", directory)))
 	require.Equal(t, int(verified.SignedVersion/storageSnapshotInterval), strings.Count(runAudit("snapshots", directory), "\n"))
 	compared := runAudit("compare", "--trust", c.TrustPath, c.Nodes[0].GetLedgerDirectory(), directory)
 	require.Contains(t, compared, "3 replicas agree")

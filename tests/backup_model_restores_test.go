@@ -18,7 +18,7 @@ func (m *backupModel) requireNoPartialParent() {
 	for _, location := range []string{m.location, cmp.Or(m.archiveLocation, m.location)} {
 		if kept, err := m.tryDryRun("restore", location); err == nil && !m.isArchiveDamaged {
 			require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, m.loadGenesis().GetID().Version)
-			require.True(m.t, m.history.matchesState(kept.Parent))
+			require.True(m.t, m.matchesState(m.history, kept.Parent))
 		}
 	}
 }

@@ -3,6 +3,7 @@
 package tests
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -21,6 +22,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -60,13 +62,43 @@ func (h modelHistory) computeState() map[string]modelWrite {
 	return state
 }
 
-// matchesState reports whether kept is the state of h at the version that it names.
-func (h modelHistory) matchesState(kept ledger.Parent) bool {
+// matchesState reports whether kept is the state of h at the version that it names. The members write their declaration
+// by themselves, so it may be any that readDeclarations has found.
+func (m *backupModel) matchesState(h modelHistory, kept ledger.Parent) bool {
 	var digest ledger.StateDigest
 	for key, write := range h.selectThrough(kept.TransactionID.Version).computeState() {
 		digest.AddHash(ledger.HashEntry([]byte(key), write.id.Version, write.Value))
 	}
+	m.readDeclarations()
+	for hash := range m.declarationHashes {
+		withDeclaration := digest
+		if withDeclaration.AddHash(hash); withDeclaration.String() == kept.StateDigest {
+			return true
+		}
+	}
 	return digest.String() == kept.StateDigest
+}
+
+// readDeclarations adds those in the nodes' chunk files to declarationHashes.
+func (m *backupModel) readDeclarations() {
+	for _, node := range m.cluster.Nodes {
+		paths, _ := filepath.Glob(filepath.Join(node.GetLedgerDirectory(), "*"))
+		for _, path := range paths {
+			name, isChunk := ledger.ParseChunkName(filepath.Base(path))
+			// A node may prune or seal the file meanwhile.
+			content, _ := os.ReadFile(path)
+			if !isChunk || !bytes.Contains(content, []byte(membership.HeldVersionsKey)) {
+				continue
+			}
+			var record ledger.Record
+			frame, remainder, err := ledger.CutFrame(content[ledger.GetChunkHeaderSize(name.FirstVersion):])
+			for ; err == nil && record.DecodeBody(frame[ledger.FrameHeaderBytes:]) == nil; frame, remainder, err = ledger.CutFrame(remainder) {
+				if string(record.Principal) == membership.HeldVersionsPrincipal {
+					m.declarationHashes[ledger.HashEntry(record.Writes[0].Key, record.ID.Version, record.Writes[0].Value)] = true
+				}
+			}
+		}
+	}
 }
 
 // backupModel applies random steps to real processes. The seed fixes the steps, but not the timing.
@@ -89,10 +121,14 @@ type backupModel struct {
 	highestTerm ledger.Term
 	// hasExtendedSteps adds repeated restores, restores during a backup and --skip-history, which change the sequence of a seed.
 	hasExtendedSteps bool
+	// declarationHashes has the entry hash of each value that membership.HeldVersionsKey has had.
+	declarationHashes map[ledger.Hash]bool
 }
 
 func newBackupModel(t *testing.T, seed uint64) *backupModel {
-	return &backupModel{t: t, ctx: newContext(t), random: rand.New(rand.NewPCG(seed, 0)), location: t.TempDir(), intactChunks: map[string][]byte{}}
+	return &backupModel{
+		t: t, ctx: newContext(t), random: rand.New(rand.NewPCG(seed, 0)), location: t.TempDir(), intactChunks: map[string][]byte{}, declarationHashes: map[ledger.Hash]bool{},
+	}
 }
 
 // After any backup that succeeded, or with an archive that has no alarm, a restore gives the model's state.
@@ -140,6 +176,7 @@ func (m *backupModel) runSteps() {
 		m.t.Logf("%s, after version %d", step.name, m.history.getLastVersion())
 		m.ctx = newContext(m.t)
 		step.run()
+		m.readDeclarations()
 	}
 	m.backUp()
 }
@@ -215,7 +252,7 @@ func (m *backupModel) requireRestorable(expected modelHistory, arguments ...stri
 	kept, err := m.tryDryRun(append([]string{"restore", m.location}, arguments...)...)
 	require.NoError(m.t, err)
 	require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, expected.getLastVersion())
-	require.True(m.t, expected.matchesState(kept.Parent))
+	require.True(m.t, m.matchesState(expected, kept.Parent))
 }
 
 // tryLastBackup requires that a restore either fails, or gives a state of the history that includes the last backup.
@@ -223,7 +260,7 @@ func (m *backupModel) tryLastBackup() error {
 	kept, err := m.tryDryRun("restore", m.location)
 	if err == nil {
 		require.GreaterOrEqual(m.t, kept.Parent.TransactionID.Version, m.backedUp.getLastVersion())
-		require.True(m.t, m.history.matchesState(kept.Parent))
+		require.True(m.t, m.matchesState(m.history, kept.Parent))
 	}
 	return err
 }
@@ -397,7 +434,7 @@ func (m *backupModel) checkArchive() {
 			}
 		}
 		kept, err := m.tryDryRun("restore", m.archiveLocation)
-		isRight := err == nil && m.history.matchesState(kept.Parent)
+		isRight := err == nil && m.matchesState(m.history, kept.Parent)
 		require.True(m.t, err != nil || isRight || m.isArchiveDamaged, "the archive restores a wrong state")
 		if isRight && kept.Parent.TransactionID.Version >= m.history.getLastVersion() {
 			return true

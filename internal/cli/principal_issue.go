@@ -256,7 +256,7 @@ func (f *issueFlags) issueCredential(command *cobra.Command, flags *clientFlags,
 	case err != nil && dropsLater:
 		return fmt.Errorf(`%w; the earlier credentials are still valid, and the new token may be too: repeat this command`, err)
 	case err != nil && f.pinnedPath != "" && mayHaveCommitted(err):
-		return fmt.Errorf("%w; the certificate may be pinned, but until --pin-cert succeeds a node may still accept it by its common name: repeat this command", err)
+		return fmt.Errorf("%w; the certificate may be pinned: repeat this command", err)
 	case err != nil:
 		return fmt.Errorf(`%w; the new credential may be valid, which "principal whoami" with it shows`, err)
 	}

@@ -89,7 +89,7 @@ func TestTableNeverMovesBackwards(t *testing.T) {
 				continue
 			}
 			item := newItem(record, version)
-			changes = append(changes, []transaction.Item{item, {Key: []byte(revisionKey), ID: item.ID}})
+			changes = append(changes, []transaction.Item{item, {Key: []byte(transaction.PrincipalRevisionKey), ID: item.ID}})
 			require.NoError(t, reference.ApplyItems(changes[version-1], 0))
 			tables, version = append(tables, reference), version+1
 		}
@@ -124,7 +124,7 @@ func TestUndecodableRecordCountsAsRevoked(t *testing.T) {
 func TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin(t *testing.T) {
 	admin := newRecord("admin", Grant{Rights: AllRights})
 	items := []transaction.Item{newItem(admin, 2), newItem(newRecord("manager", Grant{"a/", Admin}), 3), newItem(newRecord("second", Grant{Rights: AllRights}), 4)}
-	revision := transaction.Item{Key: []byte(revisionKey), ID: items[2].ID}
+	revision := transaction.Item{Key: []byte(transaction.PrincipalRevisionKey), ID: items[2].ID}
 	table := NewTable(admin)
 	require.NoError(t, table.ApplyItems(append(items, revision), 4))
 	for name, expected := range map[string][2]transaction.Item{"manager": {items[1], items[0]}, "second": {items[2], revision}} {

@@ -38,7 +38,7 @@ func (t *Table) PlanChange(caller, previous *Principal, record *Record) (transac
 		current.ID = previous.ID
 	}
 	request := newRecordRequest(record)
-	dependency := transaction.Item{Key: []byte(revisionKey), ID: t.revision.ID}
+	dependency := transaction.Item{Key: []byte(transaction.PrincipalRevisionKey), ID: t.revision.ID}
 	if record.Revoked && previous != nil && !previous.allowsPrefix(Admin, "") {
 		// checkChangeLocked read only caller and previous. On a follower, t.revision is always outdated while the leader's clients change principals.
 		dependency = transaction.Item{Key: transaction.GetPrincipalKey(caller.Name), ID: caller.ID}
@@ -81,17 +81,32 @@ func PlanFirstRecord(firstAdmin *Principal) transaction.Request {
 	return request
 }
 
-// PlanRewrite returns the transaction that supersedes principal with an equal record, unless it has changed.
-func PlanRewrite(principal *Principal) transaction.Request {
-	request := newRecordRequest(&principal.Record)
-	request.Conditions = []transaction.Condition{newUnchangedCondition(transaction.Item{Key: request.Writes[0].Key, ID: principal.ID})}
-	return request
+// ListNewPins returns the certificates that record pins, and that previous does not. Either may be nil.
+func ListNewPins(previous, record *Record) (hashes []string) {
+	for index := 0; record != nil && index < len(record.Credentials); index++ {
+		credential := record.Credentials[index]
+		if credential.CertificateSHA256 != "" && !slices.Contains(hashes, credential.CertificateSHA256) && (previous == nil || !slices.Contains(previous.Credentials, credential)) {
+			hashes = append(hashes, credential.CertificateSHA256)
+		}
+	}
+	return hashes
+}
+
+// AddPinWrites makes the request that replaces previous with record also write the pin key of each certificate that it pins or releases.
+// The leader compares that key with the authorization of each request that the certificate sends under its common name.
+func AddPinWrites(request *transaction.Request, previous, record *Record) {
+	for _, hash := range ListNewPins(previous, record) {
+		request.Writes = append(request.Writes, transaction.Write{Key: transaction.GetPinKey(hash), Value: []byte(record.Name)})
+	}
+	for _, hash := range ListNewPins(record, previous) {
+		request.Writes = append(request.Writes, transaction.Write{Key: transaction.GetPinKey(hash), Delete: true})
+	}
 }
 
 func newRecordRequest(record *Record) transaction.Request {
 	return transaction.Request{Writes: []transaction.Write{
 		{Key: transaction.GetPrincipalKey(record.Name), Value: record.Encode()},
-		{Key: []byte(revisionKey), Value: []byte(record.Name)},
+		{Key: []byte(transaction.PrincipalRevisionKey), Value: []byte(record.Name)},
 	}}
 }
 

@@ -57,11 +57,6 @@ func (p *Principal) IsSuperseded() bool {
 	return p.isSuperseded.Load()
 }
 
-// GetSupersededSignal returns a channel that is closed when IsSuperseded becomes true.
-func (p *Principal) GetSupersededSignal() <-chan struct{} {
-	return p.superseded
-}
-
 func (p *Principal) markSuperseded() {
 	p.isSuperseded.Store(true)
 	close(p.superseded)

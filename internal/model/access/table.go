@@ -14,10 +14,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// revisionKey is written, with the principal's name, by every change of a
-// principal. A condition on it serializes the changes.
-const revisionKey = transaction.SystemKeyPrefix + "principals"
-
 // Table mirrors the committed principal records. It is safe for concurrent use.
 //
 // Invariant: a record is only ever replaced by a later one. A replica that
@@ -30,12 +26,16 @@ type Table struct {
 	revision     transaction.Item
 	byName       map[string]*Principal
 	byCredential map[Credential]*Principal
+	// pinKeys has the certificates whose pin key exists. One that was pinned before cluster version 3 has none.
+	pinKeys map[Credential]bool
+	// changed is closed and replaced at each change of a principal.
+	changed chan struct{}
 }
 
 // NewTable returns a table that knows only the first admin. Any committed record
 // of that name supersedes it.
 func NewTable(firstAdmin Record) *Table {
-	table := &Table{byName: map[string]*Principal{}, byCredential: map[Credential]*Principal{}}
+	table := &Table{byName: map[string]*Principal{}, byCredential: map[Credential]*Principal{}, pinKeys: map[Credential]bool{}, changed: make(chan struct{})}
 	table.addPrincipalLocked(newPrincipal(firstAdmin, ledger.TransactionID{}))
 	return table
 }
@@ -57,8 +57,11 @@ func (t *Table) ApplyItems(items []transaction.Item, version ledger.Version) (er
 }
 
 func (t *Table) applyItemLocked(item transaction.Item) error {
-	if string(item.Key) == revisionKey && item.ID.Version > t.revision.ID.Version {
-		t.revision = transaction.Item{Key: []byte(revisionKey), Value: slices.Clone(item.Value), ID: item.ID}
+	if string(item.Key) == transaction.PrincipalRevisionKey && item.ID.Version > t.revision.ID.Version {
+		t.revision = transaction.Item{Key: []byte(transaction.PrincipalRevisionKey), Value: slices.Clone(item.Value), ID: item.ID}
+	}
+	if hash, isPin := strings.CutPrefix(string(item.Key), transaction.PinKeyPrefix); isPin && len(item.Value) > 0 {
+		t.pinKeys[Credential{CertificateSHA256: hash}] = true
 	}
 	name, isPrincipal := strings.CutPrefix(string(item.Key), transaction.PrincipalKeyPrefix)
 	previous := t.byName[name]
@@ -77,11 +80,22 @@ func (t *Table) applyItemLocked(item transaction.Item) error {
 			if t.byCredential[credential] == previous {
 				delete(t.byCredential, credential)
 			}
+			if !slices.Contains(record.Credentials, credential) {
+				delete(t.pinKeys, credential)
+			}
 		}
 		previous.markSuperseded()
 	}
 	t.addPrincipalLocked(newPrincipal(record, item.ID))
+	close(t.changed)
+	t.changed = make(chan struct{})
 	return err
+}
+
+func (t *Table) getChangeSignal() <-chan struct{} {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.changed
 }
 
 func (t *Table) addPrincipalLocked(principal *Principal) {
@@ -111,7 +125,7 @@ func (t *Table) GetKeyCount() int {
 	if t.revision.ID.IsZero() {
 		return 0
 	}
-	return len(t.byName) + 1
+	return len(t.byName) + len(t.pinKeys) + 1
 }
 
 // FindPrincipal returns the holder of the first of credentials that has one, or nil.

@@ -67,6 +67,8 @@ type Request struct {
 	// AuthorizedAt is a version at which Principal had the rights for this request.
 	// If its record has changed since, the result is PrincipalChanged. Zero skips the check.
 	AuthorizedAt ledger.Version
+	// Credential extends that check to a later pin of the request's certificate.
+	Credential Credential
 	// ClientID and Number form the request ID. Both are zero if the client gave none.
 	ClientID []byte
 	Number   uint64

@@ -34,8 +34,9 @@ type Request struct {
 	// stay out of the ledger.
 	Reserved  bool
 	Principal []byte
-	// AuthorizedAt is that of transaction.Request.
+	// AuthorizedAt and Credential are those of transaction.Request.
 	AuthorizedAt ledger.Version
+	Credential   transaction.Credential
 	ClientID     []byte
 	Number       uint64
 	Order        transaction.Order
@@ -59,7 +60,9 @@ const (
 	flagOrdered = 1 << 1
 	originShift = 2
 	originMask  = 3 << originShift
-	knownFlags  = flagWaitAccepted | flagOrdered | originMask
+	// flagCredential adds Credential.CertificateSHA256, which may be empty, after that.
+	flagCredential = 1 << 4
+	knownFlags     = flagCredential | flagWaitAccepted | flagOrdered | originMask
 )
 
 func (r *Request) appendEncoding(buffer []byte) []byte {
@@ -70,12 +73,18 @@ func (r *Request) appendEncoding(buffer []byte) []byte {
 	if r.Order.IsOrdered {
 		flags |= flagOrdered
 	}
+	if r.Credential.IsStated {
+		flags |= flagCredential
+	}
 	buffer = codec.AppendBool(append(appendCorrelationID(buffer, r.CorrelationID), flags), r.Reserved)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
 	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
 	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, r.Number), r.Content)
 	if r.Order.IsOrdered {
 		buffer = codec.AppendUvarint(buffer, r.Order.After)
+	}
+	if r.Credential.IsStated {
+		buffer = codec.AppendBytes(buffer, r.Credential.CertificateSHA256)
 	}
 	return buffer
 }
@@ -98,6 +107,9 @@ func readRequest(decoder *codec.Decoder) Request {
 	}
 	if flags&flagOrdered != 0 {
 		request.Order = transaction.Order{IsOrdered: true, After: decoder.ReadUvarint()}
+	}
+	if flags&flagCredential != 0 {
+		request.Credential = transaction.Credential{IsStated: true, CertificateSHA256: string(decoder.ReadBytes())}
 	}
 	return request
 }
@@ -133,7 +145,7 @@ func EncodeRequests(requests []Request) []byte {
 
 // GetSizeBytes returns the size of the request's variable-length fields.
 func (r *Request) GetSizeBytes() int {
-	return len(r.Principal) + len(r.ClientID) + len(r.Content)
+	return len(r.Principal) + len(r.ClientID) + len(r.Content) + len(r.Credential.CertificateSHA256)
 }
 
 // Reply is the leader's answer to one Request.

@@ -26,7 +26,9 @@ func (s *speculation) pinKeys(attempt *prefetch) {
 		if pinned.requests = append(pinned.requests, string(key)); request.Order.IsOrdered {
 			pinned.requests = append(pinned.requests, string(getLastNumberKey(key)))
 		}
-		pinned.keys = append(pinned.keys, string(transaction.GetPrincipalKey(request.Principal)))
+		for _, key := range listAuthorizationKeys(&request, s.clusterVersion) {
+			pinned.keys = append(pinned.keys, string(key))
+		}
 		var content transaction.Request
 		_ = content.DecodeContent(request.Content) // The prefetch reports invalid content.
 		for _, condition := range content.Conditions {

@@ -70,7 +70,7 @@ func (t *prefetchTask) loadEntries() stage.Event {
 		}
 		err := t.prepared[index].loadEntries(&t.reader)
 		if err == nil {
-			err = t.prepared[index].loadPrincipal(&t.requests[index], t.systemVersion, &t.reader)
+			err = t.prepared[index].loadPrincipal(&t.requests[index], t.systemVersion, t.clusterVersion, &t.reader)
 		}
 		if t.reader.isFirstRequest = false; errors.Is(err, errNeedsBulkJob) {
 			t.prepared[index].needsBulkJob = true

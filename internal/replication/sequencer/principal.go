@@ -7,7 +7,7 @@ import (
 )
 
 // The entry node authorizes a request against its own, possibly lagging, state.
-// The checks here keep the request from following a later change of its principal.
+// The checks here keep the request from following a later change of its principal, or a pin of its certificate.
 // Unless some principal has changed since then, each is one comparison.
 
 // systemWrite is the last write of any system key.
@@ -22,26 +22,45 @@ func mayBeOutdated(request *forward.Request, systemVersion ledger.Version) bool 
 	return request.AuthorizedAt != 0 && request.AuthorizedAt < systemVersion
 }
 
+// listAuthorizationKeys returns the keys of which a write ends the authorization of request.
+func listAuthorizationKeys(request *forward.Request, clusterVersion ledger.ClusterVersion) [][]byte {
+	keys := [][]byte{transaction.GetPrincipalKey(request.Principal)}
+	if hash := request.Credential.CertificateSHA256; hash != "" {
+		return append(keys, transaction.GetPinKey(hash))
+	} else if !request.Credential.IsStated && clusterVersion >= ledger.ClusterVersion3 {
+		// The entry node has not yet applied the upgrade, and any change of principals may have pinned the request's certificate.
+		return append(keys, []byte(transaction.PrincipalRevisionKey))
+	}
+	return keys
+}
+
 // loadPrincipal runs on the Prefetch stage. systemVersion is that of the start of the prefetch.
-func (p *preparedRequest) loadPrincipal(request *forward.Request, systemVersion ledger.Version, reader *entryReader) error {
+func (p *preparedRequest) loadPrincipal(request *forward.Request, systemVersion ledger.Version, clusterVersion ledger.ClusterVersion, reader *entryReader) error {
 	if !mayBeOutdated(request, systemVersion) {
 		return nil
 	}
-	entry, _, err := reader.getSmallEntry(transaction.GetPrincipalKey(request.Principal))
-	p.principalVersion = entry.ID.Version
-	return err
+	for _, key := range listAuthorizationKeys(request, clusterVersion) {
+		entry, _, err := reader.getSmallEntry(key)
+		if err != nil {
+			return err
+		}
+		p.principalVersion = max(p.principalVersion, entry.ID.Version)
+	}
+	return nil
 }
 
-// hasPrincipalChanged reports whether the record of the request's principal was written after it was authorized.
+// hasPrincipalChanged reports whether one of listAuthorizationKeys was written after the request was authorized.
 func (s *speculation) hasPrincipalChanged(request *forward.Request, prepared *preparedRequest) bool {
 	if !mayBeOutdated(request, s.lastSystemWrite.version) {
 		return false
 	}
-	var speculative speculativeWrite
-	if write := s.writes.findEntry(newLayerKey(transaction.GetPrincipalKey(request.Principal))); write != nil {
-		speculative = write.value
+	version := prepared.principalVersion
+	for _, key := range listAuthorizationKeys(request, s.clusterVersion) {
+		if write := s.writes.findEntry(newLayerKey(key)); write != nil {
+			version = max(version, write.value.entry.ID.Version)
+		}
 	}
-	return max(prepared.principalVersion, speculative.entry.ID.Version) > request.AuthorizedAt
+	return version > request.AuthorizedAt
 }
 
 // refuseOutdatedRequest answers once the change has committed. No copy of the

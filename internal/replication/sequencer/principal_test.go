@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,8 @@ import (
 type principalTest struct {
 	*testLeader
 	replies map[uint64]transaction.ResultCode
+	// credential is that of the next requests.
+	credential transaction.Credential
 }
 
 func newPrincipalTest(t *testing.T) *principalTest {
@@ -29,7 +32,7 @@ func newPrincipalTest(t *testing.T) *principalTest {
 func (p *principalTest) enqueueWrite(number uint64, principal string, authorizedAt ledger.Version, key []byte) {
 	request := transaction.Request{Writes: []transaction.Write{{Key: key, Value: []byte{byte(number)}}}}
 	forwarded := forward.Request{
-		CorrelationID: forward.CorrelationID{Submission: number}, Principal: []byte(principal), AuthorizedAt: authorizedAt,
+		CorrelationID: forward.CorrelationID{Submission: number}, Principal: []byte(principal), AuthorizedAt: authorizedAt, Credential: p.credential,
 		ClientID: []byte("client"), Number: number, Content: request.AppendContent(nil),
 	}
 	p.sequencer.Enqueue(1, []forward.Request{forwarded})
@@ -138,4 +141,38 @@ func TestRetryOfACommittedRequestKeepsItsOutcome(t *testing.T) {
 	p.enqueueWrite(2, "clerk", before, []byte("key"))
 	p.evaluateRequests()
 	require.Equal(t, transaction.Committed, p.replies[2])
+}
+
+func TestWriteByCommonNameNeverFollowsAPin(t *testing.T) {
+	pinned, other := transaction.Credential{IsStated: true, CertificateSHA256: "aa"}, transaction.Credential{IsStated: true, CertificateSHA256: "bb"}
+	for _, clusterVersion := range []ledger.ClusterVersion{ledger.ClusterVersion2, ledger.ClusterVersion3} {
+		for _, isStored := range []bool{false, true} {
+			p := newPrincipalTest(t)
+			p.term++
+			p.store.base.ClusterVersion = clusterVersion
+			p.sequencer.RollBack(p.term)
+			p.sequencer.Activate(p.store.base)
+			before := p.store.base.LastVersion
+			p.enqueueWrite(1, "admin", 0, transaction.GetPinKey(pinned.CertificateSHA256))
+			p.enqueueWrite(2, "admin", 0, []byte(transaction.PrincipalRevisionKey))
+			if p.evaluateRequests(); isStored {
+				p.commitLog()
+				p.storeLog()
+			}
+			for index, credential := range []transaction.Credential{pinned, other, {IsStated: true}, {}} {
+				p.credential = credential
+				p.enqueueWrite(uint64(3+index), "clerk", before, []byte("key"))
+			}
+			p.enqueueWrite(7, "clerk", before+2, []byte("key"))
+			p.evaluateRequests()
+			p.commitLog()
+			expected := map[uint64]transaction.ResultCode{3: transaction.PrincipalChanged}
+			if clusterVersion >= ledger.ClusterVersion3 {
+				expected[6] = transaction.PrincipalChanged
+			}
+			for number := uint64(1); number <= 7; number++ {
+				require.Equal(t, cmp.Or(expected[number], transaction.Committed), p.replies[number], "request %d at cluster version %d, isStored=%t", number, clusterVersion, isStored)
+			}
+		}
+	}
 }

@@ -141,7 +141,7 @@ func TestWatchSendsNoEventOnceItsPrincipalIsSuperseded(t *testing.T) {
 		watcher, err := idleLedger{}.StartWatcher(t.Context(), nil, nil)
 		require.NoError(t, err)
 		var sent strings.Builder
-		_, err = (&eventStream{server: f.server, watcher: watcher, principal: principal, connection: f.dialServer()}).WriteTo(&sent)
+		_, err = (&eventStream{server: f.server, watcher: watcher, principal: access.Authentication{Principal: principal}, connection: f.dialServer()}).WriteTo(&sent)
 		require.NoError(t, err)
 		require.Regexp(t, "^event: error\n", sent.String())
 	}

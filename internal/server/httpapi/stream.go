@@ -34,8 +34,8 @@ type stream struct {
 	client     *admission.Client
 	connection net.Conn
 	body       io.Reader
-	// principal is fixed: any change of it ends the stream.
-	principal *access.Principal
+	// principal is fixed: any change of it, or a pin of the certificate that its common name admitted, ends the stream.
+	principal access.Authentication
 	// The end of the certificate's validity ends the stream too.
 	certificate certificateValidity
 	// preemption ends the input, when another principal needs the stream's lease.
@@ -79,7 +79,7 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 		call:         e.call,
 		connection:   e.Conn(),
 		body:         new(getBodyReader(e.RequestCtx)),
-		principal:    e.call.GetPrincipal(),
+		principal:    s.service.GetAuthentication(e.call),
 		certificate:  e.certificate,
 		preemption:   e.call.GetPreemption(),
 		timeout:      e.query.timeout,
@@ -123,8 +123,10 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 	workers.Go(func() {
 		certificateEnded, stop := s.certificate.newEndSignal()
 		defer stop()
+		superseded, stopResolving := s.principal.NewSupersededSignal()
+		defer stopResolving()
 		select {
-		case <-s.principal.GetSupersededSignal():
+		case <-superseded:
 			s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
 		case <-certificateEnded:
 			s.updateState(func() { s.limitInputLocked(0) })

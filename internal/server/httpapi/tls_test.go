@@ -194,6 +194,10 @@ func (idleLedger) WaitForVersion(_ ledger.Version, deadline time.Time) error {
 
 func (idleLedger) ConfirmCurrent(time.Time) error { return nil }
 
+func (idleLedger) ConfirmClusterVersion(context.Context, ledger.ClusterVersion) (ledger.ClusterVersion, error) {
+	return ledger.MaxClusterVersion, nil
+}
+
 func TestCertificateExpiryEndsWatchesAndStreams(t *testing.T) {
 	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) { options.Ledger = idleLedger{} })
 	pair, err := pki.CreateSelfSignedClientCertificate("clerk", 2*time.Second)

@@ -38,7 +38,7 @@ var (
 type eventStream struct {
 	server      *Server
 	watcher     *watch.Watcher
-	principal   *access.Principal
+	principal   access.Authentication
 	certificate certificateValidity
 	connection  net.Conn
 	chunks      io.Writer
@@ -66,7 +66,7 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 	e.SetConnectionClose()
 	e.SetContentType("text/event-stream")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
-	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: e.call.GetPrincipal(), certificate: e.certificate, connection: e.Conn()}, -1)
+	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: s.service.GetAuthentication(e.call), certificate: e.certificate, connection: e.Conn()}, -1)
 	return nil
 }
 
@@ -111,11 +111,13 @@ func (s *eventStream) WriteTo(chunks io.Writer) (int64, error) {
 func (s *eventStream) monitorWatcher() {
 	certificateEnded, stop := s.certificate.newEndSignal()
 	defer stop()
+	superseded, stopResolving := s.principal.NewSupersededSignal()
+	defer stopResolving()
 	select {
 	case <-s.watcher.GetContext().Done():
 	case <-s.server.shutdownContext.Done():
 		s.watcher.Close(errWatchShutdown)
-	case <-s.principal.GetSupersededSignal():
+	case <-superseded:
 		s.watcher.Close(errWatchPrincipal)
 	case <-certificateEnded:
 		s.watcher.Close(watchEndError{cmp.Or(s.certificate.checkValidity(), errCertificateUntrusted)})

@@ -50,12 +50,18 @@ func (b *laggingBackend) SubmitRequests(_ context.Context, requests []transactio
 	}
 }
 
+type version2Ledger struct{ LedgerBackend }
+
+func (version2Ledger) ConfirmClusterVersion(context.Context, ledger.ClusterVersion) (ledger.ClusterVersion, error) {
+	return ledger.ClusterVersion2, nil
+}
+
 // startGateCall returns a call that is authorized as the principal gate-old.
 func startGateCall(t *testing.T, operation *Operation) (*Service, *laggingBackend, *Call) {
 	backend := &laggingBackend{principals: access.NewTable(access.Record{Name: "admin"}), pendingRecords: []access.Record{newGateRecord("gate-old")}}
 	limits, err := admission.ComputeLimits(1<<30, admission.MinDescriptorLimit, 8)
 	require.NoError(t, err)
-	s, call := New(Options{Backend: backend, Principals: backend.principals}), &Call{Credentials: [2]access.Credential{gateCredential}}
+	s, call := New(Options{Backend: backend, Ledger: version2Ledger{}, Principals: backend.principals}), &Call{Credentials: [2]access.Credential{gateCredential}}
 	call.Start(admission.NewController(limits, func() int { return 0 }).AdmitConnection(nil))
 	t.Cleanup(call.Finish)
 	call.RestartTimeout(time.Minute)

@@ -115,17 +115,27 @@ func checkTransactionRights(principal *access.Principal, request *transaction.Re
 	return nil
 }
 
-// attributeRequests names principal as the author of requests. It reports false
-// if principal is superseded. The leader checks that no later change precedes them.
-func (s *Service) attributeRequests(principal *access.Principal, requests []transaction.Request) bool {
+// GetAuthentication returns the principal of an authorized call, for a stream or a watch that outlives it.
+func (s *Service) GetAuthentication(call *Call) access.Authentication {
+	return access.NewAuthentication(s.principals, call.principal, call.Credentials[0], call.Credentials[1])
+}
+
+// attributeRequests names the principal of call as the author of requests. It reports false
+// if its authentication is superseded. The leader checks that no later change precedes them.
+func (s *Service) attributeRequests(call *Call, requests []transaction.Request) bool {
 	if s.principals == nil {
 		return true
 	}
-	version := s.principals.GetVersion()
-	for index := range requests {
-		requests[index].Principal, requests[index].AuthorizedAt = principal.GetNameBytes(), max(version, principal.ID.Version)
+	version, authentication := s.principals.GetVersion(), s.GetAuthentication(call)
+	var credential transaction.Credential
+	if s.hasClusterVersion3(call) {
+		credential = transaction.Credential{IsStated: true, CertificateSHA256: authentication.CertificateSHA256}
 	}
-	return !principal.IsSuperseded()
+	for index := range requests {
+		requests[index].Principal, requests[index].AuthorizedAt = call.principal.GetNameBytes(), max(version, call.principal.ID.Version)
+		requests[index].Credential = credential
+	}
+	return !authentication.IsSuperseded()
 }
 
 // ConfirmPrincipalsRecent repeats the check of Authorize for a read that has waited since: for its body, its turn or its
@@ -147,7 +157,7 @@ func (s *Service) ConfirmPrincipalsRecent(call *Call, failure *Error, timeout ti
 // ConfirmAuthorization runs after a read. The read has waited for
 // its version, so a revocation up to that version is in the table by now.
 func (s *Service) ConfirmAuthorization(call *Call) *Error {
-	if call.principal == nil || !call.principal.IsSuperseded() {
+	if call.principal == nil || !s.GetAuthentication(call).IsSuperseded() {
 		return nil
 	}
 	switch current := s.findPrincipal(call); {

@@ -6,7 +6,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // checkPins keeps the admin of a prefix from pinning a certificate that a CA issued. A pin
@@ -40,37 +39,35 @@ func (s *Service) isOnlyPinnable(encoded []byte, name string) bool {
 	return holder == nil || holder.Name == name
 }
 
-// supersedeCommonNameHolders follows the commit of change as pinID. It writes the unchanged record of each principal whose common name a pin overrides.
-// A node that lacks the pin still authenticates the certificate as that principal, and the leader refuses its writes only after a write of that record.
-func (s *Service) supersedeCommonNameHolders(call *Call, change *PrincipalChange, pinID ledger.TransactionID) *Error {
-	for _, encoded := range change.Certificates {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil || !slices.Contains(change.Credentials, access.Credential{CertificateSHA256: access.ComputeHash(encoded)}) {
-			continue
+// planPinWrites completes request, which is the change of a principal. Below cluster version 3 the leader
+// cannot keep a lagging node from accepting a pinned certificate by its common name, so a pin that overrides one is refused.
+func (s *Service) planPinWrites(call *Call, request *transaction.Request, previous *access.Principal, change *PrincipalChange) *Error {
+	var previousRecord *access.Record
+	if previous != nil {
+		previousRecord = &previous.Record
+	}
+	for _, hash := range access.ListNewPins(previousRecord, &change.Record) {
+		if !s.hasClusterVersion3(call) && s.mayOverrideCommonName(hash, change) {
+			if failure := s.requireClusterVersion3(call, "a pin of a certificate whose common name may belong to another principal"); failure != nil {
+				return failure
+			}
 		}
-		if failure := s.supersedeHolder(call, access.Credential{CommonName: certificate.Subject.CommonName}, change.Name, pinID); failure != nil {
-			return NewError(CodeTimeout, "transaction %s pinned the certificate, but a lagging node may still accept it by its common name (%s); send the same request again", pinID, failure.Message)
-		}
+	}
+	if s.hasClusterVersion3(call) {
+		access.AddPinWrites(request, previousRecord, &change.Record)
 	}
 	return nil
 }
 
-// supersedeHolder returns nil once no principal but pinnedName holds commonName in a record that precedes pinID.
-func (s *Service) supersedeHolder(call *Call, commonName access.Credential, pinnedName string, pinID ledger.TransactionID) *Error {
-	for call.Err() == nil {
-		// The pin was conditional on this table's revision, so any change that the table lacks follows the pin.
-		holder := s.principals.FindPrincipal(commonName)
-		if holder == nil || holder.Name == pinnedName || holder.ID.Version > pinID.Version || !call.principal.CanManage(&holder.Record) {
-			return nil
-		}
-		if requests := []transaction.Request{access.PlanRewrite(holder)}; s.attributeRequests(call.principal, requests) {
-			if result := s.submitRequest(call, requests[0], false); result.Code != transaction.ConditionFailed && result.Code != transaction.PrincipalChanged {
-				return getResultError(result)
-			}
-		}
-		if failure := s.syncAdmin(call); failure != nil {
-			return failure
-		}
+// mayOverrideCommonName considers every common name if change does not include the certificate with hash.
+func (s *Service) mayOverrideCommonName(hash string, change *PrincipalChange) bool {
+	var certificate *x509.Certificate
+	if index := slices.IndexFunc(change.Certificates, func(encoded []byte) bool { return access.ComputeHash(encoded) == hash }); index >= 0 {
+		certificate, _ = x509.ParseCertificate(change.Certificates[index])
 	}
-	return s.ConvertError(call.Err())
+	return slices.ContainsFunc(s.principals.ListPrincipals(), func(other *access.Principal) bool {
+		return other.Name != change.Name && slices.ContainsFunc(other.Credentials, func(credential access.Credential) bool {
+			return credential.CommonName != "" && (certificate == nil || credential.CommonName == certificate.Subject.CommonName)
+		})
+	})
 }

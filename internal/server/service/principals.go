@@ -22,7 +22,7 @@ type VersionedPrincipal struct {
 // PrincipalChange is the body of a request that creates or replaces a principal.
 type PrincipalChange struct {
 	VersionedPrincipal
-	// Certificates holds pinned certificates in DER, for checkPins and supersedeCommonNameHolders. They are not stored.
+	// Certificates holds pinned certificates in DER, for checkPins and planPinWrites. They are not stored.
 	Certificates [][]byte `json:"certificates"`
 }
 
@@ -142,11 +142,7 @@ func (s *Service) PutPrincipal(call *Call, name string, body *PrincipalChange) (
 	if err != nil {
 		return ledger.TransactionID{}, NewError(CodeInvalidRequest, "body: %v", err)
 	}
-	id, failure := s.changePrincipal(call, body)
-	if failure == nil {
-		failure = s.supersedeCommonNameHolders(call, body, id)
-	}
-	return id, failure
+	return s.changePrincipal(call, body)
 }
 
 // RevokePrincipal returns the ID of the revocation.
@@ -208,8 +204,11 @@ func (s *Service) attemptChange(call *Call, change *PrincipalChange) (result tra
 	if failure := s.checkPins(call.principal, previous, change); failure != nil {
 		return result, failure
 	}
+	if failure := s.planPinWrites(call, &request, previous, change); failure != nil {
+		return result, failure
+	}
 	requests := []transaction.Request{request}
-	if !s.attributeRequests(call.principal, requests) {
+	if !s.attributeRequests(call, requests) {
 		return transaction.Result{Code: transaction.PrincipalChanged}, nil
 	}
 	return s.submitRequest(call, requests[0], false), nil

@@ -86,7 +86,7 @@ func (s *Service) StartStream(call *Call) *Error {
 // authorizeGroup gives a failure to the first valid line that the principal may
 // not submit, and to every later line, so that no unchecked request is submitted.
 func (s *Service) authorizeGroup(call *Call, group *Group) {
-	isCurrent := s.attributeRequests(call.principal, group.requests)
+	isCurrent := s.attributeRequests(call, group.requests)
 	requests := group.requests
 	for index, failure := range group.failures {
 		if call.lines.count++; failure != nil {
@@ -103,7 +103,7 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 			}
 		} else if syncFailure := s.syncPrincipals(call); syncFailure != nil { // This node may not yet have applied a new grant.
 			failure = syncFailure
-		} else if call.principal.IsSuperseded() {
+		} else if s.GetAuthentication(call).IsSuperseded() {
 			failure = ErrPrincipalChanged
 		}
 		for ; index < len(group.failures); index++ {

@@ -26,7 +26,7 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		if failure := s.checkAdditionSupport(call, &request); failure != nil {
 			return transaction.Result{}, failure
 		}
-		if s.attributeRequests(call.principal, requests[:]) {
+		if s.attributeRequests(call, requests[:]) {
 			if result := s.submitRequest(call, requests[0], waitAccepted); result.Code != transaction.PrincipalChanged {
 				return s.completeResult(call, &request, result)
 			}
