@@ -14,3 +14,6 @@ The flag is needed unless the intact logs with an end marker include a member of
 With the flag, the result has a warning and `may_lose_writes`. `--accept-loss` implies it.
 
 A log gets its marker at the first start of 0.2.0 or later, so the flag concerns only directories on which no such release has run.
+
+**Wrong guess.** The first version asked for every log without a marker. An idle node of a current release replaces its log with an empty one, which has none either, so the case `recover_accepts_erased_writes_after_idle_period` was refused without a fault.
+The rule now also needs a WAL manifest of an earlier release; `backup/TestShrunkLogNeedsNoConsent` covers that.

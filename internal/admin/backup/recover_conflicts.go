@@ -78,7 +78,7 @@ func (r *recovery) checkUnmarkedLogs(voterSets [][]ledger.NodeID) error {
 	var unmarkedIDs []ledger.NodeID
 	var directories []string
 	for _, survivor := range r.result.Survivors {
-		if !survivor.log.HasEndMarker && !survivor.hasUnknownLogEnd {
+		if survivor.log.IsUnmarked && !survivor.hasUnknownLogEnd {
 			unmarkedIDs, directories = append(unmarkedIDs, survivor.NodeID), append(directories, survivor.Directory)
 		}
 	}

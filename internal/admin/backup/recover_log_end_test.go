@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -151,6 +153,20 @@ func TestLogWithoutEndMarkerNeedsConsent(t *testing.T) {
 	}
 }
 
+// An idle node replaces its log with an empty one, which has no group to mark.
+func TestShrunkLogNeedsNoConsent(t *testing.T) {
+	source := newTestLedger(t).extendLedger(2, 'a')
+	directory := source.writeLoggingSurvivor(0)
+	log, _, err := wal.Open(wal.Options{FS: vfs.Default, Directory: filepath.Join(directory, "wal"), MaxSegmentBytes: 64 << 10})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Shrink(math.MaxUint64), log.Close()))
+	survivor := &Survivor{Directory: directory}
+	require.NoError(t, errors.Join(survivor.readLog(vfs.Default), survivor.log.Close()))
+	require.False(t, survivor.log.HasEndMarker)
+	_, err = source.recoverDirectories(RecoverOptions{}, directory)
+	require.NoError(t, err)
+}
+
 func TestConsentToAnUnmarkedLogAcceptsNoDetectedLoss(t *testing.T) {
 	source := newTestLedger(t).extendLedger(2, 'a')
 	damaged := source.writeLoggingSurvivor(0, loggedWrite{2, "acknowledged"})
@@ -162,7 +178,7 @@ func TestConsentToAnUnmarkedLogAcceptsNoDetectedLoss(t *testing.T) {
 func TestUnmarkedLogNeedsNoConsentBesideAMarkedLogInEveryMajority(t *testing.T) {
 	r := recovery{}
 	for id := ledger.NodeID(1); id <= 3; id++ {
-		r.candidates = append(r.candidates, &Survivor{NodeID: id, log: &wal.Salvage{HasEndMarker: id != 1}})
+		r.candidates = append(r.candidates, &Survivor{NodeID: id, log: &wal.Salvage{IsUnmarked: id == 1}})
 	}
 	r.result.Survivors = r.candidates
 	require.NoError(t, r.checkUnmarkedLogs([][]ledger.NodeID{{1, 2, 3}}))

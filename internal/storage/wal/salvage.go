@@ -45,6 +45,9 @@ type Salvage struct {
 	HasErasedEnd bool
 	// HasEndMarker is set if a marker confirms the last group. Earlier releases write none.
 	HasEndMarker bool
+	// IsUnmarked is set if a release before 0.2.0 wrote the log last, so the erasure of its last groups leaves no trace.
+	// A later release's log without a group has no marker either, but its manifest records the first write.
+	IsUnmarked bool
 
 	// start is the position before the log, or that of the genesis record if the manifest is lost.
 	start    cluster.LogPosition
@@ -304,6 +307,7 @@ func (s *salvager) replayGroups() {
 		s.reportHiddenGroups("the end marker after group sequence=%d is missing", previous)
 	}
 	s.HasEndMarker = s.endMarkers.hasMarker(previous)
+	s.IsUnmarked = s.stored.predatesEndMarkers && !s.HasEndMarker
 	s.Entries = slices.DeleteFunc(s.Entries, func(entry SalvagedEntry) bool { return entry.GetPosition().Index <= s.stored.start.Index })
 	s.start = cmp.Or(s.stored.start, cluster.GenesisPosition)
 	if s.End = s.start; len(s.Entries) > 0 {
