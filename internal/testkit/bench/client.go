@@ -66,7 +66,7 @@ func (c *clientConnection) Execute(ctx context.Context, transaction *Transaction
 		}
 		c.writes = append(c.writes, converted)
 	}
-	requestID := client.RequestID{ClientID: transaction.ClientID, Number: transaction.RequestNumber}
+	requestID := client.RequestID{ClientID: transaction.ClientID, Number: transaction.RequestNumber, Session: transaction.Session}
 	outcome.RetryCount, err = callWithRetries(ctx, func() error {
 		result, err := c.client.Commit(ctx, client.Transaction{Conditions: c.conditions, Writes: c.writes, RequestID: requestID})
 		outcome.ID, outcome.Sum = result.TransactionID, result.GetSums()[c.writes[0].Key]

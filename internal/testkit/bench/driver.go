@@ -41,10 +41,11 @@ type Streamer interface {
 // Transaction is a conditional write. Its memory is reused once it has an outcome.
 // Keys and client IDs need no escaping in JSON or in a URL.
 type Transaction struct {
-	ClientID      string
-	RequestNumber uint64
-	Conditions    []Condition
-	Writes        []Write
+	// ClientID is the ID that the ledger shows. Session, unless empty, is the secret whose hash ends it.
+	ClientID, Session string
+	RequestNumber     uint64
+	Conditions        []Condition
+	Writes            []Write
 }
 
 // Condition requires Key to hold Value, or to be absent if Value is nil.

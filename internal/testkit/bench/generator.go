@@ -89,7 +89,7 @@ func (g *generator) addTerminals(count int, load workload, pipelineDepth int) ([
 			timer: time.NewTimer(math.MaxInt64), reconnectRequests: make(chan struct{}, 1),
 		}
 		for slot := range pipelineDepth {
-			added[index].requests[slot] = request{Transaction: Transaction{ClientID: source.clientID}, keys: g.history.keys}
+			added[index].requests[slot] = request{Transaction: Transaction{ClientID: source.clientID, Session: source.secret}, keys: g.history.keys}
 		}
 		g.terminals = append(g.terminals, added[index])
 	}

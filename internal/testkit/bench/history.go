@@ -71,6 +71,8 @@ type observation struct {
 type session struct {
 	index    int
 	clientID string
+	// secret is empty unless the terminal sends its requests in a session of the API.
+	secret string
 	// principal is empty unless the terminal has its own.
 	principal string
 	// addsEvents is set if each transaction also adds a unique event key.
@@ -168,11 +170,16 @@ type history struct {
 	sessions       []*session
 	// hasPrincipals gives each new session its own principal.
 	hasPrincipals bool
+	// generateIdentity, unless nil, replaces the client IDs that start with clientIDPrefix.
+	generateIdentity identityGenerator
 }
 
 func (h *history) addSession() *session {
 	index := len(h.sessions)
 	h.sessions = append(h.sessions, &session{index: index, clientID: fmt.Sprintf("%s-%d", h.clientIDPrefix, index)})
+	if h.generateIdentity != nil {
+		h.sessions[index].clientID, h.sessions[index].secret = h.generateIdentity()
+	}
 	if h.hasPrincipals {
 		h.sessions[index].principal = getPrincipalName(index)
 	}

@@ -15,6 +15,9 @@ const (
 	diskFixedBytes        = 5e9
 )
 
+// spareBytesPerStateByte maps all of a large disk during the load, and little of a small one.
+const spareBytesPerStateByte = 5
+
 // productionDisks places the files of a run.
 type productionDisks struct {
 	runDirectory, archiveParent string
@@ -44,7 +47,7 @@ func setUpDisks(local *LocalOptions, stateBytes int64) (*productionDisks, error)
 	disks.probes = make([][diskemulator.OperationCount]histogram, cluster.NodeCount)
 	disks.emulator, err = diskemulator.Start(diskemulator.Options{
 		Command: options.EmulatorCommand, Directory: directory, DiskCount: cluster.NodeCount, RealIndex: disks.realIndex,
-		SizeBytes: int64(diskBytesPerStateByte*float64(stateBytes) + diskFixedBytes), FileSystem: options.FileSystem,
+		SizeBytes: int64(diskBytesPerStateByte*float64(stateBytes) + diskFixedBytes), SpareBytes: spareBytesPerStateByte * stateBytes, FileSystem: options.FileSystem,
 		OnSample: func(diskIndex int, sample diskemulator.Sample) {
 			if disks.isRecording.Load() {
 				disks.probes[diskIndex][sample.Operation].recordDuration(sample.End - sample.Start)

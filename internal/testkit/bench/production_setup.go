@@ -39,6 +39,9 @@ func (p *production) prepareCluster(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("create the principals: %w", err)
 	}
+	if load.history.generateIdentity, err = findIdentityGenerator(ctx, p.cluster.GetClientOptions()); err != nil {
+		return err
+	}
 	if err := load.connectDatasetClients(); err != nil {
 		return err
 	}

@@ -19,6 +19,9 @@ import (
 // appendTransactionJSON appends the body of POST /v1/transactions.
 func appendTransactionJSON(buffer []byte, transaction *Transaction) []byte {
 	buffer = append(append(buffer, `{"client_id":"`...), transaction.ClientID...)
+	if transaction.Session != "" {
+		buffer = append(append(buffer[:len(buffer)-sessionSuffixBytes], `","session":"`...), transaction.Session...)
+	}
 	buffer = strconv.AppendUint(append(buffer, `","request_number":`...), transaction.RequestNumber, 10)
 	buffer = append(buffer, `,"conditions":[`...)
 	for index, condition := range transaction.Conditions {

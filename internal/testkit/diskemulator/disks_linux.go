@@ -76,7 +76,7 @@ func (d *Disks) startDisks(options Options) error {
 		if index == options.RealIndex {
 			err = os.Mkdir(directory, 0o750)
 		} else {
-			work := task{Directory: directory, SizeBytes: options.SizeBytes, Capacity: d.Capacity, ReplayLag: time.Duration(len(servers)+1) * replayLagStep}
+			work := task{Directory: directory, SizeBytes: options.SizeBytes, SpareBytes: options.SpareBytes, Capacity: d.Capacity, ReplayLag: time.Duration(len(servers)+1) * replayLagStep}
 			err = next.mountEmulatedDisk(options.Command, work, original)
 			servers = append(servers, next.server)
 		}

@@ -8,8 +8,8 @@ import (
 
 const (
 	extentBytes = 2 << 20
-	// spareExtentCount extents are mapped in advance, since a page fault would delay every request of the disk.
-	spareExtentCount = 128
+	// At least minSpareBytes are mapped in advance, since a page fault would delay every request of the disk.
+	minSpareBytes = 256 << 20
 )
 
 // sparseMemory is the content of a disk. An extent takes memory from its first write on.
@@ -19,14 +19,15 @@ type sparseMemory struct {
 	zeroExtent   []byte
 }
 
-func newSparseMemory(sizeBytes int64) (*sparseMemory, error) {
+// newSparseMemory keeps spareBytes mapped beyond those that are written.
+func newSparseMemory(sizeBytes, spareBytes int64) (*sparseMemory, error) {
 	extentCount := int((sizeBytes + extentBytes - 1) / extentBytes)
 	arena, err := unix.Mmap(-1, 0, extentCount*extentBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes: %w", sizeBytes, err)
 	}
 	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // A failure costs CPU time only.
-	memory := &sparseMemory{extents: make([][]byte, extentCount), spareExtents: make(chan []byte, spareExtentCount), zeroExtent: make([]byte, extentBytes)}
+	memory := &sparseMemory{extents: make([][]byte, extentCount), spareExtents: make(chan []byte, max(spareBytes, minSpareBytes)/extentBytes), zeroExtent: make([]byte, extentBytes)}
 	go func() {
 		for ; len(arena) > 0; arena = arena[extentBytes:] {
 			clear(arena[:extentBytes])

@@ -12,7 +12,7 @@ func TestSparseMemoryEqualsAByteSlice(t *testing.T) {
 	const sizeBytes = 5*extentBytes + ProbeBytes
 	source := rand.NewChaCha8([32]byte{1})
 	random, expected := rand.New(source), make([]byte, sizeBytes)
-	memory, err := newSparseMemory(sizeBytes)
+	memory, err := newSparseMemory(sizeBytes, 0)
 	require.NoError(t, err)
 	for range 300 {
 		offset := random.IntN(sizeBytes)

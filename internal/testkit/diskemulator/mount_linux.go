@@ -113,6 +113,7 @@ func attachLoopDevice(backing *os.File) (*os.File, error) {
 }
 
 // formatDevice returns the options of mount. A new disk reads as zeros, so no inode table needs to be cleared.
+// A flush has no delay of its own, so barrier=0 only saves the emulation's overhead.
 func formatDevice(path string, fileSystem FileSystem) (mountType, mountOptions string, err error) {
 	if fileSystem == FileSystemXFS {
 		return "xfs", "", runTool("mkfs.xfs", "-q", "-K", path)
@@ -121,7 +122,7 @@ func formatDevice(path string, fileSystem FileSystem) (mountType, mountOptions s
 	if fileSystem == FileSystemExt4WithoutJournal {
 		features = "^has_journal"
 	}
-	return "ext4", "noinit_itable", runTool("mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", features, "-E", "nodiscard,lazy_itable_init=1,lazy_journal_init=1", path)
+	return "ext4", "noinit_itable,barrier=0", runTool("mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", features, "-E", "nodiscard,lazy_itable_init=1,lazy_journal_init=1", path)
 }
 
 // mountEmulatedDisk creates work.Directory. The caller calls closeDisk, also after an error.

@@ -26,7 +26,9 @@ type Options struct {
 	// DiskCount includes the real disk, which has RealIndex.
 	DiskCount, RealIndex int
 	SizeBytes            int64
-	FileSystem           FileSystem
+	// SpareBytes of each emulated disk are mapped before their first write. A virtual machine may have to fetch new memory from its host.
+	SpareBytes int64
+	FileSystem FileSystem
 	// OnSample is called concurrently for each request of the disks' probes.
 	OnSample func(diskIndex int, sample Sample)
 }

@@ -22,10 +22,10 @@ const fuseDescriptor = 3
 // task is the work of one process: a probe of Directory or, with SizeBytes, the server of the disk that is mounted there.
 // A server never uses its own disk, since a process that waits for itself in the kernel cannot be killed.
 type task struct {
-	Directory string
-	SizeBytes int64
-	Capacity  Capacity
-	ReplayLag time.Duration
+	Directory             string
+	SizeBytes, SpareBytes int64
+	Capacity              Capacity
+	ReplayLag             time.Duration
 }
 
 // RunProcess is the main function of Options.Command, and takes the argument that was appended to it.
@@ -43,7 +43,7 @@ func RunProcess(argument string) error {
 		}()
 		return probeDisk(ctx, work.Directory, os.Stdout)
 	}
-	memory, err := newSparseMemory(work.SizeBytes)
+	memory, err := newSparseMemory(work.SizeBytes, work.SpareBytes)
 	if err != nil {
 		return err
 	}
