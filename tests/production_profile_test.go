@@ -20,18 +20,19 @@ import (
 // It is not parallel: its short window must contain commits.
 func TestProductionProfileRunsEveryCheck(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
-		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) { checkProductionProfile(t, nodeCount) })
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) { checkProductionProfile(t, nodeCount, binaryPath) })
 	}
+	t.Run("previous release", func(t *testing.T) { checkProductionProfile(t, 3, getPreviousBinary(t)) })
 }
 
-func checkProductionProfile(t *testing.T, nodeCount int) {
+func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string) {
 	t.Helper()
 	var stderr bytes.Buffer
 	profileDirectory := t.TempDir()
 	command := exec.CommandContext(newContext(t), binaryPath, "bench", "--local", "--profile=production", "--json", "--data-dir", t.TempDir(),
 		fmt.Sprint("--nodes=", nodeCount), "--terminals=10", "--read-terminals=4", "--rate=200", "--read-rate=50", "--keys=1000", "--scan-rate=2000", "--watchers=10", "--history-rate=20",
 		"--receipt-rate=20", "--start=loaded", "--duration=3s", "--drain-timeout=2m", "--chunk-size=64KiB", "--snapshot-interval=100", "--local-retention=0",
-		"--cache-fraction=0", "--cpu-profile", profileDirectory)
+		"--binary", nodeBinary, "--cache-fraction=0", "--cpu-profile", profileDirectory)
 	command.Stderr = &stderr
 	output, err := command.Output()
 	var result bench.Result

@@ -79,11 +79,7 @@ func (g Group) MeasureLoad(ctx context.Context, faultInterval time.Duration, atM
 	if err != nil {
 		return nil, err
 	}
-	restore, err := raiseTimerResolution()
-	if err != nil {
-		return nil, err
-	}
-	defer restore()
+	defer raiseTimerResolution()()
 	options := g[0].Options
 	faultFree, faulted := newPhase(options.Warmup, options.Duration), newPhase(options.Warmup, options.Duration)
 	windowStart, windowEnd := faultFree.startTime.Add(options.Warmup), faultFree.startTime.Add(faultFree.endTime)

@@ -39,11 +39,7 @@ func (g Group) MeasureEach(ctx context.Context, startTime time.Time) ([]MemberRe
 	if warmup := g[0].Options.Warmup; delay > warmup {
 		return nil, fmt.Errorf("the terminals connected %s after the start time, expected at most the warm-up of %s", delay.Round(time.Millisecond), warmup)
 	}
-	restore, err := raiseTimerResolution()
-	if err != nil {
-		return nil, err
-	}
-	defer restore()
+	defer raiseTimerResolution()()
 	phases := make([]*phase, len(g))
 	for index, member := range g {
 		phases[index] = newPhase(member.Options.Warmup-delay, member.Options.Duration)

@@ -91,9 +91,7 @@ func BenchmarkTimerLag(b *testing.B) {
 		for _, isRaised := range []bool{false, true} {
 			b.Run(fmt.Sprintf("rate=%d/raised=%t", rate, isRaised), func(b *testing.B) {
 				if isRaised {
-					restore, err := raiseTimerResolution()
-					require.NoError(b, err)
-					defer restore()
+					defer raiseTimerResolution()()
 				}
 				var lag histogram
 				var group sync.WaitGroup

@@ -109,11 +109,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	options := load.options
 	printProgress(target.Progress, "running %s: %s of warm-up, then %s measured", options.Workload, options.Warmup, options.Duration)
 	if (options.Rate > 0 || options.ReadRate > 0) && !target.usesVirtualTime {
-		restore, err := raiseTimerResolution()
-		if err != nil {
-			return nil, err
-		}
-		defer restore()
+		defer raiseTimerResolution()()
 	}
 	measured := newPhase(options.Warmup, options.Duration)
 	if target.activity != nil {

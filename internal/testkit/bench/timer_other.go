@@ -3,6 +3,6 @@
 package bench
 
 // raiseTimerResolution has nothing to do: kqueue timeouts are in nanoseconds.
-func raiseTimerResolution() (restore func(), err error) {
-	return func() {}, nil
+func raiseTimerResolution() (restore func()) {
+	return func() {}
 }
