@@ -29,8 +29,10 @@ interrupted finalize step. Raising the minimum to 3 would save the operator one 
 ## Backups
 
 Release 0.1.0 could not restore a location that held any object from after the finalize step, so 0.2.0 demanded `--upgrade-location`, and gave an old job the records without a snapshot.
-We expected to need the same guard for version 3. A trial showed that 0.2.0 restores `--to` an earlier version from such a location, whether the old or the new binary had continued it, so the flag and its marker were deleted.
-Without `--to`, that restore fails with `unsupported ledger format`, which is right, since it would otherwise omit later writes.
+A first trial showed that 0.2.0 restores `--to` an earlier version from a location with records of version 3, so the flag and its marker were deleted. That was wrong: the trial ran before version 3 had record formats of its own.
+With time bounds in the records, `old_restore_after_later_backup` failed with `unknown record kind 132`. A larger run, whose restored version was many chunks before the upgrade, still passed. The last backup before a finalize step usually ends in the same chunk as that step.
+The guard is therefore back, with one marker per cluster version. Only its search for locations that 0.2.0-dev had continued without a marker stays deleted; such a location needs the flag once.
+Writing later records where 0.2.0 does not look would need no flag, but a second layout for every reader.
 
 An old job is now refused with status 400 before it writes. `upgrade_required` would be the natural code, but released commands retry its status 409 until their outage timeout.
 

@@ -62,7 +62,8 @@ func backUpWithRestores(ctx context.Context, t *testing.T, cluster *localcluster
 	options.Bucket, options.OutputDirectory, options.DryRun = openDirectoryBucket(t, location), filepath.Join(t.TempDir(), "cluster"), true
 	var failures error
 	result, err := backup.Run(ctx, backup.Options{
-		Client: cluster.GetClientOptions(), BytesPerSecond: 1 << 30, OutageTimeout: time.Minute, SkipHistory: skipsHistory, Report: func(message string) { t.Log(message) },
+		Client: cluster.GetClientOptions(), BytesPerSecond: 1 << 30, OutageTimeout: time.Minute, SkipHistory: skipsHistory, UpgradeLocation: true,
+		Report: func(message string) { t.Log(message) },
 		Bucket: &observedBucket{Bucket: options.Bucket, afterChange: func(name string) {
 			if failures != nil || strings.Contains(name, "/snapshot-files/") {
 				return

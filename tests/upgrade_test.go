@@ -275,10 +275,12 @@ func TestUpgradeKeepsEvidenceValidInBothVerifiers(t *testing.T) {
 	require.Error(t, err, "a backup job of the previous release")
 	require.Contains(t, string(output), "upgrade the backup command", "a backup job of the previous release")
 	require.Equal(t, before, readTree(t, backup), "the refused job changed its location")
-	runClient(binaryPath, "backup", backup)
-	// The previous release still restores the versions before the finalize step.
-	output, err = exec.CommandContext(ctx, oldBinary, listDryRunArguments(t, c, "restore", backup, "--to", fmt.Sprint(oldID.Version))...).CombinedOutput()
+	require.Contains(t, runFailingCommand(ctx, t, 1, listBackupArguments(c, backup)...), "--upgrade-location")
+	require.Equal(t, before, readTree(t, backup), "the previous release needs the location unchanged")
+	output, err = exec.CommandContext(ctx, oldBinary, listDryRunArguments(t, c, "restore", backup)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	runClient(binaryPath, "backup", backup, "--upgrade-location")
+	runClient(binaryPath, "backup", backup)
 	for _, receipt := range [][]byte{oldReceipt, runClient(binaryPath, "receipt", "get", oldID.String()), runClient(binaryPath, "receipt", "get", newID.String())} {
 		runCommand(ctx, t, "receipt", "verify", pair.writeFile(receipt), "--trust", c.TrustPath)
 		require.True(t, pair.runPython("receipt", pair.writeFile(receipt)).OK)

@@ -73,6 +73,7 @@ It needs the right audit or admin on every key.`,
 	outputJSON := flags.Bool("json", false, "print the result as JSON")
 	flags.DurationVar(&options.OutageTimeout, "timeout", time.Minute, "fail when no node answers for this long")
 	flags.BoolVar(&options.SkipHistory, "skip-history", false, "omit the records before the snapshot, for a cluster whose archive has them")
+	flags.BoolVar(&options.UpgradeLocation, "upgrade-location", false, "after upgrade finalize, continue a LOCATION of earlier backups; the previous release may then fail to restore it")
 	flags.IntVar(&options.KeptSnapshotCount, "keep-snapshots", 0, "delete all but the newest `COUNT` snapshots; records are never deleted (default: keep all)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.ScrubBytes, err = config.ParseSize(*scrubText); err != nil {

@@ -32,6 +32,8 @@ type Options struct {
 	OutageTimeout time.Duration
 	// SkipHistory omits the chunks before the snapshot.
 	SkipHistory bool
+	// UpgradeLocation continues a location with backups of a lower cluster version, which the previous release may then fail to restore.
+	UpgradeLocation bool
 	// KeptSnapshotCount is 0 to keep all snapshots, or at least 2.
 	KeptSnapshotCount int
 	// ScrubBytes is how much of the older history is read again, at least.

@@ -25,6 +25,9 @@ const (
 // copySnapshotFromAnyNode starts again after a failure, because replicas' tables differ.
 func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 	for attempt := 1; ; attempt++ {
+		if err := c.upgradeDestination(ctx); err != nil {
+			return err
+		}
 		isStored, err := c.isSnapshotStored(ctx)
 		if c.isSnapshotNew = !isStored; isStored || err != nil {
 			return err

@@ -54,6 +54,23 @@ func (c *copier) openDestination(ctx context.Context, isGenesisTrusted bool) err
 	return err
 }
 
+// upgradeDestination precedes the first object from after a finalize step. The previous release fails at such a record
+// even if it restores an earlier version of the same chunk, and that restore is the only way back from an upgrade.
+func (c *copier) upgradeDestination(ctx context.Context) error {
+	version := c.plan.ClusterVersion
+	if version == c.plan.Genesis.GetClusterVersion() {
+		return nil
+	}
+	if isUpgraded, err := c.destination.IsUpgraded(ctx, version); err != nil || isUpgraded {
+		return err
+	}
+	if c.listing.getLastVersion() != 0 && !c.options.UpgradeLocation {
+		return fmt.Errorf("the cluster was upgraded to version %d, and this run would keep the previous release from restoring the backups in the location; "+
+			"back up to a new location, or give that up with --upgrade-location", version)
+	}
+	return c.destination.MarkUpgraded(ctx, version)
+}
+
 func (c *copier) listDestination(ctx context.Context) (err error) {
 	if c.listing.lastRun, err = c.destination.ReadLastRun(ctx); err != nil {
 		return err

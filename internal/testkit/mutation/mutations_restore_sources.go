@@ -128,6 +128,8 @@ func init() {
 	register("no-oldest-snapshot", "server/node/backup.go", "selection == archive.SelectOldest", "false", "./tests", startTest, "is not less than")
 	register("trust-file-limit", "server/config/config.go", "path, ledger.MaxTrustFileBytes", "path, maxFileBytes",
 		backupPackage, "TestTrustFileHoldsEveryChainThatFitsARecord", "exceeds the limit")
+	register("location-upgraded-silently", "admin/backup/destination.go", "!= 0 && !c.options.UpgradeLocation", "!= 0 && false",
+		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "Not equal")
 	register("outdated-job-continues-location", "server/node/backup.go", "plan.ClusterVersion > maxClusterVersion", "false",
 		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "a backup job of the previous release")
 	register("addition-retry-conflicts", "server/service/addition.go", "case isLost && mayBeReplayed:", "case false:",
