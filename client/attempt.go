@@ -200,6 +200,7 @@ type failureBody struct {
 		Part              string            `json:"part"`
 		Principal         *string           `json:"principal"`
 		LastRequestNumber jsonRequestNumber `json:"last_request_number"`
+		TransactionID     TransactionID     `json:"transaction_id"`
 	} `json:"error"`
 	Outcome Outcome       `json:"outcome"`
 	ReadAt  TransactionID `json:"read_at"`
@@ -216,7 +217,7 @@ const (
 func (b *failureBody) convertToError() *Error {
 	failure := &Error{
 		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex, Outcome: b.Outcome, ReadAt: b.ReadAt,
-		part: b.Error.Part, principalName: b.Error.Principal, lastRequestNumber: uint64(b.Error.LastRequestNumber),
+		part: b.Error.Part, principalName: b.Error.Principal, lastRequestNumber: uint64(b.Error.LastRequestNumber), committedID: b.Error.TransactionID,
 	}
 	if b.Outcome == OutcomeRefused && (failure.Code == ErrInvalidRequest || failure.Code == ErrTooLarge) && failure.part != partContent {
 		failure.Outcome = OutcomeNotSubmitted

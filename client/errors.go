@@ -122,6 +122,7 @@ type Error struct {
 	part              string
 	principalName     *string
 	lastRequestNumber uint64
+	committedID       TransactionID
 }
 
 func newError(code Code, format string, arguments ...any) *Error {

@@ -69,7 +69,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 			break
 		}
 		entry := newStreamEntry(record.Identity.getRequestID(), &pending[index].Transaction)
-		entry.isOrdered, entry.firstLedger = session != "", strings.TrimPrefix(batch.LedgerTag, "@")
+		entry.isOrdered, entry.isLegacy, entry.firstLedger = session != "", session == "", strings.TrimPrefix(batch.LedgerTag, "@")
 		entries = append(entries, entry)
 	}
 	// An earlier process got no result, and its link limit is lost. A context's deadline may leave no time to find that limit again.
@@ -84,6 +84,12 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	})
 	if failure == nil {
 		return pending[:decidedCount], nil
+	}
+	// The content of an entry never changes, so the transaction of its request ID is its own.
+	if failure.Code == ErrRequestExpired && !failure.committedID.IsZero() {
+		pending[decidedCount].TransactionID = failure.committedID
+		o.client.AdvanceSessionToken(failure.committedID)
+		return pending[:decidedCount+1], nil
 	}
 	// An earlier call or process may have submitted the entry.
 	failure.Outcome, failure.RequestID = OutcomeUnknown, entries[decidedCount].requestID

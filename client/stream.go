@@ -60,6 +60,8 @@ type streamEntry struct {
 	isOrdered bool
 	// firstLedger, unless empty, identifies the first ledger to which the entry was sent.
 	firstLedger string
+	// isLegacy marks an outbox entry of format 2.
+	isLegacy bool
 }
 
 func newStreamEntry(id RequestID, transaction *Transaction) streamEntry {
@@ -270,6 +272,9 @@ func joinLines(batch []streamEntry) []byte {
 		}
 		if entry.firstLedger != "" {
 			body = append(appendString(append(body, `"first_ledger":`...), entry.firstLedger), ',')
+		}
+		if entry.isLegacy {
+			body = append(body, `"legacy_outbox":true,`...)
 		}
 		body, previous = append(body, entry.content...), entry.requestID
 	}

@@ -13,7 +13,7 @@ info:
     authenticates requests adds `Ledger-Authenticates: true`.
 
     With the header `Ledger-Principal`, a credential of any other principal gets 401. An outbox of release 0.2.0 states
-    `first_ledger` in the header `Ledger-Batch-Tag`.
+    `first_ledger` and `legacy_outbox` in the header `Ledger-Batch-Tag`.
 
     Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
     request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
@@ -1128,6 +1128,7 @@ components:
         after:
           description: Makes the request ordered. It is the number of the request that must be decided first, or 0.
           oneOf: [{type: integer, format: int64, minimum: 0}, {$ref: "#/components/schemas/ExactNumber"}]
+        legacy_outbox: {type: boolean, description: "States that an outbox of release 0.2.0 appended the request. It needs `first_ledger`."}
         first_ledger: {type: string, pattern: '^[0-9a-f]{8}([0-9a-f]{24})?$', description: "The ID of the ledger to which the request was first sent, or its first eight digits."}
         conditions: {type: array, maxItems: 999, items: {$ref: "#/components/schemas/Condition"}}
         writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
@@ -1211,6 +1212,7 @@ components:
               enum: [http, query, header, syntax, content]
               description: With `invalid_request` and `too_large`, what was rejected. Only `content` judges every attempt, since a proxy may have altered the rest.
             principal: {type: string, description: "If the header `Ledger-Principal` was wrong, the principal of the credential."}
+            transaction_id: {$ref: "#/components/schemas/TransactionID"}
             last_request_number: {$ref: "#/components/schemas/ExactNumber"}
             write_index: {type: integer, description: The write whose `add` refused the transaction.}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}

@@ -18,9 +18,12 @@ The merge takes the union of the outcomes and the highest expired number, so it 
 A claim that recorded `ledger_restored` becomes a void outcome. Its fingerprint depends only on the principal, so one set of fingerprints recognizes all of them.
 The leader evaluates nothing after the upgrade record until it is applied, and then rolls back, so no prefetch spans two kinds of keys.
 
+The first build recognized the entries of 0.2.0 outboxes by the form of their IDs, which [also caught chosen IDs](bug-chosen_id_of_outbox_form_is_shared_by_principals.md). Now the sender states it, and the entry node turns the opening into a session.
+The upgrade copies every row whose ID ends in an index to such a session, which is harmless for a chosen ID. An entry node that lags behind the upgrade still sends the old ID, so the leader answers `unavailable` to a new request of that form without an origin.
+
 The cost is one pause. With three million outbox rows, on three nodes that shared a loaded 32-core machine, no write committed for 11.2 s, and the peak memory of a node rose from 0.5 to 1.6 GB.
 The files of the replicas were equal afterwards. `BenchmarkRekeyer` gives 4 µs per row. 4,000 terminals that restart daily leave 1.5 million rows a year, or up to 32 times that if each start has a backlog.
-That worst case would need minutes and tens of gigabytes, and was not run.
+That worst case would need minutes and gigabytes, and was not run. These figures precede the merging of an opening's rows into one.
 
 ## Until the upgrade is finalized
 

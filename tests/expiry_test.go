@@ -35,7 +35,10 @@ type historyItem struct {
 
 // writeAndDeleteKeys writes at random, then deletes every key in one transaction, whose version it returns.
 func (m expiryModel) writeAndDeleteKeys(ctx context.Context, t *testing.T, c *localcluster.Cluster, random *rand.Rand) ledger.Version {
-	connection := connectWithChosenID(t, c.GetClientOptions())
+	// The previous release rejects a session, and a restored ledger a chosen ID without its tag.
+	options := c.GetClientOptions()
+	options.ClientID, options.FirstRequestNumber = fmt.Sprint(rand.Uint64(), ledger.GetClientTag(getLedgerID(t, c))), 1
+	connection := connectToCluster(t, options)
 	commitWrites := func(writes ...client.Write) ledger.Version {
 		result, err := connection.Commit(ctx, client.Transaction{Writes: writes})
 		require.NoError(t, err)

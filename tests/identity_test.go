@@ -3,6 +3,7 @@
 package tests
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -35,6 +36,7 @@ type wireResult struct {
 	Error         struct {
 		Code, Part, Principal string
 		LastNumber            string `json:"last_request_number"`
+		CommittedID           string `json:"transaction_id"`
 	}
 }
 
@@ -157,7 +159,7 @@ func TestSessionExecutesOnceUnderAnyPrincipal(t *testing.T) {
 	require.Equal(t, "permission_denied", outsider.sendTransaction(body).Error.Code)
 	require.Equal(t, "second", second.sendTransaction(body, "Ledger-Principal", "first").Error.Principal)
 
-	chosen := formatAddition("chosen", `"client_id":"gate-17","request_number":1,`)
+	chosen := formatAddition("chosen", `"client_id":"containerscanner.1@0123abcd","request_number":1799403264000,`)
 	first.sendTransaction(chosen)
 	require.Equal(t, "2", second.sendTransaction(chosen).Sums["chosen"], "sum after two principals have used one chosen ID")
 }
@@ -194,7 +196,8 @@ func TestOrderedRequestsKeepTheirOrderAndTheirVoidsOutlastRestores(t *testing.T)
 	require.NotContains(t, export, `"writes":[]`)
 
 	c = restoreCurrentState(ctx, t, c, "--skip-history")
-	require.Equal(t, first.TransactionID, connect().sendTransaction(formatOrderedAddition(10, 0, firstID)).TransactionID)
+	retry := connect().sendTransaction(formatOrderedAddition(10, 0, firstID))
+	require.Equal(t, first.TransactionID, cmp.Or(retry.TransactionID, retry.Error.CommittedID))
 	stopAndAudit(ctx, t, c)
 }
 

@@ -157,17 +157,15 @@ func TestUpgradeKeepsTheAnswersOfARestoredLedger(t *testing.T) {
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
 	for name, result := range map[string]wireResult{
 		"entry with the parent's tag": sendEntry("b", parentID, childID), "entry without its first tag": sendEntry("a", childID, childID),
-		"session of the parent": w.sendTransaction(formatOrderedAddition(1, 0, parentID)), "import": w.sendTransaction(formatAddition("row", importLine, "")),
+		"session": w.sendTransaction(formatOrderedAddition(2, 0, childID)), "import": w.sendTransaction(formatAddition("row", importLine, "")),
 	} {
 		require.Equal(t, "upgrade_required", result.Error.Code, "code at version 2 of the %s", name)
 	}
-	session := w.sendTransaction(formatOrderedAddition(2, 0, childID))
-	require.Equal(t, "1", session.Sums["count"])
 
 	finalizeUpgrade(ctx, t, c)
 	require.Equal(t, "ledger_restored", sendEntry("a", parentID, childID).Error.Code, "code of an image without the batch")
 	require.Equal(t, committed, sendEntry("b", parentID, childID), "result under another tag")
 	require.Equal(t, imported, w.sendTransaction(formatAddition("row", importLine, "")))
-	require.Equal(t, session, w.sendTransaction(formatOrderedAddition(2, 0, childID)))
+	require.Equal(t, "1", w.sendTransaction(formatOrderedAddition(2, 0, childID)).Sums["count"])
 	require.Empty(t, sendEntry("c", parentID, childID).Error.Code, "code of an entry that was never in a batch")
 }

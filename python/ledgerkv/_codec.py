@@ -188,6 +188,8 @@ def decode_failure(body: JsonObject) -> LedgerError:
     error = body["error"]
     failure = LedgerError(str(error["code"]), str(error["message"]), condition_index=error.get("condition_index"), write_index=error.get("write_index"))
     failure._part, failure._principal = error.get("part"), error.get("principal")
+    if "transaction_id" in error:
+        failure._committed_id = decode_transaction_id(error)
     if body.get("outcome") in ("refused", "not_submitted", "unknown"):
         failure.outcome = body["outcome"]
     if failure.outcome == "refused" and failure.code in ("invalid_request", "too_large") and failure._part != "content":

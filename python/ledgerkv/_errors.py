@@ -26,6 +26,7 @@ class LedgerError(Exception):
     transaction: Transaction | None = field(default=None, repr=False)
     """The transaction of a call whose outcome is unknown."""
     # The fields part and principal of a node's error, which only the client interprets.
+    _committed_id: TransactionId | None = field(default=None, repr=False)
     _part: str | None = field(default=None, repr=False)
     _principal: str | None = field(default=None, repr=False)
 

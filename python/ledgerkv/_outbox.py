@@ -242,6 +242,9 @@ class Outbox:
         for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
+                # The content of an entry never changes, so the transaction of its request ID is its own.
+                if isinstance(outcome, LedgerError) and outcome._committed_id:
+                    outcome = CommitResult(outcome._committed_id, write.request_id, {})
                 if isinstance(outcome, CommitResult):
                     self._client.advance_session_token(outcome.transaction_id)
                 elif outcome.outcome == "refused" or outcome.code == "ledger_restored":

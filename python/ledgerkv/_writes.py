@@ -29,7 +29,10 @@ class EncodedWrite:
         self.request_id = request_id
         self.needs_sessions = bool(request_id.session or first_ledger)
         self._is_ordered = bool(request_id.session and first_ledger)
-        self._body = encode_json({**encode_request_id(request_id), **({"first_ledger": first_ledger} if first_ledger else {}), **content})
+        fields = encode_request_id(request_id)
+        if first_ledger:
+            fields |= {"first_ledger": first_ledger} if request_id.session else {"first_ledger": first_ledger, "legacy_outbox": True}
+        self._body = encode_json(fields | content)
 
     def encode_body(self, previous_number: int = 0) -> bytes:
         """previous_number is that of the preceding line of the request. Any earlier entry has its result."""

@@ -84,7 +84,7 @@ func (w *stateWriter) startLedger(record *ledger.Record, frame []byte) error {
 
 func rebuildDecision(record *ledger.Record, version ledger.ClusterVersion) transaction.Decision {
 	decision := transaction.Decision{
-		Client: transaction.AppendClientKey(nil, version, record.Principal, record.ClientID, record.RequestNumber),
+		Client: transaction.AppendClientKey(nil, version, record.Principal, record.ClientID),
 		Number: record.RequestNumber, Outcome: transaction.VoidOutcome,
 	}
 	if len(record.Writes) == 0 {

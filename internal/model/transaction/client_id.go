@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"bytes"
+	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -16,8 +17,6 @@ const (
 	ChosenClient ClientKind = iota
 	// SessionClient ends in the hash of a secret. No principal and no ledger scopes it.
 	SessionClient
-	// OutboxClient is the random ID of an entry that an outbox of release 0.2.0 appended. It is scoped like a session.
-	OutboxClient
 	// ImportClient is the hash of an imported file. It is scoped to its principal, but to no ledger.
 	ImportClient
 	// IdempotencyKeyClient is the hash of an idempotency key. It has one request, and is scoped to its principal.
@@ -27,47 +26,59 @@ const (
 const (
 	// ClientKeySeparator lies between the principal and the client ID in a key of the request table.
 	ClientKeySeparator = "\x00"
-	// minOutboxRequestNumber is below the time-based number of every outbox entry.
-	minOutboxRequestNumber = 1 << 32
 
 	importPrefix     = "import."
 	importHashDigits = 24
 	tagBytes         = len("@12345678")
-	// The Go and the Python client of release 0.2.0 generate random parts of these lengths.
-	base32RandomDigits, hexRandomDigits = 16, 20
 )
 
 // ClassifyClientID returns the kind of a request's client ID, and the part of it that names the client.
-func ClassifyClientID(clientID []byte, number uint64) (_ ClientKind, name []byte) {
-	untagged := clientID
-	if offset := len(clientID) - tagBytes; offset >= 0 && clientID[offset] == '@' && isHexadecimal(clientID[offset+1:]) {
-		untagged = clientID[:offset]
-	}
-	unindexed, hasIndex := cutClientIndex(untagged)
+func ClassifyClientID(clientID []byte) (_ ClientKind, name []byte) {
+	untagged := cutClientTag(clientID)
+	unindexed, _ := cutClientIndex(untagged)
 	switch {
-	// Below cluster version 3, an entry node adds an index and a tag to a session.
+	// Below cluster version 3, an entry node adds an index to a session.
 	case hasHashSuffix(unindexed, ledger.SessionMarker, ledger.HashedIDDigits):
 		return SessionClient, unindexed
 	case hasHashSuffix(clientID, ledger.IdempotencyKeyMarker, ledger.HashedIDDigits):
 		return IdempotencyKeyClient, clientID
 	case len(untagged) == len(importPrefix)+importHashDigits && hasHashSuffix(untagged, importPrefix, importHashDigits):
 		return ImportClient, untagged
-	case hasIndex && number >= minOutboxRequestNumber && isRandomPart(unindexed[bytes.LastIndexByte(unindexed, '.')+1:]):
-		return OutboxClient, untagged
 	}
 	return ChosenClient, clientID
 }
 
 // AppendClientKey appends the request table's key for the client of a request.
 // A principal is UTF-8 without NUL, so no two principals share a key.
-func AppendClientKey(buffer []byte, version ledger.ClusterVersion, principal, clientID []byte, number uint64) []byte {
+func AppendClientKey(buffer []byte, version ledger.ClusterVersion, principal, clientID []byte) []byte {
 	if version >= ledger.ClusterVersion3 && !bytes.HasPrefix(principal, []byte(ClaimPrincipal)) {
 		var kind ClientKind
-		if kind, clientID = ClassifyClientID(clientID, number); kind == SessionClient || kind == OutboxClient {
+		if kind, clientID = ClassifyClientID(clientID); kind == SessionClient {
 			principal = nil
 		}
 	}
 	return append(append(append(buffer, principal...), ClientKeySeparator...), clientID...)
+}
+
+// SplitLegacyOutboxID parses the client ID of an entry that release 0.2.0 appended: the random ID of its opening, a dot, an
+// index and an optional tag. A chosen ID can have that form too, so only the sender can state that a request is such an entry.
+func SplitLegacyOutboxID(clientID []byte) (opening, tag []byte, isValid bool) {
+	untagged := cutClientTag(clientID)
+	opening, isValid = cutClientIndex(untagged)
+	return opening, clientID[len(untagged):], isValid
+}
+
+// FormatLegacySessionID returns the session that holds the entries of such an opening from cluster version 3 on.
+// Its secret is not UTF-8, so no client can give it.
+func FormatLegacySessionID(opening []byte) []byte {
+	return ledger.AppendHashedID(slices.Clip(opening), ledger.SessionMarker, append([]byte{0xff}, opening...))
+}
+
+func cutClientTag(clientID []byte) []byte {
+	if offset := len(clientID) - tagBytes; offset >= 0 && clientID[offset] == '@' && isHexadecimal(clientID[offset+1:]) {
+		return clientID[:offset]
+	}
+	return clientID
 }
 
 // cutClientIndex removes a dot and one or two digits from the end of clientID.
@@ -85,11 +96,6 @@ func cutClientIndex(clientID []byte) (_ []byte, found bool) {
 func hasHashSuffix(text []byte, marker string, digitCount int) bool {
 	offset := len(text) - digitCount
 	return offset >= len(marker) && string(text[offset-len(marker):offset]) == marker && isHexadecimal(text[offset:])
-}
-
-func isRandomPart(text []byte) bool {
-	return len(text) == hexRandomDigits && isHexadecimal(text) ||
-		len(text) == base32RandomDigits && len(bytes.TrimLeft(text, "abcdefghijklmnopqrstuvwxyz234567")) == 0
 }
 
 // isHexadecimal has no branch per digit, since random digits would defeat its prediction.

@@ -18,27 +18,31 @@ func FuzzClassifyClientID(f *testing.F) {
 		SessionClient:        regexp.MustCompile(`^((?s:.*)~s[0-9a-f]{32})(?:\.[0-9]{1,2})?` + tag),
 		IdempotencyKeyClient: regexp.MustCompile(`^((?s:.*)~k[0-9a-f]{32})$`),
 		ImportClient:         regexp.MustCompile(`^(import\.[0-9a-f]{24})` + tag),
-		OutboxClient:         regexp.MustCompile(`^((?:(?s:.*)\.)?(?:[a-z2-7]{16}|[0-9a-f]{20})\.[0-9]{1,2})` + tag),
 	}
+	outboxPattern := regexp.MustCompile(`^((?s:.*))\.[0-9]{1,2}(@[0-9a-f]{8})?$`)
 	for _, name := range []string{
 		"", ".", "gate-17", testSessionID, testSessionID + "0", strings.ToUpper(testSessionID), "~s" + strings.Repeat("g", 32), "~s" + strings.Repeat("/", 32), "~k" + strings.Repeat("a", 32),
 		"import." + strings.Repeat("0", 24), "ximport." + strings.Repeat("0", 24), "abcdefghijklmn27", "abcdefghijklmn28", "gate.0123456789abcdef0123", "gate0123456789abcdef0123",
 	} {
 		for _, suffix := range []string{"", ".", ".7", ".31", ".317", "@0123abcd", ".7@0123abcd", ".7@0123abcx"} {
-			f.Add(name+suffix, uint64(minOutboxRequestNumber))
-			f.Add(name+suffix, uint64(minOutboxRequestNumber-1))
+			f.Add(name + suffix)
 		}
 	}
-	f.Fuzz(func(t *testing.T, clientID string, number uint64) {
+	f.Fuzz(func(t *testing.T, clientID string) {
 		expectedKind, expectedName := ChosenClient, clientID
 		for kind, pattern := range patterns {
-			if match := pattern.FindStringSubmatch(clientID); match != nil && (kind != OutboxClient || number >= minOutboxRequestNumber) {
+			if match := pattern.FindStringSubmatch(clientID); match != nil {
 				expectedKind, expectedName = kind, match[1]
 			}
 		}
-		kind, name := ClassifyClientID([]byte(clientID), number)
+		kind, name := ClassifyClientID([]byte(clientID))
 		require.Equal(t, expectedKind, kind)
 		require.Equal(t, expectedName, string(name))
+		opening, actualTag, isValid := SplitLegacyOutboxID([]byte(clientID))
+		match := outboxPattern.FindStringSubmatch(clientID)
+		if require.Equal(t, match != nil, isValid); isValid {
+			require.Equal(t, match[1:], []string{string(opening), string(actualTag)})
+		}
 	})
 }
 
@@ -47,12 +51,12 @@ func TestClientKeyIsScopedByItsKindFromVersion3(t *testing.T) {
 	for _, testCase := range []struct{ principal, clientID, expected string }{
 		{"clerk", "gate-17" + tag, "clerk\x00gate-17" + tag},
 		{"clerk", testSessionID + ".5" + tag, "\x00" + testSessionID},
-		{"clerk", outboxID + tag, "\x00" + outboxID},
+		{"clerk", outboxID + tag, "clerk\x00" + outboxID + tag},
 		{"clerk", importID + tag, "clerk\x00" + importID},
-		{ClaimPrincipal + tag, outboxID, ClaimPrincipal + tag + "\x00" + outboxID},
+		{ClaimPrincipal, testSessionID, ClaimPrincipal + "\x00" + testSessionID},
 	} {
 		getKey := func(version ledger.ClusterVersion) string {
-			return string(AppendClientKey(nil, version, []byte(testCase.principal), []byte(testCase.clientID), minOutboxRequestNumber))
+			return string(AppendClientKey(nil, version, []byte(testCase.principal), []byte(testCase.clientID)))
 		}
 		require.Equal(t, testCase.principal+"\x00"+testCase.clientID, getKey(ledger.ClusterVersion2), "key at version 2")
 		require.Equal(t, testCase.expected, getKey(ledger.ClusterVersion3), "key at version 3")

@@ -77,8 +77,10 @@ type Request struct {
 	// The entry node derives Origin from it.
 	FirstLedger []byte
 	Origin      Origin
-	Conditions  []Condition
-	Writes      []Write
+	// IsLegacyOutboxEntry states that an outbox of release 0.2.0 appended the request. Only the entry node reads it.
+	IsLegacyOutboxEntry bool
+	Conditions          []Condition
+	Writes              []Write
 }
 
 // Order relates a request to the others of its client ID. It needs cluster version 3.

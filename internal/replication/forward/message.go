@@ -50,7 +50,7 @@ func (r *Request) AppendClientKey(buffer []byte, version ledger.ClusterVersion) 
 	if r.Reserved {
 		return append(append(buffer, 0xff), r.ClientID...)
 	}
-	return transaction.AppendClientKey(buffer, version, r.Principal, r.ClientID, r.Number)
+	return transaction.AppendClientKey(buffer, version, r.Principal, r.ClientID)
 }
 
 // The first byte after the correlation ID. A leader below cluster version 3 accepts only flagWaitAccepted.

@@ -71,3 +71,18 @@ func TestStatedOriginLiftsTheRulesOfARestore(t *testing.T) {
 		require.Equal(t, transaction.RequestNew, applyRestoreRule(state, &forward.Request{ClientID: []byte("gate"), Origin: transaction.OriginCurrent}, genesis))
 	}
 }
+
+func TestUnconvertedOutboxEntryNeverExecutesAtVersion3(t *testing.T) {
+	p := newPrincipalTest(t)
+	p.sequencer.speculation.clusterVersion = ledger.ClusterVersion3
+	request := newPutRequest("key", nil)
+	for number, origin := range map[uint64]transaction.Origin{1: transaction.OriginUnstated, 2: transaction.OriginCurrent} {
+		p.sequencer.Enqueue(1, []forward.Request{{
+			CorrelationID: forward.CorrelationID{Submission: number}, ClientID: []byte("gate.0@0123abcd"), Number: number, Origin: origin, Content: request.AppendContent(nil),
+		}})
+	}
+	p.advanceSequencer()
+	p.evaluateRequests()
+	p.commitLog()
+	require.Equal(t, map[uint64]transaction.ResultCode{1: transaction.Unavailable, 2: transaction.Committed}, p.replies, "replies by origin")
+}

@@ -21,6 +21,7 @@ const (
 	fieldSession
 	fieldAfter
 	fieldFirstLedger
+	fieldLegacyOutbox
 )
 
 // The fields of a condition and of a write.
@@ -38,7 +39,7 @@ const (
 var (
 	transactionFields = []string{
 		fieldClientID: "client_id", fieldRequestNumber: "request_number", fieldConditions: "conditions", fieldWrites: "writes",
-		fieldSession: "session", fieldAfter: "after", fieldFirstLedger: "first_ledger",
+		fieldSession: "session", fieldAfter: "after", fieldFirstLedger: "first_ledger", fieldLegacyOutbox: "legacy_outbox",
 	}
 	conditionFields = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldTransactionID: "transaction_id", fieldExists: "exists"}
 	writeFields     = append([]string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldDelete: "delete"}, additionFields...)
@@ -87,6 +88,8 @@ func (d *decoder) decodeTransaction(body []byte) (transaction.Request, *service.
 			secret, failure = d.readCheckedString(service.CheckSession)
 		case fieldAfter:
 			request.Order, failure = d.readOrder()
+		case fieldLegacyOutbox:
+			request.IsLegacyOutboxEntry, failure = d.readBool()
 		case fieldFirstLedger:
 			request.FirstLedger, failure = d.readCheckedString(service.CheckFirstLedger)
 		}

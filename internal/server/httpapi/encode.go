@@ -83,19 +83,23 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	e.Str(failure.Code.Name)
 	e.RawStr(`,"message":`)
 	e.StrEscape(failure.Message) // Unlike Str, it replaces invalid UTF-8.
-	if failure.Code == service.CodeConditionFailed {
+	switch part := failure.GetPart(); {
+	case failure.Code == service.CodeConditionFailed:
 		e.RawStr(`,"condition_index":`)
 		e.UInt32(failure.ConditionIndex)
-	} else if failure.WriteIndex != nil {
+	case failure.WriteIndex != nil:
 		e.RawStr(`,"write_index":`)
 		e.UInt32(*failure.WriteIndex)
-	} else if part := failure.GetPart(); part != "" {
+	case part != "":
 		e.RawStr(`,"part":`)
 		e.Str(string(part))
-	} else if failure.Principal != nil {
+	case failure.Principal != nil:
 		e.RawStr(`,"principal":`)
 		e.Str(*failure.Principal)
-	} else if failure.Code == service.CodeOutOfOrder {
+	case !failure.CommittedID.IsZero():
+		e.RawStr(`,"transaction_id":`)
+		e.writeID(failure.CommittedID)
+	case failure.Code == service.CodeOutOfOrder:
 		e.RawStr(`,"last_request_number":`)
 		e.Str(strconv.FormatUint(failure.LastNumber, 10))
 	}

@@ -11,7 +11,7 @@ const (
 	headerPrincipal = "Ledger-Principal"
 	// anyPrincipal as headerPrincipal lets a relaying node answer /v1/whoami, without read_at.
 	anyPrincipal = "*"
-	// headerBatchTag is how an outbox of release 0.2.0 states first_ledger.
+	// headerBatchTag is how an outbox of release 0.2.0 states first_ledger and legacy_outbox.
 	headerBatchTag       = "Ledger-Batch-Tag"
 	headerIdempotencyKey = "Idempotency-Key"
 

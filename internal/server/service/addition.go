@@ -55,7 +55,7 @@ func (s *Service) completeResult(call *Call, request *transaction.Request, resul
 	mayBeReplayed := result.Code == transaction.RequestConflict && !result.ID.IsZero()
 	checksConditions := len(request.Conditions) > 0 && s.genesis != nil && result.ID.Version < s.genesis.GetID().Version
 	if result.Sums != "" || result.Code != transaction.Committed && !mayBeReplayed || !request.HasAddition() && (mayBeReplayed || !checksConditions) {
-		return result, s.convertResult(call, result)
+		return result, s.convertResult(call, request, result)
 	}
 	var record ledger.Record
 	body, err := s.ledger.ReadRecord(call, result.ID)
@@ -66,22 +66,22 @@ func (s *Service) completeResult(call *Call, request *transaction.Request, resul
 		err = record.DecodeBody(body)
 	}
 	switch isLost := errors.Is(err, cluster.ErrHistoryUnavailable) || errors.Is(err, cluster.ErrTransactionInvalid); {
-	case isLost && mayBeReplayed && isRandomID(request):
-		return transaction.Result{Code: transaction.Committed, ID: result.ID}, nil
 	case isLost && mayBeReplayed:
 		// A restore rebuilt the fingerprint from the sums, so only the record could tell a retry from a conflict.
-		return result, NewError(CodeRequestExpired, "this client_id and request_number committed as transaction %s, whose record a restore lacked, "+
+		failure := NewError(CodeRequestExpired, "this client_id and request_number committed as transaction %s, whose record a restore lacked, "+
 			"so it cannot be compared with this request; the request was not executed again", result.ID)
+		failure.CommittedID = result.ID
+		return result, failure
 	case isLost:
-		return result, s.convertResult(call, result)
+		return result, s.convertResult(call, request, result)
 	case err != nil:
 		return result, NewError(CodeTimeout, "the record of transaction %s could not be read; send the same request again: %s", result.ID, s.ConvertError(err).Message)
 	case !slices.EqualFunc(request.Writes, record.Writes, isRecordedAs):
 		// This also covers a collision of fingerprints, which must not disclose the value of another key.
-		return result, s.convertResult(call, transaction.Result{Code: transaction.RequestConflict})
+		return result, s.convertResult(call, request, transaction.Result{Code: transaction.RequestConflict})
 	}
 	if checksConditions {
-		if failure := s.checkRestoredConditions(call, request.Conditions, &record); failure != nil {
+		if failure := s.checkRestoredConditions(call, request, &record); failure != nil {
 			return result, failure
 		}
 	}

@@ -138,5 +138,6 @@ func TestRelayingNodeNamesThePrincipalOfAWrite(t *testing.T) {
 	relay.pendingRecords = []access.Record{{Name: "gate-old", Revoked: true}, newGateRecord("gate-new")}
 	require.Equal(t, new("gate-new"), s.RequirePrincipal(call, "?").Principal, "principal after a change that only the relay has")
 	relay.isPartitioned = true
+	call.RestartTimeout(time.Millisecond)
 	require.Equal(t, CodeUnavailable, s.RequirePrincipal(call, "?").Code)
 }

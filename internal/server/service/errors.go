@@ -78,6 +78,8 @@ type Error struct {
 	ConditionIndex uint32
 	// WriteIndex is set if an addition refused the request.
 	WriteIndex *uint32
+	// CommittedID is set for CodeRequestExpired if the request ID has committed, with content that is no longer known.
+	CommittedID ledger.TransactionID
 	// LastNumber is set for CodeOutOfOrder.
 	LastNumber uint64
 	// Principal is set if the credential belongs to another principal than the request expects.

@@ -3,6 +3,7 @@ package service
 import (
 	"bytes"
 	"encoding/binary"
+	"regexp"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -10,6 +11,9 @@ import (
 
 // minTimeBasedNumber is the request number of an outbox entry that was appended in 2004.
 const minTimeBasedNumber = 1 << 60
+
+// earlierOpeningPattern matches what the clients of release 0.2.0-dev generate. Their outboxes state nothing, and cannot be served safely.
+var earlierOpeningPattern = regexp.MustCompile(`(^|\.)([a-z2-7]{16}|[0-9a-f]{20})$`)
 
 // RequestScope holds the headers that apply to each transaction of a call.
 type RequestScope struct {
@@ -39,32 +43,42 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 		text := append(binary.BigEndian.AppendUint64(nil, max(call.lines.count, 1)), key...)
 		request.ClientID, request.Number = ledger.AppendHashedID(nil, ledger.IdempotencyKeyMarker, text), 1
 	}
-	if len(request.FirstLedger) == 0 {
-		request.FirstLedger = call.Scope.BatchLedger
+	if len(call.Scope.BatchLedger) > 0 {
+		request.FirstLedger, request.IsLegacyOutboxEntry = call.Scope.BatchLedger, true
 	}
-	kind, name := transaction.ClassifyClientID(request.ClientID, request.Number)
-	hasFirstLedger := len(request.FirstLedger) > 0
+	kind, name := transaction.ClassifyClientID(request.ClientID)
+	opening, tag, hasIndex := transaction.SplitLegacyOutboxID(request.ClientID)
+	hasFirstLedger, hasOutboxForm := len(request.FirstLedger) > 0, hasIndex && len(tag) > 0
 	switch {
-	case kind == transaction.OutboxClient && !hasFirstLedger && request.Number >= minTimeBasedNumber:
-		return NewError(CodeUpgradeRequired, "client_id %.80q has the form of an outbox entry from before release 0.2.0, and the request has no first_ledger; "+
-			"upgrade the client and send the entry again", request.ClientID)
-	case kind != transaction.OutboxClient && len(call.Scope.BatchLedger) > 0:
-		return NewError(CodeUpgradeRequired, "header Ledger-Batch-Tag is given, but client_id %.80q and request_number %d are not those of an outbox of release 0.2.0, "+
-			"so a copy could repeat the entry; upgrade the client to sessions", request.ClientID, request.Number)
+	case request.IsLegacyOutboxEntry && (!hasIndex || !hasFirstLedger || request.Order.IsOrdered):
+		return NewError(CodeInvalidRequest, "the entry of an outbox of release 0.2.0 needs a client_id that ends in a dot and an index, and first_ledger, and takes no after").SetPart(PartHeader)
+	case hasOutboxForm && !hasFirstLedger && request.Number >= minTimeBasedNumber && earlierOpeningPattern.Match(opening):
+		return NewError(CodeUpgradeRequired, "client_id %.80q has the form of an outbox entry from before release 0.2.0; "+
+			"upgrade the client and send the entry again or, if it is a chosen ID, give first_ledger", request.ClientID)
 	// The client may correct the earlier line and send it again.
-	case call.lines.hasInvalidLine && (request.Order.IsOrdered || kind == transaction.OutboxClient):
+	case call.lines.hasInvalidLine && (request.Order.IsOrdered || request.IsLegacyOutboxEntry):
 		return errEarlierLine
 	case hasFirstLedger && s.retiresRequests() && !bytes.HasPrefix([]byte(s.genesis.LedgerID), request.FirstLedger):
 		request.Origin = transaction.OriginEarlier
-	case hasFirstLedger || kind == transaction.SessionClient || kind == transaction.IdempotencyKeyClient:
+	// The leader takes an ID of an outbox's form without an origin for an entry that it must not execute.
+	case hasFirstLedger, kind == transaction.SessionClient, kind == transaction.IdempotencyKeyClient,
+		hasOutboxForm && (!s.isRestored() || s.genesis.AcceptsClient(call.principal.GetNameBytes(), request.ClientID)):
 		request.Origin = transaction.OriginCurrent
 	case kind == transaction.ChosenClient && !request.Order.IsOrdered:
 		return nil
 	}
-	if s.hasClusterVersion3(call) {
-		return nil
+	if !s.hasClusterVersion3(call) {
+		if subject := s.findVersion3Feature(call, request, kind, name); subject == "" {
+			s.adaptToVersion2(call, request, kind, name)
+			return nil
+		} else if failure := s.requireClusterVersion3(call, subject); failure != nil {
+			return failure
+		}
 	}
-	return s.adaptToVersion2(call, request, kind, name)
+	if request.IsLegacyOutboxEntry {
+		request.ClientID = transaction.FormatLegacySessionID(opening)
+	}
+	return nil
 }
 
 func (s *Service) isRestored() bool {
@@ -74,10 +88,4 @@ func (s *Service) isRestored() bool {
 // retiresRequests reports whether a request that an earlier ledger may have answered must not execute in this one.
 func (s *Service) retiresRequests() bool {
 	return s.isRestored() && !s.genesis.Parent.KeepsClientIDs
-}
-
-// isRandomID reports whether nobody but the sender of request, and its copies, can have used its ID.
-func isRandomID(request *transaction.Request) bool {
-	kind, _ := transaction.ClassifyClientID(request.ClientID, request.Number)
-	return kind == transaction.SessionClient || kind == transaction.OutboxClient
 }

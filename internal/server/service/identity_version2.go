@@ -48,23 +48,18 @@ func (s *Service) requireClusterVersion3(call *Call, subject string) *Error {
 }
 
 // adaptToVersion2 takes the results of ClassifyClientID, and removes what a leader of release 0.2.0 cannot decode.
-func (s *Service) adaptToVersion2(call *Call, request *transaction.Request, kind transaction.ClientKind, name []byte) *Error {
-	if subject := s.findVersion3Feature(call, request, kind, name); subject != "" {
-		return s.requireClusterVersion3(call, subject)
-	}
+func (s *Service) adaptToVersion2(call *Call, request *transaction.Request, kind transaction.ClientKind, name []byte) {
 	if request.Order.IsOrdered {
 		call.lines.lastClientID, call.lines.lastNumber = string(name), request.Number
 	}
-	isUntagged := len(name) == len(request.ClientID)
 	// An inactive client keeps one outcome, so each entry of an outbox's batch takes a client ID of its own. Only an outbox has no date.
 	if _, isDated := ledger.ParseClientDate(name); kind == transaction.SessionClient && !isDated {
 		request.ClientID = fmt.Appendf(slices.Clip(name), ".%d", request.Number%transaction.InactiveSessionOutcomeCount)
 	}
-	if kind == transaction.SessionClient && s.isRestored() || kind == transaction.OutboxClient && isUntagged && len(request.FirstLedger) > 0 {
+	if _, tag, _ := transaction.SplitLegacyOutboxID(request.ClientID); request.IsLegacyOutboxEntry && len(tag) == 0 {
 		request.ClientID = slices.Concat(request.ClientID, []byte(ledger.GetClientTag(s.genesis.LedgerID)))
 	}
 	request.Order, request.Origin = transaction.Order{}, transaction.OriginUnstated
-	return nil
 }
 
 // findVersion3Feature returns what keeps version 2 from deciding request safely, or "".
@@ -80,17 +75,20 @@ func (s *Service) findVersion3Feature(call *Call, request *transaction.Request, 
 		return ""
 	case kind == transaction.ImportClient:
 		return "an import into a restored ledger"
-	case kind == transaction.ChosenClient && hasFirstLedger:
+	// It would need the ledger's tag, under which its outcomes from before the restore are not found.
+	case kind == transaction.SessionClient && s.genesis.GetContinuedGenesis() != nil:
+		return "a session in a restored ledger"
+	case kind == transaction.ChosenClient && hasFirstLedger && !request.IsLegacyOutboxEntry:
 		return "first_ledger without a session"
-	case !bytes.HasPrefix([]byte(s.genesis.LedgerID), request.FirstLedger), kind == transaction.OutboxClient && hasFirstLedger && s.mayPrecedeRestore(request, name):
+	case !bytes.HasPrefix([]byte(s.genesis.LedgerID), request.FirstLedger), request.IsLegacyOutboxEntry && s.mayPrecedeRestore(request):
 		return "a request from before the restore"
 	}
 	return ""
 }
 
 // mayPrecedeRestore reports whether a copy of the outbox can have sent its entry under another tag.
-func (s *Service) mayPrecedeRestore(request *transaction.Request, name []byte) bool {
-	if tag := request.ClientID[len(name):]; len(tag) > 0 && string(tag) != ledger.GetClientTag(s.genesis.LedgerID) {
+func (s *Service) mayPrecedeRestore(request *transaction.Request) bool {
+	if _, tag, _ := transaction.SplitLegacyOutboxID(request.ClientID); len(tag) > 0 && string(tag) != ledger.GetClientTag(s.genesis.LedgerID) {
 		return true
 	}
 	appendTime := time.UnixMilli(int64(request.Number >> outboxNumberTimeShift))
@@ -123,13 +121,15 @@ func (o *sessionOwners) addOwner(sessionID, principal []byte) {
 func (s *Service) listClaims(requests []transaction.Request) (claims []transaction.Request, indexes []int) {
 	for index := range requests {
 		request := &requests[index]
-		kind, name := transaction.ClassifyClientID(request.ClientID, request.Number)
+		kind, name := transaction.ClassifyClientID(request.ClientID)
 		number := request.Number
 		if kind == transaction.SessionClient {
 			if number = 1; s.sessionOwners.isOwner(name, request.Principal) || len(claims) > 0 && bytes.Equal(claims[len(claims)-1].ClientID, name) {
 				continue
 			}
-		} else if kind != transaction.OutboxClient || len(request.FirstLedger) == 0 {
+		} else if _, tag, _ := transaction.SplitLegacyOutboxID(name); request.IsLegacyOutboxEntry {
+			name = name[:len(name)-len(tag)]
+		} else {
 			continue
 		}
 		claim := transaction.NewClaimContent(request.Principal)
@@ -156,8 +156,8 @@ func (s *Service) claimRequests(call *Call, requests []transaction.Request) (int
 	for claimIndex, index := range indexes {
 		switch results[claimIndex].Code {
 		case transaction.ConditionFailed:
-			if claim := &claims[claimIndex]; claim.Number == 1 {
-				s.sessionOwners.addOwner(claim.ClientID, requests[index].Principal)
+			if !requests[index].IsLegacyOutboxEntry {
+				s.sessionOwners.addOwner(claims[claimIndex].ClientID, requests[index].Principal)
 			}
 		case transaction.RequestConflict, transaction.RequestExpired:
 			if failure := s.requireClusterVersion3(call, "sessions"); failure == nil {

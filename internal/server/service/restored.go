@@ -18,11 +18,11 @@ var (
 )
 
 // convertResult is getResultError for a client's request. It tells that client how to continue after a restore.
-func (s *Service) convertResult(call *Call, result transaction.Result) *Error {
+func (s *Service) convertResult(call *Call, request *transaction.Request, result transaction.Result) *Error {
 	switch {
 	case result.Code == transaction.RequestConflict && len(call.Scope.IdempotencyKey) > 0:
 		return errIdempotencyKeyReused
-	case result.Code == transaction.RequestVoid && s.isRestored():
+	case result.Code == transaction.RequestVoid && (s.retiresRequests() || s.isRestored() && len(request.FirstLedger) > 0):
 		return errVoidAfterRestore
 	case result.Code != transaction.LedgerRestored || s.genesis == nil || s.genesis.AcceptsClient(nil, nil):
 		return getResultError(result)
@@ -31,18 +31,18 @@ func (s *Service) convertResult(call *Call, result transaction.Result) *Error {
 		"Read the keys, decide again, and send what is still needed under a client_id that contains %[1]s, such as gate-17%[1]s", ledger.GetClientTag(s.genesis.LedgerID))
 }
 
-// checkRestoredConditions fails unless conditions held just before record. A restore rebuilds outcomes from records, which have
+// checkRestoredConditions fails unless the conditions of request held just before record. A restore rebuilds outcomes from records, which have
 // no conditions. Without this check, a request that reuses an ID would be reported as committed although its condition was false.
-func (s *Service) checkRestoredConditions(call *Call, conditions []transaction.Condition, record *ledger.Record) *Error {
+func (s *Service) checkRestoredConditions(call *Call, request *transaction.Request, record *ledger.Record) *Error {
 	call.detachTask()
-	for _, condition := range conditions {
+	for _, condition := range request.Conditions {
 		switch isSatisfied, err := s.evaluateConditionBefore(call, &condition, record); {
 		case errors.Is(err, cluster.ErrHistoryUnavailable):
 			// The restore lacked the key's earlier records, so only the writes identify the request.
 		case err != nil:
 			return NewError(CodeTimeout, "the conditions could not be compared with transaction %s; send the same request again: %s", record.ID, s.ConvertError(err).Message)
 		case !isSatisfied:
-			return s.convertResult(call, transaction.Result{Code: transaction.RequestConflict})
+			return s.convertResult(call, request, transaction.Result{Code: transaction.RequestConflict})
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ func CheckClientID(clientID []byte) *Error {
 		return NewError(CodeInvalidRequest, ": has %d bytes, expected 1 to %d", len(clientID), transaction.MaxClientIDBytes)
 	}
 	// History shows these IDs, and only the holder of the secret may use one.
-	if kind, _ := transaction.ClassifyClientID(clientID, 0); kind == transaction.SessionClient || kind == transaction.IdempotencyKeyClient {
+	if kind, _ := transaction.ClassifyClientID(clientID); kind == transaction.SessionClient || kind == transaction.IdempotencyKeyClient {
 		return NewError(CodePermissionDenied, ": is the public ID of a session or of an idempotency key; send the request with its label and session, or with its Idempotency-Key")
 	}
 	return CheckUTF8(clientID)

@@ -50,7 +50,7 @@ func (l Limits) newIdempotencyKeyRow(decision *transaction.Decision, batchTime l
 
 func classifyName(name []byte) transaction.ClientKind {
 	_, clientID, _ := bytes.Cut(name, []byte(transaction.ClientKeySeparator))
-	kind, _ := transaction.ClassifyClientID(clientID, 0)
+	kind, _ := transaction.ClassifyClientID(clientID)
 	return kind
 }
 

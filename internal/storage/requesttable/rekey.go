@@ -3,7 +3,6 @@ package requesttable
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,17 +20,31 @@ const retiredClaimSuffix = "(retired)"
 type Rekeyer struct {
 	retiredClaims map[transaction.Fingerprint]bool
 	rows          map[string]window
+	// sessionRows wait for sessionClaims, which has the fingerprints of each session's claims.
+	sessionRows   []sessionRow
+	sessionClaims map[string][]transaction.Fingerprint
+}
+
+type sessionRow struct {
+	key string
+	// ownerClaim is the fingerprint of a claim for the row's principal.
+	ownerClaim transaction.Fingerprint
+	window
 }
 
 // NewRekeyer takes the name of every principal that has existed.
 func NewRekeyer(principalNames []string) *Rekeyer {
-	r := &Rekeyer{retiredClaims: map[transaction.Fingerprint]bool{}, rows: map[string]window{}}
+	r := &Rekeyer{retiredClaims: map[transaction.Fingerprint]bool{}, rows: map[string]window{}, sessionClaims: map[string][]transaction.Fingerprint{}}
 	// The empty name is that of an insecure cluster.
 	for _, name := range slices.Concat(principalNames, []string{""}) {
-		claim := transaction.NewClaimContent([]byte(name + retiredClaimSuffix))
-		r.retiredClaims[transaction.Fingerprint(xxhash.Sum64(claim.AppendContent(nil)))] = true
+		r.retiredClaims[computeClaimFingerprint([]byte(name+retiredClaimSuffix))] = true
 	}
 	return r
+}
+
+func computeClaimFingerprint(holder []byte) transaction.Fingerprint {
+	claim := transaction.NewClaimContent(holder)
+	return transaction.Fingerprint(xxhash.Sum64(claim.AppendContent(nil)))
 }
 
 // AddRow takes the key and the value of an inactive client's row.
@@ -45,20 +58,34 @@ func (r *Rekeyer) AddRow(name, value []byte) error {
 
 func (r *Rekeyer) addWindow(name []byte, source window) {
 	principal, clientID, _ := bytes.Cut(name, []byte(transaction.ClientKeySeparator))
-	kind, _ := transaction.ClassifyClientID(clientID, math.MaxUint64)
-	entries := source.getEntries()
-	switch {
-	case kind == transaction.ChosenClient || kind == transaction.IdempotencyKeyClient:
-		return
-	case kind == transaction.OutboxClient && bytes.HasPrefix(principal, []byte(transaction.ClaimPrincipal+"@")):
-		principal, entries = nil, r.convertRetiredClaims(entries)
-	case bytes.HasPrefix(principal, []byte(transaction.ClaimPrincipal)):
-		return
+	kind, clientName := transaction.ClassifyClientID(clientID)
+	opening, _, mayBeOutbox := transaction.SplitLegacyOutboxID(clientID)
+	claimTag, isClaim := bytes.CutPrefix(principal, []byte(transaction.ClaimPrincipal))
+	getKey := func(clientID []byte) string {
+		return string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, nil, clientID))
 	}
-	key := string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, principal, clientID, math.MaxUint64))
+	switch {
+	case kind == transaction.SessionClient && !isClaim:
+		r.sessionRows = append(r.sessionRows, sessionRow{getKey(clientID), computeClaimFingerprint(principal), source})
+	// Release 0.2.0 claims only IDs with an index, so no caller can have forged this one.
+	case kind == transaction.SessionClient && len(clientName) == len(clientID):
+		for _, claim := range source.getEntries() {
+			r.sessionClaims[getKey(clientID)] = append(r.sessionClaims[getKey(clientID)], claim.fingerprint)
+		}
+	case kind == transaction.ImportClient && !isClaim:
+		r.mergeWindow(string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, principal, clientID)), source)
+	// The copy of a chosen ID's row does no harm, since only a stated outbox entry reads it.
+	case kind == transaction.ChosenClient && mayBeOutbox && !isClaim:
+		r.mergeWindow(getKey(transaction.FormatLegacySessionID(opening)), source)
+	case kind == transaction.ChosenClient && mayBeOutbox && len(claimTag) > 0:
+		r.mergeWindow(getKey(transaction.FormatLegacySessionID(opening)), window{buffer: r.convertRetiredClaims(source.getEntries()), expiredThrough: source.expiredThrough})
+	}
+}
+
+func (r *Rekeyer) mergeWindow(key string, source window) {
 	target := r.rows[key]
 	target.expiredThrough = max(target.expiredThrough, source.expiredThrough)
-	target.buffer = target.removeExpired(append(target.buffer, entries...))
+	target.buffer = target.removeExpired(append(target.buffer, source.getEntries()...))
 	r.rows[key] = target
 }
 
@@ -82,6 +109,12 @@ func (r *Rekeyer) AddActiveClients(table *Table) {
 // StoreRows makes each new key an inactive client that has all its outcomes. The caller excludes the readers of table.
 // The old keys stay, since a chosen ID of the same form may still use one.
 func (r *Rekeyer) StoreRows(table *Table, storeInactive func(name string, row InactiveClient)) {
+	for _, row := range r.sessionRows {
+		// A node of release 0.2.0 lets any writer use a session's public ID, so only the rows of the session's owner count.
+		if claims := r.sessionClaims[row.key]; len(claims) == 0 || slices.Contains(claims, row.ownerClaim) {
+			r.mergeWindow(row.key, row.window)
+		}
+	}
 	for name, merged := range r.rows {
 		// Of two outcomes of one number, a commit is kept rather than a refusal, and that rather than a void.
 		slices.SortFunc(merged.buffer, func(left, right entry) int {

@@ -3,10 +3,10 @@ package requesttable
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -15,7 +15,10 @@ import (
 
 const testOutboxID = "abcdefghijklmnop.0"
 
-var testSessionID = ledger.FormatSessionID("", "secret")
+var (
+	testSessionID = ledger.FormatSessionID("", "secret")
+	testOutboxKey = "\x00" + string(transaction.FormatLegacySessionID([]byte("abcdefghijklmnop")))
+)
 
 type storedRow struct{ name, value string }
 
@@ -50,7 +53,10 @@ func TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows(t *testing.T) {
 			for number := uint64(1 << 32); number < 1<<32+requestCount; number++ {
 				principal := []string{"", "first", "second"}[random.IntN(3)]
 				clientID := []string{testOutboxID, testSessionID, testSessionID + ".7", "import.0123456789abcdef01234567", "gate-17"}[random.IntN(5)] + []string{"", "@0123abcd"}[random.IntN(2)]
-				name, key := principal+"\x00"+clientID, string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, []byte(principal), []byte(clientID), number))
+				name, key := principal+"\x00"+clientID, string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, []byte(principal), []byte(clientID)))
+				if strings.HasPrefix(clientID, testOutboxID) {
+					key = testOutboxKey
+				}
 				table.applyDecisions(t, 0, newDecision(name, number))
 				if decided[key] == nil {
 					decided[key] = map[uint64]string{}
@@ -90,8 +96,7 @@ func TestRekeyingKeepsOnlyRetiredClaims(t *testing.T) {
 	const number = 1 << 60
 	table := newStoredTable(DefaultLimits)
 	addClaim := func(number uint64, holder string) {
-		content := transaction.NewClaimContent([]byte(holder))
-		outcome := transaction.Outcome{Fingerprint: transaction.Fingerprint(xxhash.Sum64(content.AppendContent(nil)))}
+		outcome := transaction.Outcome{Fingerprint: computeClaimFingerprint([]byte(holder))}
 		table.applyDecisions(t, 0, transaction.Decision{Client: []byte("(claim)@0123abcd\x00" + testOutboxID), Number: number, Outcome: outcome})
 	}
 	addClaim(number, "first(retired)")
@@ -99,10 +104,21 @@ func TestRekeyingKeepsOnlyRetiredClaims(t *testing.T) {
 	addClaim(number+2, "first")
 	table.applyDecisions(t, 0, newDecision("first\x00"+testOutboxID+"@00000000", number))
 	table.rekeyRows(t, nil)
-	require.Equal(t, transaction.RequestDecided, table.getState(t, "\x00"+testOutboxID, number), "state of an entry that the restore kept")
-	_, outcome := table.inactive["\x00"+testOutboxID].GetOutcome(number + 1)
+	require.Equal(t, transaction.RequestDecided, table.getState(t, testOutboxKey, number), "state of an entry that the restore kept")
+	_, outcome := table.inactive[testOutboxKey].GetOutcome(number + 1)
 	require.Equal(t, transaction.VoidOutcome, outcome, "outcome of an entry that got ledger_restored")
-	require.Equal(t, transaction.RequestNew, table.getState(t, "\x00"+testOutboxID, number+2), "state of an entry that was only claimed")
+	require.Equal(t, transaction.RequestNew, table.getState(t, testOutboxKey, number+2), "state of an entry that was only claimed")
+}
+
+func TestRekeyingTakesASessionOnlyFromItsOwner(t *testing.T) {
+	table := newStoredTable(DefaultLimits)
+	newClaim := func(clientID, holder string) transaction.Decision {
+		return transaction.Decision{Client: []byte("(claim)\x00" + clientID), Number: 1, Outcome: transaction.Outcome{Fingerprint: computeClaimFingerprint([]byte(holder))}}
+	}
+	table.applyDecisions(t, 0, newClaim(testSessionID, "first"), newDecision("first\x00"+testSessionID+".1", 1),
+		newClaim(testSessionID+".2", "second"), newDecision("second\x00"+testSessionID+".2", 2))
+	table.rekeyRows(t, nil)
+	require.EqualValues(t, 1, table.inactive["\x00"+testSessionID].GetLastNumber(), "last number of the session")
 }
 
 func TestInactiveSessionKeepsTheOutcomesOfABatch(t *testing.T) {

@@ -10,7 +10,7 @@ func init() {
 	)
 	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
 		{"session-is-scoped-to-principal", process, "TestSessionExecutesOnceUnderAnyPrincipal", "result of the second principal",
-			"model/transaction/client_id.go", "kind == SessionClient || kind == OutboxClient", "kind == OutboxClient"},
+			"model/transaction/client_id.go", "; kind == SessionClient {", "; kind == ChosenClient && false {"},
 		{"public-id-is-accepted", process, "TestSessionExecutesOnceUnderAnyPrincipal", "code of a public ID",
 			"server/service/validate.go", "kind == transaction.SessionClient || ", ""},
 		{"after-is-ignored", simulation, sessions, "no request skipped it", evaluate, "request.Order.After > lastNumber", "false"},
@@ -36,6 +36,9 @@ func init() {
 		{"rekeying-forgets-expiry", requestTable, "TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows", "state of",
 			"storage/requesttable/rekey.go", "target.expiredThrough = max(target.expiredThrough, source.expiredThrough)", ""},
 		{"rekeying-forgets-retired-claims", process, restored, "code of an image without the batch", "storage/requesttable/rekey.go", "if r.retiredClaims[claim.fingerprint] {", "if false {"},
+		{"rekeying-takes-any-writer", requestTable, "TestRekeyingTakesASessionOnlyFromItsOwner", "last number of the session", "storage/requesttable/rekey.go", "len(claims) == 0 ||", "true ||"},
+		{"unconverted-entry-executes", sequencer, "TestUnconvertedOutboxEntryNeverExecutesAtVersion3", "replies by origin", evaluate, "return isValid && len(tag) > 0", "return isValid && len(tag) < 0"},
+		{"legacy-entry-keeps-its-key", process, upgrade, "results of a copy", "server/service/identity.go", "request.ClientID = transaction.FormatLegacySessionID(opening)", ""},
 		{"version-2-makes-no-claim", process, upgrade, "code of a second principal at version 2", version2, "if len(claims) == 0 {", "if len(claims) >= 0 {"},
 		{"version-2-ignores-after", process, upgrade, "code of an order across requests", version2, "case request.Order.After != 0 &&", "case false &&"},
 		{"version-2-ignores-restore", process, restored, "code at version 2", version2, "case !s.isRestored():", "case true:"},

@@ -1,5 +1,5 @@
 """Input: an outbox of 0.2.0 has committed one entry, and has a pending one of the same opening. After finalizing, a principal that may write only under "other/"
-reads the entry's client_id in the history, and sends 1,025 writes with that ID and higher request numbers.
+reads the entry's client_id in the history, and sends 1,025 writes as entries of that outbox, with higher request numbers.
 Expected: the pending entry commits, since no principal can use up another client's numbers.
 Actual: the ID is public and no principal scopes it, so the entry gets request_expired and the outbox stops with outbox_copied, although there is no copy.
 
@@ -19,8 +19,8 @@ def check_outbox() -> tuple[bool, str]:
     terminal.run_steps("0.2.0", upgrading.first, FILLER, FLUSH, ADDITION)
     upgrading.upgrade_node()
     upgrading.finalize_upgrade()
-    client_id = "unrelated" if os.environ.get("CASE_CONTROL") else cluster.send_request(1, "GET", "/v1/history/filler", headers=headers)[1]["items"][0]["client_id"]
-    request = {"client_id": client_id, "first_ledger": cluster.get_ledger_id(), "writes": [{"key": "other/key", "value": ""}]}
+    client_id = "unrelated.0" if os.environ.get("CASE_CONTROL") else cluster.send_request(1, "GET", "/v1/history/filler", headers=headers)[1]["items"][0]["client_id"]
+    request = {"client_id": client_id, "first_ledger": cluster.get_ledger_id(), "legacy_outbox": True, "writes": [{"key": "other/key", "value": ""}]}
     body = "".join(json.dumps({**request, "request_number": (1 << 62) + index}) + "\n" for index in range(1025))
     status, content = cluster.send_request(1, "POST", "/v1/transactions/stream", body, {**headers, "Content-Type": "application/x-ndjson"})
     require_setup(status == 200, "status 200 for the stream", content)
