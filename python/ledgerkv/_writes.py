@@ -31,7 +31,9 @@ class EncodedWrite:
         self._is_ordered = bool(request_id.session and first_ledger)
         fields = encode_request_id(request_id)
         if first_ledger:
-            fields |= {"first_ledger": first_ledger} if request_id.session else {"first_ledger": first_ledger, "legacy_outbox": True}
+            fields["first_ledger"] = first_ledger
+            if not request_id.session:
+                fields["legacy_outbox"] = True
         self._body = encode_json(fields | content)
 
     def encode_body(self, previous_number: int = 0) -> bytes:
