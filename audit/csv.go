@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	csvHeader = "transaction_id,term,version,time,principal,client_id,request_number,operation,key,value,value_base64\r\n"
+	csvHeader = "transaction_id,term,version,time,principal,client_id,request_number,operation,key,value,value_base64,time_bound_ms\r\n"
 	// csvBase64Marker starts a text cell whose content is written in base64.
 	csvBase64Marker = "base64:"
 )
@@ -40,6 +40,9 @@ func appendTransactionCSV(buffer []byte, record *ledger.Record) []byte {
 			buffer = append(appendCSVText(append(buffer, ','), write.Value), ',')
 		} else {
 			buffer = appendCSVBase64(append(buffer, ",,"...), write.Value)
+		}
+		if buffer = append(buffer, ','); record.TimeBound != 0 {
+			buffer = strconv.AppendInt(buffer, record.TimeBound.Milliseconds(), 10)
 		}
 		buffer = append(buffer, "\r\n"...)
 	}

@@ -37,9 +37,9 @@ func TestExportFormats(t *testing.T) {
 		{Range: Range{From: 3}}: secondLine,
 		{Range: Range{To: 2}}:   firstLine,
 		{Format: FormatCSV}: csvHeader +
-			`'2.2,2,2,2027-01-15T08:00:00.000001Z,"clerk","gate-17",1,put,"container/1","'=held ""by"" A",` + "\r\n" +
-			`'2.2,2,2,2027-01-15T08:00:00.000001Z,"clerk","gate-17",1,delete,"hold/1",,` + "\r\n" +
-			`'2.3,2,3,2027-01-15T08:00:00.000002Z,"clerk","gate-17",2,put,"event/1",,base64:+/8=` + "\r\n",
+			`'2.2,2,2,2027-01-15T08:00:00.000001Z,"clerk","gate-17",1,put,"container/1","'=held ""by"" A",,` + "\r\n" +
+			`'2.2,2,2,2027-01-15T08:00:00.000001Z,"clerk","gate-17",1,delete,"hold/1",,,` + "\r\n" +
+			`'2.3,2,3,2027-01-15T08:00:00.000002Z,"clerk","gate-17",2,put,"event/1",,base64:+/8=,` + "\r\n",
 	} {
 		var output strings.Builder
 		require.NoError(t, Source{Directory: directory}.Export(t.Context(), options, &output))

@@ -47,8 +47,11 @@ func AppendHistoryJSON(buffer []byte, record *ledger.Record, write *ledger.Write
 
 func appendRecordFields(buffer []byte, record *ledger.Record) []byte {
 	buffer = appendTransactionID(append(buffer, `"transaction_id":"`...), record.ID)
-	buffer = AppendTime(append(buffer, `","time":"`...), record.Time)
-	buffer = appendJSONField(append(buffer, `",`...), "principal", record.Principal)
+	buffer = append(AppendTime(append(buffer, `","time":"`...), record.Time), '"')
+	if record.TimeBound != 0 {
+		buffer = strconv.AppendInt(append(buffer, `,"time_bound_ms":`...), record.TimeBound.Milliseconds(), 10)
+	}
+	buffer = appendJSONField(append(buffer, ','), "principal", record.Principal)
 	buffer = appendJSONField(append(buffer, ','), "client_id", record.ClientID)
 	// A parser that reads numbers as 64-bit floats rounds the first form above 2^53.
 	buffer = strconv.AppendUint(append(buffer, `,"request_number":`...), record.RequestNumber, 10)

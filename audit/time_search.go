@@ -23,6 +23,8 @@ type timeBoundary struct {
 	// lastID and lastTime describe the last record at or before the time. They are zero if there is none.
 	lastID   ledger.TransactionID
 	lastTime ledger.Timestamp
+	// lastTimeBound is that record's.
+	lastTimeBound time.Duration
 	// hasSuccessor is set if the next record is later than the time.
 	hasSuccessor bool
 	// hasCopiedParent is set if the search read version 1, and that is not the start of the history.
@@ -31,6 +33,7 @@ type timeBoundary struct {
 
 // FindLastVersion returns the version of the last record whose time is at most instant, or 1 if instant
 // precedes the ledger. It reads the first record of a logarithmic number of chunks, and verifies one chunk.
+// Like FindFirstVersion, it fails with ledger.ErrTimeUncertain if instant is within a wide time bound.
 func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
 	boundary, err := s.findTimeBoundary(ctx, ledger.NewTimestamp(instant))
 	switch version := max(boundary.lastID.Version, ledger.GenesisID.Version); {
@@ -42,7 +45,7 @@ func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.
 	case version == ledger.GenesisID.Version && boundary.hasCopiedParent:
 		return 0, fmt.Errorf("%w: %s precedes the restore that created this ledger", ErrHistoryUnavailable, instant.UTC().Format(time.RFC3339Nano))
 	default:
-		return version, nil
+		return version, boundary.checkCertain(ledger.NewTimestamp(instant))
 	}
 }
 
@@ -50,7 +53,12 @@ func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.
 // A running node may append more such records, which ExportOptions.FromTime excludes.
 func (s Source) FindFirstVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
 	boundary, err := s.findTimeBoundary(ctx, getTimestampBefore(instant))
-	return boundary.lastID.Version + 1, err
+	return boundary.lastID.Version + 1, cmp.Or(err, boundary.checkCertain(getTimestampBefore(instant)))
+}
+
+func (b *timeBoundary) checkCertain(limit ledger.Timestamp) error {
+	last := ledger.Record{ID: b.lastID, Time: b.lastTime, TimeBound: b.lastTimeBound}
+	return last.CheckWrittenBy(limit)
 }
 
 // getTimestampBefore returns the last record time that precedes instant.
@@ -98,7 +106,7 @@ func (b *timeBoundary) addRecord(record *ledger.Record, limit ledger.Timestamp) 
 	if b.hasSuccessor = record.Time > limit; b.hasSuccessor {
 		return errSearchDone
 	}
-	b.lastID, b.lastTime = record.ID, record.Time
+	b.lastID, b.lastTime, b.lastTimeBound = record.ID, record.Time, record.TimeBound
 	return nil
 }
 

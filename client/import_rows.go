@@ -121,6 +121,7 @@ func decodeImportedTransaction(text []byte) (Transaction, error) {
 		transactionBody
 		TransactionID jsontext.Value `json:"transaction_id"`
 		Time          jsontext.Value `json:"time"`
+		TimeBound     jsontext.Value `json:"time_bound_ms"`
 		Principal     jsontext.Value `json:"principal"`
 		ExactNumber   jsontext.Value `json:"request_number_string"`
 	}
@@ -130,7 +131,7 @@ func decodeImportedTransaction(text []byte) (Transaction, error) {
 	switch {
 	case body.TransactionID != nil && body.Time != nil && body.Principal != nil:
 		body.ClientID, body.RequestNumber = nil, nil
-	case body.TransactionID != nil || body.Time != nil || body.Principal != nil || body.ExactNumber != nil:
+	case body.TransactionID != nil || body.Time != nil || body.TimeBound != nil || body.Principal != nil || body.ExactNumber != nil:
 		return Transaction{}, errors.New("transaction_id, time and principal are accepted only together, in a line of audit export")
 	}
 	return body.convertToTransaction()

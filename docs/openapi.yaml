@@ -1056,7 +1056,7 @@ components:
           schema: {$ref: "#/components/schemas/Error"}
           example: {error: {code: condition_failed, message: condition 0 does not hold, condition_index: 0}, outcome: refused}
     TransactionInvalid:
-      description: "`transaction_invalid`. A transaction ID of the request can never commit."
+      description: "`transaction_invalid`. A transaction ID of the request can never commit. Or `time_uncertain`: its time is within the wide error bound of a record."
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -1205,7 +1205,7 @@ components:
               type: string
               enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
-                request_timeout, timeout, quorum_lost, request_expired, request_superseded, out_of_order, ledger_restored, history_unavailable, wrong_ledger, internal]
+                request_timeout, timeout, quorum_lost, request_expired, request_superseded, out_of_order, ledger_restored, history_unavailable, time_uncertain, wrong_ledger, internal]
             message: {type: string}
             part:
               type: string
@@ -1277,7 +1277,8 @@ components:
       required: [transaction_id, time, principal, request_number]
       properties:
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
-        time: {type: string, format: date-time, description: The leader's clock.}
+        time: {type: string, format: date-time, description: At most 250 ms ahead of the true time.}
+        time_bound_ms: {type: integer, format: int64, description: How much later the true time can have been; usually 250. Absent before cluster version 3.}
         principal: {type: string, description: Empty in a cluster without authentication.}
         client_id: {type: string, description: Empty without a request ID.}
         client_id_base64: {$ref: "#/components/schemas/Base64"}
@@ -1295,6 +1296,7 @@ components:
       properties:
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
         time: {type: string, format: date-time}
+        time_bound_ms: {type: integer, format: int64}
         principal: {type: string}
         client_id: {type: string}
         client_id_base64: {$ref: "#/components/schemas/Base64"}

@@ -1,4 +1,4 @@
-# Delayed heartbeats backdate the records of the next term (open)
+# Delayed heartbeats backdate the records of the next term
 
 Case: `tests/cases/01-store/delayed_heartbeats_backdate_next_term.py`. A model tester wrote it for a known limit.
 
@@ -8,3 +8,5 @@ Case: `tests/cases/01-store/delayed_heartbeats_backdate_next_term.py`. A model t
 
 **Attempt.** A follower took its own clock as the agreed time if that was up to 1 s ahead of the heartbeats. In a unit test, a node whose clock was 800 ms fast then gave times that were 800 ms ahead,
 beside a right clock. The two situations give that follower the same heartbeats, so the change was discarded. A fix needs a measured round trip.
+
+**How it ended.** [Round-trip intervals](167-record-times-from-intervals.md) replaced the one-way readings. Every follower measures its own interval, and a heartbeat gives only a lower bound (`ledgerclock/TestWrongClockBesideASilentVoterNeitherMovesNorDelaysTheTime`).

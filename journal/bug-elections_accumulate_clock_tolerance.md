@@ -1,4 +1,4 @@
-# Beside silent voters, each election can add 250 ms to the record times (open)
+# Beside silent voters, each election can add 250 ms to the record times
 
 Case: `tests/cases/01-store/elections_accumulate_clock_tolerance.py`. A model tester wrote it for a known limit.
 
@@ -8,3 +8,5 @@ Case: `tests/cases/01-store/elections_accumulate_clock_tolerance.py`. A model te
 
 **Attempt.** While they disagree, the leader no longer preferred its own clock if that was ahead. But that preference is also what cancels the delay of the heartbeats.
 In a unit test with a slow clock, a silent voter and links of 50 ms, ten elections then made the time 500 ms early, where it had been right. That trigger is likelier than this one, so the change was discarded.
+
+**How it ended.** [Round-trip intervals](167-record-times-from-intervals.md) replaced the one-way readings. A leader's time is at most 250 ms after the start of its interval, and a follower subtracts those 250 ms from a heartbeat's time, so nothing accumulates (`ledgerclock/TestIntervalHoldsTheTrueTimeInRandomSchedules`).

@@ -1,4 +1,4 @@
-# Repeated pauses of a restarted leader backdate its first time (open)
+# Repeated pauses of a restarted leader backdate its first time
 
 Case: `tests/cases/01-store/repeated_pauses_backdate_first_time.py`. A model tester found it. It is a regression: commit 2b46e64a passes the case.
 
@@ -10,3 +10,5 @@ A leader without an agreed time ignores the earlier, higher readings, because th
 **Attempt.** A gap between readings counted as no time if the loop had not run for 500 ms in it. The case then passed, because the writes waited for the end of the last pause.
 But a leader whose loop is that late in every round never got a first time, so it would never write. `ledgerclock/TestLateLoopReachesAFirstTime` shows that.
 `TestJitterDoesNotLeaveTheTimeUnknown` and `TestLastingFallOfTheEstimateIsConfirmedDespiteJitter` failed too, since they run no round between deliveries. The change was not kept.
+
+**How it ended.** [Round-trip intervals](167-record-times-from-intervals.md) replaced the one-way readings. A pause lengthens a round trip, which only widens that round's interval (`ledgerclock/TestDelayedAnswerOnlyWidensTheInterval`).

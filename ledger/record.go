@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 )
@@ -46,7 +47,7 @@ const (
 	KindUpgrade RecordKind = 6
 )
 
-// Timestamp is a leader's clock in microseconds since the Unix epoch. It never
+// Timestamp is a time in microseconds since the Unix epoch. It never
 // decreases from one record to the next.
 type Timestamp int64
 
@@ -55,6 +56,9 @@ type Record struct {
 	Kind RecordKind
 	ID   TransactionID
 	Time Timestamp
+	// TimeBound is how much later than Time the true time can have been. It is a multiple of
+	// TimeTolerance, or 0 if the record states none, like every record before cluster version 3.
+	TimeBound time.Duration
 
 	// Set for KindTransaction. ClientID is empty if the client gave no request ID.
 	Principal     []byte
@@ -90,10 +94,10 @@ const (
 )
 
 func (r *Record) appendBody(buffer []byte) []byte {
-	buffer = append(buffer, byte(r.Kind))
+	buffer = append(buffer, r.getKindByte())
 	buffer = codec.AppendUvarint(buffer, r.ID.Term)
 	buffer = codec.AppendUvarint(buffer, r.ID.Version)
-	buffer = codec.AppendUvarint(buffer, r.Time)
+	buffer = r.appendTimeBound(codec.AppendUvarint(buffer, r.Time))
 	if r.Kind != KindTransaction {
 		return append(buffer, r.Payload...)
 	}
@@ -133,7 +137,7 @@ const maxPreallocatedWrites = 1000
 func (r *Record) DecodeBody(body []byte) error {
 	decoder := codec.NewDecoder(body)
 	*r = Record{Writes: r.Writes[:0]}
-	r.Kind, r.ID, r.Time = readRecordPrefix(&decoder)
+	r.readPrefix(&decoder)
 	switch r.Kind {
 	case KindTransaction:
 		r.Salt = decoder.ReadUint64()
@@ -158,23 +162,35 @@ func (r *Record) DecodeBody(body []byte) error {
 // DecodeRecordPrefix returns the ID and the time of the record in body, without
 // decoding the rest.
 func DecodeRecordPrefix(body []byte) (TransactionID, Timestamp, error) {
-	decoder := codec.NewDecoder(body)
-	_, id, time := readRecordPrefix(&decoder)
-	decoder.ReadRemainder()
-	if err := decoder.Finish(); err != nil {
-		return TransactionID{}, 0, fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
+	var record Record
+	if err := record.DecodePrefix(body); err != nil {
+		return TransactionID{}, 0, err
 	}
-	return id, time, nil
+	return record.ID, record.Time, nil
 }
 
-func readRecordPrefix(decoder *codec.Decoder) (RecordKind, TransactionID, Timestamp) {
-	kind := RecordKind(decoder.ReadUint8())
-	id := TransactionID{Term: Term(decoder.ReadUvarint()), Version: Version(decoder.ReadUvarint())}
-	time := decoder.ReadUvarint()
-	if time > math.MaxInt64 {
-		decoder.Fail("time %d is out of range", time)
+// DecodePrefix sets only the kind, the ID, the time and the time bound of r from body.
+func (r *Record) DecodePrefix(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	r.readPrefix(&decoder)
+	decoder.ReadRemainder()
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
 	}
-	return kind, id, Timestamp(time)
+	return nil
+}
+
+func (r *Record) readPrefix(decoder *codec.Decoder) {
+	kindByte := decoder.ReadUint8()
+	r.ID = TransactionID{Term: Term(decoder.ReadUvarint()), Version: Version(decoder.ReadUvarint())}
+	microseconds := decoder.ReadUvarint()
+	if microseconds > math.MaxInt64 {
+		decoder.Fail("time %d is out of range", microseconds)
+	}
+	r.Kind, r.Time, r.TimeBound = GetRecordKind(kindByte), Timestamp(microseconds), 0
+	if kindByte&timeBoundFlag != 0 {
+		r.TimeBound = readTimeBound(decoder)
+	}
 }
 
 func readWrite(decoder *codec.Decoder) Write {

@@ -64,7 +64,7 @@ func readHistory(ctx context.Context, t *testing.T, reader *client.Client, optio
 	for entry, err := range reader.IterateHistory(ctx, custodyKey, options) {
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now(), entry.Time, testTimeout)
-		entry.Time = time.Time{}
+		entry.Time, entry.TimeBound = time.Time{}, 0
 		entries = append(entries, entry)
 	}
 	return entries

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,7 +124,8 @@ func requireEvents(t *testing.T, readEvent func() (client.Event, error), events 
 	for _, expected := range events {
 		actual, err := readEvent()
 		require.NoError(t, err)
-		expected.Time = actual.Time
+		require.GreaterOrEqual(t, actual.TimeBound, 250*time.Millisecond)
+		expected.Time, expected.TimeBound = actual.Time, actual.TimeBound
 		require.Equal(t, expected, actual)
 	}
 }

@@ -105,6 +105,8 @@ def describe_field(name: str, data: bytes | None) -> JSONObject:
 
 def describe_record(record: Record) -> JSONObject:
     result: JSONObject = {"transaction_id": f"{record.term}.{record.version}", "time": record.time}
+    if record.time_bound_ms is not None:
+        result["time_bound_ms"] = record.time_bound_ms
     if isinstance(transaction := record.content, Transaction):
         result |= describe_field("principal", transaction.principal)
         result["writes"] = [describe_field("key", write.key) | describe_field("value", write.value) for write in transaction.writes]

@@ -23,6 +23,9 @@ MAXIMUM_MEMBER_COUNT = 100
 MAXIMUM_ADDRESS_SIZE = 300
 DIGEST_MODULUS = 2**256
 FLAG_DELETE, FLAG_REPLACES = 1, 2
+FLAG_TIME_BOUND = 0x80
+TIME_BOUND_UNIT_MS = 250
+MAXIMUM_TIME_BOUND = (2**63 - 1) // (TIME_BOUND_UNIT_MS * 10**6)
 
 
 class Kind(IntEnum):
@@ -74,6 +77,7 @@ class Record:
     term: int
     version: int
     time: int
+    time_bound_ms: int | None
     content: Transaction | Membership | Upgrade | bytes
 
 
@@ -142,10 +146,14 @@ def find_record_version(body: bytes) -> int | None:
 
 def decode_record(body: bytes) -> Record:
     reader = BodyReader(body)
-    kind = Kind(require_range("the kind", reader.read_u8(), min(Kind).value, max(Kind).value))
+    kind_byte = reader.read_u8()
+    kind = Kind(require_range("the kind", kind_byte & ~FLAG_TIME_BOUND, min(Kind).value, max(Kind).value))
     term = require_range("the term", reader.read_varint(), 1)
     version = require_range("the version", reader.read_varint(), 1)
     time = require_range("the time", reader.read_varint(), 0, MAXIMUM_TIME)
+    time_bound_ms = None
+    if kind_byte & FLAG_TIME_BOUND:
+        time_bound_ms = TIME_BOUND_UNIT_MS * require_range("the time bound", reader.read_varint(), 1, MAXIMUM_TIME_BOUND)
     content: Transaction | Membership | Upgrade | bytes
     if kind == Kind.TRANSACTION:
         content = _read_transaction(reader, version)
@@ -156,4 +164,4 @@ def decode_record(body: bytes) -> Record:
     else:
         content = reader.read_fixed(HASH_SIZE) if kind == Kind.SNAPSHOT else reader.read_rest()
     require_that(not reader.read_rest(), "bytes follow the last field of the body")
-    return Record(kind, term, version, time, content)
+    return Record(kind, term, version, time, time_bound_ms, content)

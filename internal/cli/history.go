@@ -14,7 +14,8 @@ const (
 	historyPageEntryCount = 1000
 	writeColumnsHelp      = `Each line has, separated by tabs: transaction ID, time, principal, client ID,
 "put" or "delete", key and value. An empty principal or client ID is "-". A field
-with control characters or binary data is quoted.`
+with control characters or binary data is quoted. A time that is uncertain by
+more than 250 ms is a range, EARLIEST/LATEST.`
 )
 
 func newHistoryCommand() *cobra.Command {
@@ -63,7 +64,7 @@ A key that was never written exits with status 1.`,
 
 func convertToRecord(provenance client.Provenance, writes ...client.Write) *ledger.Record {
 	record := &ledger.Record{
-		Kind: ledger.KindTransaction, ID: provenance.TransactionID, Time: ledger.Timestamp(provenance.Time.UnixMicro()),
+		Kind: ledger.KindTransaction, ID: provenance.TransactionID, Time: ledger.Timestamp(provenance.Time.UnixMicro()), TimeBound: provenance.TimeBound,
 		Principal: []byte(provenance.Principal), ClientID: []byte(provenance.RequestID.ClientID), RequestNumber: provenance.RequestID.Number,
 	}
 	for _, write := range writes {
@@ -84,9 +85,18 @@ func (p *resultPrinter) printHistoryEntry(record *ledger.Record) {
 // printWrites prints a line per write, as writeColumnsHelp describes.
 func (p *resultPrinter) printWrites(record *ledger.Record) {
 	for _, write := range record.Writes {
-		fmt.Fprintf(p, "%s\t%s\t%s\t%s\t%s\n", record.ID, audit.AppendTime(nil, record.Time),
+		fmt.Fprintf(p, "%s\t%s\t%s\t%s\t%s\n", record.ID, formatRecordTime(record),
 			quoteOptionalField(record.Principal), quoteOptionalField(record.ClientID), formatWrite(write))
 	}
+}
+
+// formatRecordTime writes a time with a wide bound as an ISO 8601 interval, so that it cannot pass for an exact one.
+func formatRecordTime(record *ledger.Record) []byte {
+	text := audit.AppendTime(nil, record.Time)
+	if record.TimeBound <= ledger.TimeTolerance {
+		return text
+	}
+	return audit.AppendTime(append(text, '/'), ledger.NewTimestamp(record.Time.GetTime().Add(record.TimeBound)))
 }
 
 func formatWrite(write ledger.Write) string {

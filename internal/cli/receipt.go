@@ -165,6 +165,9 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 			"pass both as --checkpoint to \"ledgerkv checkpoint\" or \"ledgerkv audit verify\"\n", comparison.KeptVersion)
 	}
 	fmt.Fprintf(p, "time: %s\n", audit.AppendTime(nil, record.Time))
+	if record.TimeBound != 0 {
+		fmt.Fprintf(p, "time bound: %s\n", record.TimeBound)
+	}
 	if isTransaction {
 		fmt.Fprintf(p, "principal: %s\nclient ID: %s\nrequest number: %d\n", quoteOptionalField(record.Principal), quoteOptionalField(record.ClientID), record.RequestNumber)
 	}

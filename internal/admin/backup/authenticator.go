@@ -40,7 +40,7 @@ type authenticator struct {
 }
 
 func getRecordKind(frame []byte) ledger.RecordKind {
-	return ledger.RecordKind(frame[ledger.FrameHeaderBytes])
+	return ledger.GetRecordKind(frame[ledger.FrameHeaderBytes])
 }
 
 // getLastVersion returns the version of the last added frame.

@@ -21,4 +21,5 @@ const (
 	RelayMessage                                  // forward
 	LogRequestMessage                             // consensus
 	LogEntriesMessage                             // consensus; the answer to a LogRequestMessage
+	ClockMessage                                  // ledgerclock; only for a peer that supports cluster version 3
 )

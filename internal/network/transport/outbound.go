@@ -40,7 +40,6 @@ type outboundStream struct {
 	queuedBytes int
 	flushing    bool
 	congestion  congestionMeter
-	delay       delayMeter
 
 	sentBytes         atomic.Uint64
 	acknowledgedBytes atomic.Uint64
@@ -87,7 +86,6 @@ func (s *outboundStream) enqueueMessage(message splitMessage) bool {
 		s.queue = append(s.queue, message)
 		s.queuedBytes += sizeBytes
 		s.congestion.recordFrame(frameHeaderBytes+message.getSizeBytes(), s.acknowledgedBytes.Load())
-		s.delay.recordFrame(s.congestion.endOffset, s.acknowledgedBytes.Load())
 	}
 	s.mutex.Unlock()
 	if accepted {

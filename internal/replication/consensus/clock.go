@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"time"
+	"encoding/binary"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,63 +10,41 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// clockExchange carries the readings of a Clock in Raft's messages.
-type clockExchange struct{ *ledgerclock.Clock }
+// clockContextBytes distinguishes the context of a clock request from that of a read, which has 8 bytes.
+const clockContextBytes = 4
 
-// carriesClockReading is true of votes, so a new leader knows a majority's clocks
-// without another round trip, and of the messages that keep those readings recent.
-func carriesClockReading(message *raftpb.Message) bool {
-	messageType := message.GetType()
-	return messageType == raftpb.MsgVoteResp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
-}
-
-// getReading returns what message carries: the majority's time from a leader, otherwise the local time.
-func (c clockExchange) getReading(message *raftpb.Message, membership *ledger.Membership) ledger.Timestamp {
-	switch {
-	case !carriesClockReading(message):
-		return 0
-	case message.GetType() == raftpb.MsgHeartbeat:
-		majorityTime, _ := c.GetMajorityTime(membership)
-		return majorityTime
+// getClockReading returns the time that travels with message, or 0. A leader of release 0.2.0 needs the local time in votes and heartbeat responses.
+func (n *Node) getClockReading(message *raftpb.Message) ledger.Timestamp {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if recordTime, _, isReady := n.options.Clock.GetRecordTime(); isReady {
+			return recordTime
+		}
+	case raftpb.MsgVoteResp, raftpb.MsgHeartbeatResp:
+		return n.options.Clock.GetLocalTime()
+	default:
 	}
-	return c.GetLocalTime()
+	return 0
 }
 
-// recordReading takes a message of the current term.
-func (c clockExchange) recordReading(peerID ledger.NodeID, envelope *Envelope) {
-	switch {
-	case envelope.clockReading != 0 && envelope.message.GetType() == raftpb.MsgHeartbeat:
-		c.AddLeaderReading(peerID, envelope.clockReading)
-	case envelope.clockReading != 0:
-		c.AddReading(peerID, envelope.clockReading)
-	case carriesClockReading(envelope.message) && envelope.message.GetType() != raftpb.MsgHeartbeat:
-		c.AddBoundedReading(peerID)
-	}
-}
-
-// SetRecordTime is that of ledgerclock.Clock.
-func (n *Node) SetRecordTime(recordTime ledger.Timestamp) {
-	n.clock.SetRecordTime(recordTime)
-}
-
-// SetClockBounds is that of ledgerclock.Clock, for a peer of release 0.1.0.
-func (n *Node) SetClockBounds(peerID ledger.NodeID, bounds ledgerclock.Bounds) {
-	n.clock.SetBounds(peerID, bounds)
-}
-
-// GetMajorityTime returns the time of the voters' majority, which a follower knows from its leader.
-func (n *Node) GetMajorityTime() (_ ledger.Timestamp, isKnown bool) {
+// RequestClockInHeartbeat asks a peer of release 0.2.0 for its clock, which only a leader can.
+// That release knows no rounds, but its response to a heartbeat has the heartbeat's context and its clock.
+func (n *Node) RequestClockInHeartbeat(peerID ledger.NodeID, number ledgerclock.RoundNumber) {
 	if n.state.Role == cluster.RoleLeader {
-		return n.clock.GetMajorityTime(n.membership)
+		n.outbox.sendRaftMessage(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(n.options.NodeID)), To: new(uint64(peerID)), Term: new(uint64(n.state.Term)),
+			Context: binary.LittleEndian.AppendUint32(nil, uint32(number)),
+		})
 	}
-	return n.clock.GetPeerTime(n.state.LeaderID)
 }
 
-// CompareClocks returns how far the local clock and ledgerTime are ahead of the majority's time; zero if that is unknown.
-func (n *Node) CompareClocks(ledgerTime ledger.Timestamp) (clockOffset, ledgerTimeLead time.Duration) {
-	majorityTime, isKnown := n.GetMajorityTime()
-	if !isKnown {
-		return 0, 0
+// takeClockReading passes the time in envelope to the clock. It removes the context of a clock request, which Raft must not see.
+func (n *Node) takeClockReading(peerID ledger.NodeID, envelope *Envelope) {
+	switch message := envelope.message; {
+	case message.GetType() == raftpb.MsgHeartbeatResp && len(message.Context) == clockContextBytes:
+		n.options.Clock.AddAnswer(n.membership, peerID, ledgerclock.RoundNumber(binary.LittleEndian.Uint32(message.Context)), envelope.clockReading)
+		message.Context = nil
+	case message.GetType() == raftpb.MsgHeartbeat && envelope.clockReading != 0 && ledger.Term(message.GetTerm()) >= n.state.Term:
+		n.options.Clock.AddLeaderTime(envelope.clockReading)
 	}
-	return n.clock.GetLocalTime().Subtract(majorityTime), max(ledgerTime.Subtract(majorityTime), 0)
 }

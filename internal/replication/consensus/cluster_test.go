@@ -45,9 +45,6 @@ type testMessage struct {
 }
 
 type testMember struct {
-	// clock, unless nil, outlasts startProcess.
-	clock *ledgerclock.Clock
-
 	cluster *testCluster
 	id      ledger.NodeID
 	// node is nil while the process is stopped.
@@ -109,7 +106,7 @@ func (m *testMember) startProcess() {
 	m.node, err = NewNode(Options{
 		NodeID: m.id, Membership: genesis.GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker,
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
-		Applied: cluster.GenesisPosition, Clock: m.clock,
+		Applied: cluster.GenesisPosition, Clock: ledgerclock.New(m.id, 0),
 		Detector: detector.New(detector.Options{
 			NodeID: m.id, Send: m.Send, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
 			GetCPUTime: func() time.Duration { return 0 },

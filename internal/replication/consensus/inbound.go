@@ -20,6 +20,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	if isCurrent, err := n.rejoiner.checkIncarnations(peerID, envelope); err != nil || !isCurrent {
 		return err
 	}
+	n.takeClockReading(peerID, envelope)
 	term, report := ledger.Term(message.GetTerm()), envelope.hints.report
 	if report.RequestsElection() && n.state.LeaderID == 0 && term == n.state.Term {
 		// To step the message would end the election that replaces its sender. If the
@@ -71,7 +72,6 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	if term != n.state.Term {
 		return nil
 	}
-	n.clock.recordReading(peerID, envelope)
 	if n.state.Role == cluster.RoleLeader {
 		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints, isLedgerIncomplete: envelope.isLedgerIncomplete}
 		if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
@@ -96,6 +96,7 @@ func (n *Node) HandleDisconnect(peerID ledger.NodeID) {
 // HandleConnect reports a new connection to a peer; earlier messages may be lost.
 func (n *Node) HandleConnect(peerID ledger.NodeID) {
 	n.detector.HandleConnect()
+	n.options.Clock.RequestRound()
 	n.rejoiner.resumeLogCopy(peerID)
 	n.rejoiner.nextProbeAt, n.leadership.heartbeatAt, n.election.failedRoundCount = n.now, n.now, 0
 }

@@ -15,7 +15,7 @@ import (
 // While the pacing interval is not 0, a leader sends fewer messages. A commit notice waits for the next entry,
 // which replaces it, and entries replace heartbeats. To Raft, both are a delay or a loss in the network.
 
-// maxHeartbeatOmission keeps the clock readings recent, which only heartbeats carry.
+// maxHeartbeatOmission keeps the clock readings of release 0.2.0 recent, which only heartbeats carry.
 const maxHeartbeatOmission = 500 * time.Millisecond
 
 // pacedFollower holds the last messages to one follower.

@@ -82,7 +82,7 @@ type Options struct {
 	// OnReadIndex receives the answers to RequestReadIndex.
 	OnReadIndex func(context []byte, index cluster.LogIndex)
 
-	// Clock, unless nil, keeps the agreed time of the earlier Nodes of this process. None of them may still use it.
+	// Clock supplies and receives the times that travel with Raft's messages.
 	Clock *ledgerclock.Clock
 	// Detector is told of the rounds, the members, the leader and the Raft messages.
 	Detector  *detector.Detector
@@ -119,7 +119,6 @@ type Node struct {
 
 	detector   *detector.Detector
 	disk       *diskState
-	clock      clockExchange
 	applied    applyTracker
 	outbox     outbox
 	rejoiner   Rejoiner
@@ -135,11 +134,7 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.Clock == nil {
-		options.Clock = ledgerclock.New(options.NodeID)
-	}
-	options.Clock.DiscardReadings()
-	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk, clock: clockExchange{options.Clock}}
+	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk}
 	n.outbox, n.rejoiner, n.election = outbox{node: n}, Rejoiner{node: n, disk: disk}, election{node: n}
 	n.applied.index, disk.writer.onWritten = options.Applied.Index, n.completeWrites
 	n.detector.SetMembership(n.membership)
@@ -232,9 +227,6 @@ func (n *Node) refreshState() {
 		CommitIndex:  cluster.LogIndex(status.GetCommit()),
 		Transferring: status.LeadTransferee != raft.None,
 	}
-	if n.state.Term != previous.Term {
-		n.clock.DiscardReadings()
-	}
 	switch {
 	case status.RaftState == raft.StateLeader:
 		n.state.Role = cluster.RoleLeader
@@ -249,6 +241,7 @@ func (n *Node) refreshState() {
 	n.detector.SetLeader(n.state.Term, n.state.LeaderID)
 	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
 		n.leadership = newLeadership(n)
+		n.options.Clock.RequestRound()
 	} else if wasLeader && !isLeader {
 		n.leadership.backlogPacer = backlogPacer{}
 		n.election.deferCampaign()
@@ -295,7 +288,7 @@ func (n *Node) CountLaggingEntries() cluster.LogIndex {
 // SetTime starts a round of the loop, which was due delay before now.
 func (n *Node) SetTime(now time.Time, wallTime ledger.Timestamp, delay time.Duration) {
 	n.now = now
-	n.clock.SetLocalTime(now, wallTime)
+	n.options.Clock.SetLocalTime(now, wallTime)
 	n.detector.StartRound(now, delay)
 }
 

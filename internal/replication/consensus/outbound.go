@@ -175,7 +175,7 @@ func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Mess
 		},
 		message:            message,
 		isLedgerIncomplete: n.isLedgerIncomplete(),
-		clockReading:       n.clock.getReading(message, n.membership),
+		clockReading:       n.getClockReading(message),
 	}
 	head, tail := envelope.encode()
 	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: head, tail: tail})

@@ -23,6 +23,10 @@ type ProgressCheck struct {
 // StartProgressCheck makes the leader ask every follower for an answer.
 func (n *Node) StartProgressCheck() ProgressCheck {
 	n.leadership.heartbeatAt = n.now
+	for _, follower := range n.leadership.pacedFollowers {
+		// Earlier entries must not replace this heartbeat, because their acknowledgements precede the check.
+		follower.heartbeatSentAt = time.Time{}
+	}
 	return ProgressCheck{startAt: n.now, commitIndex: n.state.CommitIndex}
 }
 

@@ -1,12 +1,12 @@
-// Package ledgerclock derives the time of new records from the wall clocks of a
-// majority of the voters. Record times never decrease, so one time in the future
-// would otherwise stay in every later record.
+// Package ledgerclock keeps an interval that holds the true time, and derives the time of new records from it.
 //
-// Invariant: while a majority of the clocks is right, the time is at most Tolerance ahead, apart from the drift of the
-// monotonic clock while too few right clocks answer. Errors at different times must never add up to a majority, so only
-// current readings move the agreed time; an older one can at most support it. A reading is a lower bound of its clock,
-// because message delays only make it older. The time is therefore unknown, not early, while further readings can decide it.
-// It can be early only by a lasting delay, or on a restarted node that has learned no time, or only a delayed one.
+// A node measures the interval in rounds. It asks every voter for its wall clock, and each answer bounds that clock
+// by the round trip. Any majority of the answers includes a right clock, so together they bound the true time. The
+// monotonic clock carries the interval forward, and each round can narrow it.
+//
+// Invariant: if a majority's clocks are right throughout each round, the interval holds the true time. A delay, a
+// pause, a restart or a silent voter can only widen it. Answers to different rounds are never combined, so clock
+// errors at different times do not add up to a majority.
 package ledgerclock
 
 import (
@@ -18,58 +18,59 @@ import (
 )
 
 const (
-	// Tolerance is how far the local clock may differ from the majority's and still
-	// give the time. It is preferred because no message delay affects it.
-	Tolerance = 250 * time.Millisecond
-	// readingLifetime bounds the extrapolation of a peer's reading by monotonic time.
-	readingLifetime = 5 * time.Second
-	// currentReadingLifetime is how long a reading can be evidence of a later time than the agreed one.
-	currentReadingLifetime = time.Second
-	// Bounds are renewed every second. After currentBoundsLifetime they only support the agreed time, until boundsLifetime.
-	currentBoundsLifetime, boundsLifetime = 2 * time.Second, time.Minute
-	// maxUnconfirmedLead is how far matching clocks may move the agreed time ahead at once. It exceeds the usual
-	// link delays, because the end of a delay also moves that time ahead, and should not make writes wait.
-	maxUnconfirmedLead = 5 * time.Second
+	// The delay between rounds is shorter while the interval is wide, and shortest while it settles.
+	narrowRoundDelay, wideRoundDelay, settlingRoundDelay = 10 * time.Second, 2 * time.Second, 250 * time.Millisecond
+	// settlingRoundCount rounds may narrow a new interval before records get a wide bound. A pause spoils only one or two of them.
+	settlingRoundCount = 4
+	// maxRoundCount rounds accept answers, which allows a round trip of 32 s.
+	maxRoundCount = 128
+	// maxMeasurementAge is how long a node whose rounds fail prefers its own interval to the leader's time.
+	maxMeasurementAge = 3 * narrowRoundDelay
 )
 
-// Bounds is a coarse reading of a peer whose messages carry none. At the local monotonic
-// time At, its clock was from Earliest to Width later.
-type Bounds struct {
-	Earliest ledger.Timestamp
-	Width    time.Duration
-	At       time.Time
+// RoundNumber pairs an answer with its request.
+type RoundNumber uint32
+
+type round struct {
+	number    RoundNumber
+	startedAt time.Time
+	readings  map[ledger.NodeID]interval
 }
 
-// Clock belongs to the replica's loop.
+// Clock belongs to the replica's loop, and outlives the replica.
 type Clock struct {
 	nodeID   ledger.NodeID
 	now      time.Time
 	wallTime ledger.Timestamp
-	peers    map[ledger.NodeID]*peerClock
-	bounds   map[ledger.NodeID]Bounds
-	// agreed is the last time that a majority's readings determined, in any term. The monotonic clock continues it.
-	agreed reading
-	// isProvisional is set while agreed is only the first estimate after a restart, which a later record refutes.
-	isProvisional bool
-	recordTime    ledger.Timestamp
-	// pendingEstimate is the time that waits for the peers' confirmation, or zero.
-	pendingEstimate reading
+
+	// known starts at 0 until the first round or the first heartbeat.
+	known      interval
+	measuredAt time.Time
+	// remainingRoundCount is the number of rounds until known has settled.
+	remainingRoundCount int
+
+	rounds           []round
+	lastNumber       RoundNumber
+	scheduledRoundAt time.Time
+	isRoundRequested bool
 }
 
-// New returns the Clock of a node.
-func New(nodeID ledger.NodeID) *Clock {
-	return &Clock{nodeID: nodeID, peers: map[ledger.NodeID]*peerClock{}, bounds: map[ledger.NodeID]Bounds{}}
+// New returns the Clock of a node. lastNumber must be random, so that no answer to an earlier process matches a round.
+func New(nodeID ledger.NodeID, lastNumber RoundNumber) *Clock {
+	return &Clock{nodeID: nodeID, lastNumber: lastNumber}
 }
 
-// SetLocalTime starts a round of the loop. now is monotonic; wallTime may jump.
+// SetLocalTime starts a round of the loop. now is monotonic; wallTime may jump. Both are read after that round's messages arrived.
 func (c *Clock) SetLocalTime(now time.Time, wallTime ledger.Timestamp) {
-	// The monotonic clock stops while a machine is suspended, which makes all readings as old as the jump.
-	if wallTime.Subtract(reading{c.wallTime, c.now}.extrapolateTo(now)) > Tolerance {
-		for _, peer := range c.peers {
-			peer.settledAt = peer.observedTime + settlingTime
-		}
-	}
+	isFirst, jump := c.now.IsZero(), wallTime-c.wallTime-ledger.Timestamp(now.Sub(c.now).Microseconds())
 	c.now, c.wallTime = now, wallTime
+	if isFirst {
+		c.resetInterval(0, unbounded)
+	} else if max(jump, -jump) > maxClockError {
+		// The monotonic clock stops while a machine is suspended, so a jump ahead may be time that has passed.
+		known := c.getInterval()
+		c.resetInterval(known.earliest, min(known.latest+max(jump, 0), unbounded))
+	}
 }
 
 // GetLocalTime returns the wall time of the last SetLocalTime.
@@ -77,188 +78,167 @@ func (c *Clock) GetLocalTime() ledger.Timestamp {
 	return c.wallTime
 }
 
-// AddReading records the time that a peer's message carried.
-func (c *Clock) AddReading(peerID ledger.NodeID, wallTime ledger.Timestamp) {
-	added := reading{wallTime: wallTime, receivedAt: c.now}
-	if peer := c.peers[peerID]; peer != nil {
-		peer.addReading(added)
-	} else {
-		c.peers[peerID] = newPeerClock(added)
+func (c *Clock) getInterval() interval {
+	return c.known.advanceTo(c.now)
+}
+
+// resetInterval replaces the interval by one that only new rounds may narrow.
+func (c *Clock) resetInterval(earliest, latest ledger.Timestamp) {
+	c.known, c.remainingRoundCount = interval{earliest, latest, c.now}, settlingRoundCount
+	c.rounds, c.scheduledRoundAt = nil, time.Time{}
+}
+
+// RequestRound asks for an additional round if the interval is wide.
+func (c *Clock) RequestRound() {
+	c.isRoundRequested = c.isWide()
+}
+
+// GetNextRoundTime returns when StartDueRound must be called at the latest.
+func (c *Clock) GetNextRoundTime() time.Time {
+	switch {
+	case !c.isWide():
+		return c.scheduledRoundAt.Add(narrowRoundDelay)
+	case c.remainingRoundCount == 0:
+		return c.scheduledRoundAt.Add(wideRoundDelay)
 	}
+	return c.scheduledRoundAt.Add(settlingRoundDelay)
 }
 
-// SetBounds replaces the bounds that AddBoundedReading uses.
-func (c *Clock) SetBounds(peerID ledger.NodeID, bounds Bounds) {
-	c.bounds[peerID] = bounds
+// StartDueRound starts a round if one is due. The caller then asks the other voters for their clocks.
+// recordTime is that of the newest record.
+func (c *Clock) StartDueRound(membership *ledger.Membership, recordTime ledger.Timestamp) (_ RoundNumber, isStarted bool) {
+	if !c.now.Before(c.GetNextRoundTime()) {
+		c.excludeWrongClocks(membership, recordTime)
+		if c.known.latest < unbounded && !c.scheduledRoundAt.IsZero() {
+			c.remainingRoundCount = max(c.remainingRoundCount-1, 0)
+		}
+		c.scheduledRoundAt = c.now
+	} else if !c.isRoundRequested {
+		return 0, false
+	}
+	c.lastNumber, c.isRoundRequested = c.lastNumber+1, false
+	c.rounds = append(c.rounds[max(len(c.rounds)+1-maxRoundCount, 0):], round{c.lastNumber, c.now, map[ledger.NodeID]interval{}})
+	number := c.lastNumber
+	c.AddAnswer(membership, c.nodeID, number, c.wallTime)
+	return number, true
 }
 
-// AddBoundedReading takes a message without a reading. It records the time within the peer's
-// bounds that is nearest to the local one, so the peer may count as up to their width too late.
-func (c *Clock) AddBoundedReading(peerID ledger.NodeID) {
-	bounds, found := c.bounds[peerID]
-	age := c.now.Sub(bounds.At)
-	if !found || age > boundsLifetime {
+// AddAnswer takes the time that a node's clock showed when it received the request of a round.
+func (c *Clock) AddAnswer(membership *ledger.Membership, nodeID ledger.NodeID, number RoundNumber, wallTime ledger.Timestamp) {
+	index := slices.IndexFunc(c.rounds, func(candidate round) bool { return candidate.number == number })
+	if index < 0 {
 		return
 	}
-	earliest := reading{bounds.Earliest, bounds.At}.extrapolateTo(c.now)
-	peerTime := min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds()))
-	if age > currentBoundsLifetime {
-		// The peer's clock may have been corrected since.
-		if c.agreed.receivedAt.IsZero() {
-			return
+	c.rounds[index].readings[nodeID] = newReading(wallTime, c.rounds[index].startedAt, c.now)
+	readings, majority := c.listReadings(c.rounds[index], membership)
+	if len(readings) < majority {
+		return
+	}
+	c.measuredAt = c.now
+	if known, measured := c.getInterval(), combineReadings(readings, majority); known.isDisjointFrom(measured) {
+		// A majority's clocks have jumped, or the monotonic clock has stopped, or this round joins two errors. The next round decides.
+		c.resetInterval(min(known.earliest, measured.earliest), max(known.latest, measured.latest))
+	} else {
+		c.narrowInterval(measured)
+	}
+}
+
+func (c *Clock) listReadings(answered round, membership *ledger.Membership) (readings []interval, majority int) {
+	voterIDs := membership.GetVoterIDs()
+	for _, id := range voterIDs {
+		if reading, found := answered.readings[id]; found {
+			readings = append(readings, reading.advanceTo(c.now))
 		}
-		peerTime = c.agreed.extrapolateTo(c.now)
 	}
-	c.AddReading(peerID, peerTime)
+	return readings, cluster.GetMajority(len(voterIDs))
 }
 
-// DiscardReadings forgets all peers. A leader's messages carry the majority's time and
-// a follower's its own, so the readings of one term must not count in the next.
-func (c *Clock) DiscardReadings() {
-	clear(c.peers)
-	c.pendingEstimate = reading{}
-}
-
-// SetRecordTime takes the time of the newest record, which no right clock is behind.
-func (c *Clock) SetRecordTime(recordTime ledger.Timestamp) {
-	c.recordTime = recordTime
-	if c.isProvisional && recordTime.Subtract(c.agreed.extrapolateTo(c.now)) > Tolerance {
-		c.agreed, c.isProvisional = reading{}, false
+func (c *Clock) narrowInterval(other interval) {
+	known := c.getInterval()
+	c.known = interval{max(known.earliest, other.earliest), min(known.latest, other.latest), c.now}
+	if !c.isWide() {
+		c.remainingRoundCount = 0
 	}
 }
 
-// AddLeaderReading is AddReading for the majority's time, as the leader has stated it.
-func (c *Clock) AddLeaderReading(leaderID ledger.NodeID, majorityTime ledger.Timestamp) {
-	c.AddReading(leaderID, majorityTime)
-	agreedTime, _ := c.GetPeerTime(leaderID)
-	// The first heartbeats of a term may have waited, so they do not move the agreed time back.
-	if peer := c.peers[leaderID]; c.agreed.receivedAt.IsZero() || agreedTime >= c.agreed.extrapolateTo(c.now) || peer.observedTime >= peer.settledAt {
-		c.agreed, c.isProvisional = reading{agreedTime, c.now}, false
+// excludeWrongClocks combines the last complete round again, without the clocks that the interval or recordTime proves wrong.
+// Each of those leaves one wrong clock fewer among the rest, so a right clock beside a wrong one and a silent voter suffices.
+func (c *Clock) excludeWrongClocks(membership *ledger.Membership, recordTime ledger.Timestamp) {
+	possible := c.getInterval()
+	if recordTime-maxLead <= possible.latest {
+		possible.earliest = max(possible.earliest, recordTime-maxLead)
 	}
-}
-
-// GetPeerTime returns the present value of a peer's readings, if it has a recent one.
-func (c *Clock) GetPeerTime(peerID ledger.NodeID) (_ ledger.Timestamp, isKnown bool) {
-	peer := c.peers[peerID]
-	if peer == nil || c.now.Sub(peer.newest.receivedAt) > readingLifetime {
-		return 0, false
-	}
-	// The peer's clock may have been corrected since an earlier reading, so only a current one can lead away from the agreed time.
-	if c.agreed.receivedAt.IsZero() {
-		return peer.newest.extrapolateTo(c.now), peer.isCurrent(c.now)
-	}
-	peerTime := peer.getHighestTime(c.now)
-	peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))
-	switch {
-	case peer.isCurrent(c.now):
-		peerTime = max(peerTime, peer.newest.extrapolateTo(c.now))
-	case peer.observedTime < peer.settledAt:
-		return 0, false
-	case !c.isProvisional:
-		peerTime = c.agreed.extrapolateTo(c.now)
-	}
-	return peerTime, true
-}
-
-// GetMajorityTime returns the median of the voters' clocks, or the local time if that is within Tolerance of it.
-// An earlier time than the local one is unknown until enough readings show that it does not come from delayed messages.
-func (c *Clock) GetMajorityTime(membership *ledger.Membership) (_ ledger.Timestamp, isKnown bool) {
-	// possibleTimes has the local time in place of each earlier one that further readings are about to settle.
-	times, possibleTimes, voterCount := make([]ledger.Timestamp, 0, 16), make([]ledger.Timestamp, 0, 16), 0
-	for index := range membership.Nodes {
-		member := &membership.Nodes[index]
-		if member.IsLearner {
+	for _, answered := range slices.Backward(c.rounds) {
+		readings, majority := c.listReadings(answered, membership)
+		if len(readings) < majority || c.now.Sub(answered.startedAt) < settlingRoundDelay {
 			continue
 		}
-		voterCount++
-		if member.ID == c.nodeID {
-			times, possibleTimes = append(times, c.wallTime), append(possibleTimes, c.wallTime)
-		} else if peerTime, isKnown := c.GetPeerTime(member.ID); isKnown {
-			times = append(times, peerTime)
-			peer := c.peers[member.ID]
-			if peer.observedTime < peer.settledAt {
-				peerTime = max(peerTime, c.wallTime)
+		plausible := slices.DeleteFunc(slices.Clone(readings), possible.isDisjointFrom)
+		if rank := majority - (len(readings) - len(plausible)); rank > 0 {
+			if measured := combineReadings(plausible, rank); measured.earliest <= measured.latest {
+				c.narrowInterval(measured)
 			}
-			possibleTimes = append(possibleTimes, peerTime)
 		}
+		return
 	}
-	majority := cluster.GetMajority(voterCount)
-	if len(times) < majority {
-		return 0, false
-	}
-	median, isAgreed := c.estimateMedian(times, majority)
-	hasAgreedTime, lead := !c.agreed.receivedAt.IsZero(), median.Subtract(c.agreed.extrapolateTo(c.now))
-	// A reading that waited may be from a clock that has been corrected since. It then matches no other clock, unless by coincidence.
-	isUnmatched := (!hasAgreedTime || lead > Tolerance) && countMatchingTimes(times, median) < majority
-	// Even a current reading may be from a clock that was corrected just before another became wrong.
-	isJump := hasAgreedTime && lead > maxUnconfirmedLead
-	// Readings that waited for the end of one pause match each other, and no agreed time exposes them. They can be early although ahead of a slow local clock.
-	isEarlyFirstTime := !hasAgreedTime && c.wallTime.Subtract(median).Abs() > Tolerance
-	if (isUnmatched || isJump || isEarlyFirstTime) && !c.confirmEstimate(median, membership, isJump) {
-		return 0, false
-	}
-	if possibleMedian, _ := c.estimateMedian(possibleTimes, majority); possibleMedian.Subtract(median) > Tolerance {
-		return 0, false
-	}
-	c.pendingEstimate = reading{}
-	if isAgreed || !hasAgreedTime || lead > 0 {
-		c.agreed, c.isProvisional = reading{median, c.now}, !isAgreed && (c.isProvisional || !hasAgreedTime)
-	}
-	if c.wallTime.Subtract(median).Abs() <= Tolerance {
-		return c.wallTime, true
-	}
-	return median, true
 }
 
-// confirmEstimate reports whether no voter's current reading can have waited since before estimate arose. Either its readings are continuous,
-// or they have been observed for settlingTime since then. Jitter does not extend the latter wait; only a rise of estimate restarts it.
-// That wait does not confirm a lower estimate, which may come from a reading that waited. One replaces pendingEstimate after a further settlingTime.
-// With needsNewReadings, continuity does not suffice.
-func (c *Clock) confirmEstimate(estimate ledger.Timestamp, membership *ledger.Membership, needsNewReadings bool) bool {
-	checkCurrentVoters := func(predicate func(*peerClock) bool) bool {
-		return !slices.ContainsFunc(membership.Nodes, func(member ledger.Node) bool {
-			peer := c.peers[member.ID]
-			return !member.IsLearner && peer != nil && peer.isCurrent(c.now) && !predicate(peer)
-		})
+// AddLeaderTime takes the result of the leader's GetRecordTime. Its age is unknown, so it is only a lower bound.
+// It is all that a node has whose rounds reach no majority.
+func (c *Clock) AddLeaderTime(leaderTime ledger.Timestamp) {
+	if known, earliest := c.getInterval(), leaderTime-maxLead; earliest > known.latest || c.now.Sub(c.measuredAt) > maxMeasurementAge {
+		c.measuredAt = c.now
+		c.resetInterval(earliest, unbounded)
+	} else if earliest > known.earliest {
+		c.narrowInterval(interval{earliest, unbounded, c.now})
 	}
-	hasFallen := c.pendingEstimate.extrapolateTo(c.now).Subtract(estimate) > Tolerance
-	isExpired := hasFallen && checkCurrentVoters(func(peer *peerClock) bool { return peer.observedTime >= peer.estimateConfirmedAt+settlingTime })
-	if c.pendingEstimate.receivedAt.IsZero() || isExpired || estimate.Subtract(c.pendingEstimate.extrapolateTo(c.now)) > Tolerance {
-		c.pendingEstimate = reading{estimate, c.now}
-		for _, peer := range c.peers {
-			peer.estimateConfirmedAt = peer.observedTime + settlingTime
-		}
-	}
-	return checkCurrentVoters(func(peer *peerClock) bool {
-		return peer.isConfirmed(hasFallen) && (!needsNewReadings || peer.observedTime >= peer.estimateConfirmedAt)
-	})
 }
 
-func countMatchingTimes(times []ledger.Timestamp, target ledger.Timestamp) (count int) {
-	for _, candidate := range times {
-		if candidate.Subtract(target).Abs() <= Tolerance {
-			count++
-		}
+// estimateTime prefers the local clock, which no delay affects. The result is at most maxLead after the interval's start.
+func (c *Clock) estimateTime() (estimate, latest ledger.Timestamp) {
+	known := c.getInterval()
+	if c.wallTime < known.earliest || c.wallTime > known.latest {
+		return min(known.earliest+maxClockError, known.latest), known.latest
 	}
-	return count
+	return min(c.wallTime, known.earliest+maxLead), known.latest
 }
 
-// estimateMedian sorts times. A majority of them is at least earliest, and a majority is at most latest, so the right
-// time is between the two. They differ only if a clock is wrong and a voter is silent; earlier knowledge then decides.
-func (c *Clock) estimateMedian(times []ledger.Timestamp, majority int) (_ ledger.Timestamp, isAgreed bool) {
-	slices.Sort(times)
-	candidates := times[len(times)-majority : majority]
-	earliest, latest := candidates[0], candidates[len(candidates)-1]
-	if latest.Subtract(earliest) <= Tolerance {
-		return earliest, true
+func (c *Clock) isWide() bool {
+	estimate, latest := c.estimateTime()
+	return latest-estimate > maxLead
+}
+
+// GetRecordTime returns the time of a new record, and the latest that the true time can be.
+// isReady is unset while further rounds may still narrow a wide interval.
+func (c *Clock) GetRecordTime() (recordTime, latest ledger.Timestamp, isReady bool) {
+	recordTime, latest = c.estimateTime()
+	return recordTime, latest, c.remainingRoundCount == 0 || !c.isWide()
+}
+
+// Status is what a node knows about the time. It is zero if that is nothing.
+type Status struct {
+	// MajorityTime is at most ledger.TimeTolerance ahead of the true time.
+	MajorityTime time.Time
+	// TimeBound is the ledger.Record.TimeBound of MajorityTime, or 0 if only the leader's time is known.
+	TimeBound time.Duration
+	// ClockOffset is how far the local clock is ahead of the majority's at least, or behind if it is negative.
+	ClockOffset time.Duration
+	// LedgerTimeLead is how far the newest record is ahead of the majority's clocks at least.
+	LedgerTimeLead time.Duration
+}
+
+// GetStatus compares the local clock and recordTime, the time of the newest record, with the interval.
+func (c *Clock) GetStatus(recordTime ledger.Timestamp) (status Status) {
+	if c.measuredAt.IsZero() {
+		return status
 	}
-	if !c.agreed.receivedAt.IsZero() {
-		latest = min(max(c.agreed.extrapolateTo(c.now), earliest), latest)
-		if !c.isProvisional {
-			return latest, false
-		}
+	known := c.getInterval()
+	earliestClock, latestClock := known.earliest+maxClockError, known.latest-maxClockError
+	estimate, latest := c.estimateTime()
+	if latest < unbounded {
+		status.TimeBound = ledger.NewTimeBound(estimate, latest)
 	}
-	// A delayed reading of a right clock can be behind the records of this term, so the provisional time limits the result.
-	index := slices.IndexFunc(candidates, func(candidate ledger.Timestamp) bool { return c.recordTime.Subtract(candidate) <= Tolerance })
-	return min(candidates[max(index, 0)], latest), false
+	status.MajorityTime, status.LedgerTimeLead = estimate.GetTime(), max(recordTime.Subtract(latestClock), 0)
+	status.ClockOffset = c.wallTime.Subtract(max(min(c.wallTime, latestClock), earliestClock))
+	return status
 }

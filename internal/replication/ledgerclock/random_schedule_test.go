@@ -1,8 +1,10 @@
 package ledgerclock
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,236 +14,184 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+var seedCount = flag.Uint("seed-count", 60, "number of random schedules")
+
 const (
-	scheduleStep = 50 * time.Millisecond
-	maxLinkDelay = 600 * time.Millisecond
-	// errorSeparation is how long a corrected clock still counts among the wrong minority: its last reading
-	// has the link's delay, can wait for Tolerance without a detectable discontinuity, and is then current.
-	errorSeparation = maxLinkDelay + Tolerance + currentReadingLifetime
-	// maxLag is how early a time may be although no link has a lasting delay.
-	maxLag = Tolerance + 2*scheduleStep
+	scheduleStep = 20 * time.Millisecond
+	// A message that has not been handled after maxMessageAge is lost, so a round lasts at most twice as long.
+	maxMessageAge = 6 * time.Second
+	// A corrected clock counts as wrong until each round that can have seen its error has ended.
+	errorSeparation = 2 * maxMessageAge
 )
 
-// scheduleFaults selects the faults in addition to clocks that are ahead, crashes and elections.
-type scheduleFaults struct {
-	hasSlowClocks, hasRestarts, hasPauses, hasLinkDelays bool
-	// pausesFirstWait pauses a leader, at most once in its term, while it waits for its first time.
-	pausesFirstWait bool
-	// checksLag is unset where the readings cannot determine the time: see the package's invariant.
-	checksLag bool
-}
-
 type scheduledMessage struct {
-	senderID    ledger.NodeID
-	term        int
-	isHeartbeat bool
-	reading     ledger.Timestamp
-	dueAt       time.Duration
+	Message
+	senderID      ledger.NodeID
+	isHeartbeat   bool
+	sentAt, dueAt time.Duration
 }
 
 type scheduledNode struct {
 	*Clock
-	term                                             int
-	offset, linkDelay                                time.Duration
-	wrongUntil, downUntil, pausedUntil, stalledUntil time.Duration
-	inbox                                            []scheduledMessage
+	offset, maxLinkDelay               time.Duration
+	wrongUntil, downUntil, pausedUntil time.Duration
+	// The monotonic clock gains drift per second of true time, and has missed suspension.
+	drift      float64
+	suspension time.Duration
+	inbox      []scheduledMessage
 }
 
-// schedule uses one Clock for each voter as the package consensus does. Its durations count from startTime, in true time.
+// schedule uses one Clock for each voter as a replica does. Its durations count from startTime, in true time.
 type schedule struct {
-	scheduleFaults
-	random                     *rand.Rand
-	nodes                      []*scheduledNode
-	leader                     *scheduledNode
-	term, pausedTerm           int
-	elapsed, heartbeatInterval time.Duration
-	recordTime                 ledger.Timestamp
+	random     *rand.Rand
+	membership *ledger.Membership
+	nodes      []*scheduledNode
+	leader     *scheduledNode
+	elapsed    time.Duration
+	recordTime ledger.Timestamp
 }
 
-func (s *schedule) getTrueTime() ledger.Timestamp {
-	return ledger.NewTimestamp(startTime.Add(s.elapsed))
+func (s *schedule) drawDuration(choices ...time.Duration) time.Duration {
+	return choices[s.random.IntN(len(choices))]
 }
 
-func (s *schedule) isRunning(node *scheduledNode) bool {
-	return s.elapsed >= max(node.downUntil, node.pausedUntil)
+func (s *schedule) drawRightOffset() time.Duration {
+	return s.drawDuration(0, 0, -99*time.Millisecond, 99*time.Millisecond)
 }
 
 func (s *schedule) injectFault() {
 	node := s.nodes[s.random.IntN(len(s.nodes))]
-	until := s.elapsed + time.Duration(1+s.random.IntN(200))*scheduleStep
-	switch kind := s.random.IntN(12); {
-	case kind < 4:
-		wrongCount := 0
+	duration := time.Duration(1+s.random.IntN(400)) * scheduleStep
+	switch until := s.elapsed + duration; s.random.IntN(9) {
+	case 0, 1, 2:
+		rightNodes := slices.DeleteFunc(slices.Clone(s.nodes), func(other *scheduledNode) bool { return other == node || s.elapsed < other.wrongUntil+errorSeparation })
+		// A jump back would hide a suspension.
+		if len(rightNodes) >= cluster.GetMajority(len(s.nodes)) && s.elapsed > node.pausedUntil {
+			node.offset = s.drawDuration(200*time.Millisecond, 400*time.Millisecond, 1100*time.Millisecond, 5*time.Second, time.Hour, farAhead)
+			node.offset = s.drawDuration(node.offset, -node.offset)
+			node.wrongUntil = until
+		}
+	case 3:
+		s.leader = node
+		node.RequestRound()
+	case 4:
 		for _, other := range s.nodes {
-			if other == node || s.elapsed < other.wrongUntil+errorSeparation {
-				wrongCount++
+			if other == node || duration%(3*scheduleStep) == 0 {
+				other.Clock, other.inbox = New(other.nodeID, RoundNumber(s.random.Uint32())), nil
+				other.downUntil = s.elapsed + s.drawDuration(0, duration, 2*duration)
 			}
 		}
-		if len(s.nodes)-wrongCount >= cluster.GetMajority(len(s.nodes)) {
-			node.offset, node.wrongUntil = []time.Duration{time.Minute, time.Hour, 45 * 24 * time.Hour}[s.random.IntN(3)], until
-			if s.hasSlowClocks && s.random.IntN(2) == 0 {
-				node.offset = -node.offset
-			}
+	case 5:
+		node.pausedUntil = max(node.pausedUntil, until)
+	case 6:
+		if s.elapsed > max(node.pausedUntil, node.wrongUntil) && duration > time.Second {
+			node.pausedUntil, node.suspension = until, node.suspension+duration-scheduleStep
 		}
-	case kind == 4:
-		node.downUntil = until
-	case kind == 5:
-		s.startElection(node)
-	case kind == 6 && s.hasRestarts:
-		for _, other := range s.nodes {
-			if other == node || until%(2*scheduleStep) == 0 {
-				other.Clock, other.inbox = New(other.nodeID), nil
-				other.downUntil = s.elapsed + time.Duration(s.random.IntN(3))*(until-s.elapsed)
-				if other == s.leader {
-					s.leader = nil
-				}
-			}
-		}
-	case kind == 7 && s.hasPauses:
-		node.pausedUntil = until
-	case kind == 8 && s.hasPauses:
-		node.stalledUntil = until
-	case kind == 9 && s.hasLinkDelays:
-		node.linkDelay = time.Duration(s.random.IntN(2)) * maxLinkDelay
+	default:
+		node.maxLinkDelay = s.drawDuration(0, 0, 100*time.Millisecond, 800*time.Millisecond, 4*time.Second)
 	}
 }
 
-func (s *schedule) startElection(candidate *scheduledNode) {
-	var voters []*scheduledNode
-	for _, node := range s.nodes {
-		if s.isRunning(node) {
-			voters = append(voters, node)
-		}
-	}
-	if !s.isRunning(candidate) || len(voters) < cluster.GetMajority(len(s.nodes)) {
-		return
-	}
-	s.term, s.leader = s.term+1, candidate
-	for _, voter := range voters {
-		voter.term = s.term
-		voter.DiscardReadings()
-		if voter != candidate {
-			s.sendMessage(voter, candidate, ledger.NewTimestamp(startTime.Add(s.elapsed+voter.offset)))
-		}
+func (s *schedule) sendMessage(sender, receiver *scheduledNode, message Message, isHeartbeat bool) {
+	if sender != receiver && s.elapsed >= receiver.downUntil {
+		delay := s.drawDuration(sender.maxLinkDelay, time.Duration(s.random.Int64N(int64(sender.maxLinkDelay)+1)))
+		receiver.inbox = append(receiver.inbox, scheduledMessage{message, sender.nodeID, isHeartbeat, s.elapsed, s.elapsed + delay})
 	}
 }
 
-func (s *schedule) sendMessage(sender, receiver *scheduledNode, reading ledger.Timestamp) {
-	dueAt := max(s.elapsed+sender.linkDelay, sender.stalledUntil)
-	if s.elapsed >= receiver.downUntil {
-		receiver.inbox = append(receiver.inbox, scheduledMessage{sender.nodeID, sender.term, sender == s.leader, reading, dueAt})
-	}
-}
-
-// runRound calls afterMessage after each message, because the loop may end its round there.
-func (s *schedule) runRound(node *scheduledNode, afterMessage func()) {
-	node.SetLocalTime(startTime.Add(s.elapsed), ledger.NewTimestamp(startTime.Add(s.elapsed+node.offset)))
-	node.SetRecordTime(s.recordTime)
+// runRound checks the node after each message, because the loop may end its round there.
+func (s *schedule) runRound(node *scheduledNode) error {
+	trueTime := startTime.Add(s.elapsed)
+	node.SetLocalTime(trueTime.Add(time.Duration(float64(s.elapsed)*node.drift)-node.suspension), ledger.NewTimestamp(trueTime.Add(node.offset)))
 	inbox := node.inbox
 	node.inbox = nil
 	for _, message := range inbox {
 		switch {
+		case s.elapsed-message.sentAt > maxMessageAge:
 		case message.dueAt > s.elapsed:
 			node.inbox = append(node.inbox, message)
-		case message.term != s.term:
+			continue
 		case message.isHeartbeat:
-			if node.term != s.term {
-				node.term = s.term
-				node.DiscardReadings()
-			}
-			if message.reading != 0 {
-				node.AddLeaderReading(message.senderID, message.reading)
-			}
-			s.sendMessage(node, s.nodes[message.senderID-1], node.GetLocalTime())
+			node.AddLeaderTime(message.WallTime)
+		case message.IsAnswer:
+			node.AddAnswer(s.membership, message.senderID, message.Round, message.WallTime)
 		default:
-			node.AddReading(message.senderID, message.reading)
-			afterMessage()
+			s.sendMessage(node, s.nodes[message.senderID-1], Message{message.Round, true, node.GetLocalTime()}, false)
+		}
+		if err := s.checkNode(node); err != nil {
+			return err
 		}
 	}
+	number, isStarted := node.StartDueRound(s.membership, s.recordTime)
+	recordTime, _, isReady := node.GetRecordTime()
+	for _, peer := range s.nodes {
+		if isStarted {
+			s.sendMessage(node, peer, Message{Round: number}, false)
+		}
+		if node == s.leader && isReady && s.elapsed%(10*scheduleStep) == 0 {
+			s.recordTime = max(s.recordTime, recordTime)
+			s.sendMessage(node, peer, Message{WallTime: recordTime}, true)
+		}
+	}
+	return s.checkNode(node)
 }
 
-// runSchedule injects faults for two minutes, and then requires that the right time returns.
-func runSchedule(seed uint64, faults scheduleFaults) (err error) {
-	const faultsStart, faultsEnd, scheduleEnd = time.Second, 2 * time.Minute, 3 * time.Minute
-	s := &schedule{scheduleFaults: faults, random: rand.New(rand.NewPCG(seed, 1))}
-	s.heartbeatInterval = []time.Duration{scheduleStep, 500 * time.Millisecond}[s.random.IntN(2)]
-	membership := newMembership(3 + s.random.IntN(3))
-	for _, member := range membership.Nodes {
-		s.nodes = append(s.nodes, &scheduledNode{Clock: New(member.ID), wrongUntil: -errorSeparation})
+func (s *schedule) checkNode(node *scheduledNode) error {
+	// The schedule's arithmetic and the Clock's both round to microseconds.
+	const roundingError = time.Millisecond
+	trueTime := ledger.NewTimestamp(startTime.Add(s.elapsed))
+	recordTime, latest, _ := node.GetRecordTime()
+	offset := node.GetStatus(0).ClockOffset
+	switch lead, lag := recordTime.Subtract(trueTime), trueTime.Subtract(latest); {
+	case node.getInterval().earliest.Subtract(trueTime) > roundingError, lead > ledger.TimeTolerance+roundingError, lag > roundingError:
+		return fmt.Errorf("node=%d has lead=%v, and its interval ends %v before the true time, at elapsed=%v", node.nodeID, lead, lag, s.elapsed)
+	case offset.Abs() > node.offset.Abs()+ledger.TimeTolerance:
+		return fmt.Errorf("node=%d reports clock_offset=%v for an error of %v at elapsed=%v", node.nodeID, offset, node.offset, s.elapsed)
 	}
-	var leaderTime ledger.Timestamp
-	checkLeaderTime := func() {
-		var isKnown bool
-		if s.leader == nil || !s.isRunning(s.leader) {
-			return
-		}
-		if leaderTime, isKnown = s.leader.GetMajorityTime(membership); !isKnown {
-			return
-		}
-		if deviation := leaderTime.Subtract(s.getTrueTime()); deviation > Tolerance || s.checksLag && deviation < -maxLag {
-			err = fmt.Errorf("deviation=%s at elapsed=%s with voter_count=%d", deviation, s.elapsed, len(s.nodes))
-		}
-		s.recordTime = max(s.recordTime, leaderTime)
+	return nil
+}
+
+// runSchedule injects faults for two minutes, and then requires that every node gets the usual bound again.
+func runSchedule(seed uint64) error {
+	const faultsEnd, scheduleEnd = 2 * time.Minute, 160 * time.Second
+	s := &schedule{random: rand.New(rand.NewPCG(seed, 1))}
+	s.membership = newMembership(1 + s.random.IntN(7))
+	for _, member := range s.membership.Nodes {
+		s.nodes = append(s.nodes, &scheduledNode{Clock: New(member.ID, 0), offset: s.drawRightOffset(), wrongUntil: -errorSeparation, drift: float64(s.random.IntN(3)-1) * 490e-6})
 	}
-	for ; s.elapsed < scheduleEnd && err == nil; s.elapsed += scheduleStep {
-		for _, node := range s.nodes {
-			if s.elapsed >= node.wrongUntil {
-				node.offset = 0
-			}
-			if s.elapsed == faultsEnd {
-				node.linkDelay = 0
-			}
-		}
-		if s.elapsed >= faultsStart && s.elapsed < faultsEnd && s.random.IntN(10) == 0 {
+	for s.leader = s.nodes[0]; s.elapsed < scheduleEnd; s.elapsed += scheduleStep {
+		if s.elapsed < faultsEnd && s.random.IntN(25) == 0 {
 			s.injectFault()
 		}
-		if s.leader == nil || s.elapsed < s.leader.downUntil {
-			s.leader = nil
-			s.startElection(s.nodes[s.random.IntN(len(s.nodes))])
-		}
 		for _, node := range s.nodes {
-			if !s.isRunning(node) {
+			if s.elapsed == node.wrongUntil {
+				node.offset = s.drawRightOffset()
+			}
+			if s.elapsed == faultsEnd {
+				node.maxLinkDelay = 0
+			}
+			// Two right clocks can be so far apart that the bound exceeds the usual one.
+			if s.elapsed >= max(faultsEnd, node.wrongUntil, node.pausedUntil+scheduleStep) {
+				node.offset = 0
+			}
+			if s.elapsed < max(node.downUntil, node.pausedUntil) {
 				continue
 			}
-			s.runRound(node, checkLeaderTime)
-			if node != s.leader {
-				continue
-			}
-			checkLeaderTime()
-			for _, follower := range s.nodes {
-				if follower != node && s.elapsed%s.heartbeatInterval == 0 {
-					s.sendMessage(node, follower, leaderTime)
-				}
-			}
-			if s.pausesFirstWait && node.agreed.receivedAt.IsZero() && s.pausedTerm != s.term && s.random.IntN(6) == 0 {
-				s.pausedTerm, node.pausedUntil = s.term, s.elapsed+time.Duration(1+s.random.IntN(100))*scheduleStep
+			if err := s.runRound(node); err != nil {
+				return err
 			}
 		}
 	}
-	if err == nil && leaderTime.Subtract(s.getTrueTime()) != -scheduleStep {
-		return fmt.Errorf("leader_time=%d is unknown or wrong after the faults have ended", leaderTime)
+	for _, node := range s.nodes {
+		if _, _, isReady := node.GetRecordTime(); !isReady || node.isWide() {
+			return fmt.Errorf("node=%d has is_ready=%t and time_bound=%v after the faults have ended", node.nodeID, isReady, node.GetStatus(0).TimeBound)
+		}
 	}
-	return err
+	return nil
 }
 
-func TestRandomSchedulesKeepTheTimeRight(t *testing.T) {
-	for name, faults := range map[string]scheduleFaults{
-		"all faults":          {hasSlowClocks: true, hasRestarts: true, hasPauses: true, hasLinkDelays: true},
-		"restarts":            {hasRestarts: true, checksLag: true},
-		"restarts and pauses": {hasRestarts: true, hasPauses: true},
-		"pauses in the wait":  {hasRestarts: true, pausesFirstWait: true, checksLag: true},
-		"pauses":              {hasPauses: true, checksLag: true},
-		"slow clocks":         {hasSlowClocks: true, checksLag: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var failures []string
-			for seed := range uint64(150) {
-				if err := runSchedule(seed, faults); err != nil {
-					failures = append(failures, fmt.Sprintf("seed=%d: %v", seed, err))
-				}
-			}
-			require.Zero(t, len(failures), "wrong time: %q", failures[:min(len(failures), 5)])
-		})
+func TestIntervalHoldsTheTrueTimeInRandomSchedules(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		require.NoError(t, runSchedule(seed), "wrong time with seed=%d", seed)
 	}
 }

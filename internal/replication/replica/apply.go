@@ -148,7 +148,6 @@ func (r *Replica) verifyCheckpoint(note []byte, isFlushed bool) error {
 
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
-	r.consensus.SetRecordTime(r.applied.Time)
 	r.applyMembership(result)
 	r.walTruncation.appliedAt = r.now
 	for _, flush := range result.flushes {

@@ -32,6 +32,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 		r.reportRequestProgress()
 		r.wakeAt = r.consensus.CheckTimers()
 		r.handleStateChange()
+		r.advanceClock()
 		r.advanceRoute()
 		r.advanceForwarder()
 		r.advanceHeldChanges()

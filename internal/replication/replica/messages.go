@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/ledger"
@@ -63,6 +64,9 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.DetectorMessage:
 		decoded, err := detector.DecodeMessage(body)
 		return stage.NewEvent(func() { r.detector.HandleMessage(peerID, decoded) }), err
+	case cluster.ClockMessage:
+		decoded, err := ledgerclock.DecodeMessage(body)
+		return stage.NewEvent(func() { r.handleClockMessage(peerID, decoded) }), err
 	case cluster.RelayMessage:
 		return r.decodeRelay(peerID, message)
 	default:

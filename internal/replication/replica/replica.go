@@ -52,8 +52,9 @@ type Options struct {
 	// GetCrowding is host.GetCrowding.
 	GetCrowding func() float64
 
-	// Clock, SyncMarker, HasJoined and OnJoined are those of consensus.Options.
-	Clock      *ledgerclock.Clock
+	// Clock keeps the time from the earlier replicas of this process. None of them may still use it.
+	Clock *ledgerclock.Clock
+	// SyncMarker, HasJoined and OnJoined are those of consensus.Options.
 	SyncMarker *rejoin.SyncMarker
 	HasJoined  bool
 	OnJoined   func() error

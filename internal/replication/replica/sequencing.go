@@ -46,9 +46,9 @@ func (r *Replica) advanceSequencer() {
 	r.advanceMemberChanges()
 	r.requestFlushIfDue()
 	r.sequencer.SetStoreBehind(r.applier.pendingFlushes >= maxPendingFlushes)
-	// The time is unknown only after a long silence of the majority, and the next heartbeat ends that.
-	majorityTime, isTimeKnown := r.consensus.GetMajorityTime()
-	dueAt, err := r.sequencer.Advance(r.now, majorityTime, r.applied.Log.Index, isTimeKnown && !r.checkMajorityCongestion() && !r.observed.Transferring)
+	recordTime, latestTime, isTimeReady := r.options.Clock.GetRecordTime()
+	r.sequencer.SetLatestTime(latestTime)
+	dueAt, err := r.sequencer.Advance(r.now, recordTime, r.applied.Log.Index, isTimeReady && !r.checkMajorityCongestion() && !r.observed.Transferring)
 	r.wakeBy(dueAt)
 	r.sendReplies()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/detector"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -31,11 +32,8 @@ type Status struct {
 	RelayID ledger.NodeID
 	// LeaderTimeout is the silence after which this node suspects a leader.
 	LeaderTimeout time.Duration
-	// MajorityTime is that of consensus.Node.GetMajorityTime, or zero if it is unknown.
-	MajorityTime time.Time
-	// ClockOffset and LedgerTimeLead are those of consensus.Node.CompareClocks.
-	ClockOffset, LedgerTimeLead time.Duration
-	Rejoin                      cluster.RejoinState
+	Clock         ledgerclock.Status
+	Rejoin        cluster.RejoinState
 	// RefusesForcedRejoin is set if ForceRejoin would have no effect. Detail then says why.
 	RefusesForcedRejoin bool
 	// Detail is empty if the replica can serve, and otherwise says why not.
@@ -60,11 +58,8 @@ func (r *Replica) GetStatus() Status {
 		WALBytes:       r.log.GetSizeBytes(),
 		RelayID:        r.routing.usedRoute.RelayID,
 		LeaderTimeout:  r.detector.GetLeaderTimeout(),
+		Clock:          r.options.Clock.GetStatus(r.applied.Time),
 		Rejoin:         r.consensus.GetRejoiner().GetRejoinState(),
-	}
-	status.ClockOffset, status.LedgerTimeLead = r.consensus.CompareClocks(r.applied.Time)
-	if majorityTime, isKnown := r.consensus.GetMajorityTime(); isKnown {
-		status.MajorityTime = majorityTime.GetTime()
 	}
 	switch {
 	case status.Role == cluster.RoleRecovering:

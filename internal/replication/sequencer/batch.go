@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -16,6 +18,8 @@ type batchBuilder struct {
 	genesis *ledger.Genesis
 	batch   transaction.Batch
 	pending *pendingBatch
+	// timeBound is 0 before cluster version 3.
+	timeBound time.Duration
 	// acceptWaiters are answered as soon as the batch is in the log.
 	acceptWaiters    []waiter
 	endsWithSnapshot bool
@@ -35,6 +39,9 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 			Decisions:   b.batch.Decisions[:0],
 		},
 		pending: &pendingBatch{waiters: make([]waiter, 0, requestCount)},
+	}
+	if s.clusterVersion >= ledger.ClusterVersion3 {
+		b.timeBound = ledger.NewTimeBound(s.time, s.latestTime)
 	}
 	switch {
 	case s.checkpointNote != nil:
@@ -90,7 +97,7 @@ func (b *batchBuilder) appendRecord(record *ledger.Record, keyHashes []uint64) l
 	state := b.state
 	state.lastVersion++
 	record.ID = ledger.TransactionID{Term: b.batch.Term, Version: state.lastVersion}
-	record.Time = b.batch.Time
+	record.Time, record.TimeBound = b.batch.Time, b.timeBound
 	for index := range record.Writes {
 		state.applyWrite(&record.Writes[index], keyHashes[index], record.ID)
 	}

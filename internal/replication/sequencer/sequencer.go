@@ -198,6 +198,11 @@ func (s *Sequencer) SetStoreBehind(isBehind bool) {
 	s.speculation.isStoreBehind = isBehind
 }
 
+// SetLatestTime takes the latest that the true time can be during the next Advance. The sequencer must be active.
+func (s *Sequencer) SetLatestTime(latestTime ledger.Timestamp) {
+	s.speculation.latestTime = latestTime
+}
+
 // RequestFlush makes the next batch a flush point. The sequencer must be active.
 func (s *Sequencer) RequestFlush() {
 	s.speculation.flushRequested = true

@@ -38,6 +38,9 @@ type speculation struct {
 	clusterVersion     ledger.ClusterVersion
 	hasProposedUpgrade bool
 
+	// latestTime gives the records their time bound.
+	latestTime ledger.Timestamp
+
 	lastSystemWrite systemWrite
 
 	// A batch moves through these queues in log order.

@@ -14,7 +14,9 @@ const maxInnerProbeCount = 32
 // FindLastID returns the ID of the last record of versions first through last whose time is at most
 // limit, or zero. Record times never decrease, so it reads a logarithmic number of records.
 // A damaged record excludes no version, so a result always rests on the records on both sides of limit.
-func FindLastID(source Source, first, last ledger.Version, limit ledger.Timestamp) (found ledger.TransactionID, _ error) {
+// It fails with ledger.ErrTimeUncertain if that record can have been written well after limit.
+func FindLastID(source Source, first, last ledger.Version, limit ledger.Timestamp) (ledger.TransactionID, error) {
+	var found ledger.Record
 	// damaged holds the versions from first through last whose read failed, in ascending order.
 	var damaged []ledger.Version
 	var damageErr error
@@ -26,9 +28,10 @@ func FindLastID(source Source, first, last ledger.Version, limit ledger.Timestam
 			}
 		}
 		err := source(probe, probe, func(body []byte) error {
-			id, recordTime, err := ledger.DecodeRecordPrefix(body)
-			if recordTime <= limit {
-				found, first = id, probe+1
+			var record ledger.Record
+			err := record.DecodePrefix(body)
+			if record.Time <= limit {
+				found, first = record, probe+1
 			} else {
 				last = probe - 1
 			}
@@ -42,7 +45,7 @@ func FindLastID(source Source, first, last ledger.Version, limit ledger.Timestam
 		}
 		damaged = slices.DeleteFunc(damaged, func(version ledger.Version) bool { return version < first || version > last })
 	}
-	return found, nil
+	return found.ID, found.CheckWrittenBy(limit)
 }
 
 // selectProbe returns the middle of the versions after damaged, or else of those before it.

@@ -32,6 +32,7 @@ var httpStatuses = map[*service.Code]int{
 	service.CodeTimeout:            http.StatusGatewayTimeout,
 	service.CodeQuorumLost:         http.StatusServiceUnavailable,
 	service.CodeRequestExpired:     http.StatusGone,
+	service.CodeTimeUncertain:      http.StatusConflict,
 	service.CodeHistoryUnavailable: http.StatusGone,
 	service.CodeLedgerRestored:     http.StatusGone,
 	service.CodeInternal:           http.StatusInternalServerError,

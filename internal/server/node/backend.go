@@ -148,7 +148,6 @@ func (n *Node) getReplicaStatus() replica.Status {
 			status.Role, status.Detail = cluster.RoleRecovering, err.Error()
 		}
 		status.Detail = cmp.Or(status.Detail, current.describeStall())
-		status.ClockOffset = getReportedClockOffset(status, n.transport.GetAcknowledgementDelays)
 		return status
 	}
 	var status replica.Status
@@ -186,7 +185,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Build:             cluster.OwnBuild,
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
-		Alarms:            slices.Concat(listClockAlarms(local), n.listIndexAlarms(), n.listLedgerAlarms(), n.listFileAlarms()),
+		Alarms:            slices.Concat(listClockAlarms(local.Clock), n.listIndexAlarms(), n.listLedgerAlarms(), n.listFileAlarms()),
 		Diverged:          n.repairs.isDiverged.Load(),
 		DamagedChunkCount: len(n.listDamagedChunks()),
 		UnusedAuthorities: n.security.listUnusedAuthorities(members, n.config.NodeID),

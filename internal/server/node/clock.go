@@ -3,40 +3,19 @@ package node
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // deploy/alerts.yml repeats maxClockOffset.
 const maxClockOffset = 2 * time.Second
 
-// getReportedClockOffset omits an offset that would raise a false alarm. A delay only increases the offset, so it explains no negative one.
-func getReportedClockOffset(status replica.Status, getDelays func() map[ledger.NodeID]time.Duration) time.Duration {
-	if status.ClockOffset > maxClockOffset && isOffsetExplainedByDelay(status, getDelays()) {
-		return 0
-	}
-	return status.ClockOffset
-}
-
-// isOffsetExplainedByDelay reports whether delayed readings can cause status.ClockOffset. A reading travels one way, so it is
-// at most one round trip old. A follower has the readings of its leader; for any other node the shortest of delays counts.
-func isOffsetExplainedByDelay(status replica.Status, delays map[ledger.NodeID]time.Duration) bool {
-	delay, hasLeaderStream := delays[status.LeaderID]
-	if !hasLeaderStream && len(delays) > 0 {
-		delay = slices.Min(slices.Collect(maps.Values(delays)))
-	}
-	return status.ClockOffset <= delay+ledgerclock.Tolerance
-}
-
-func listClockAlarms(status replica.Status) (alarms []string) {
+func listClockAlarms(status ledgerclock.Status) (alarms []string) {
 	if status.ClockOffset.Abs() > maxClockOffset {
 		alarms = append(alarms, fmt.Sprintf("the clock of this node differs from that of the majority by %s; record times follow the majority",
 			status.ClockOffset.Round(time.Second)))
@@ -51,7 +30,7 @@ func listClockAlarms(status replica.Status) (alarms []string) {
 func (m *maintainer) logClockAlarms(ctx context.Context) {
 	limiter := rate.Sometimes{Interval: time.Minute}
 	for timing.SleepUntilTick(ctx, maxClockOffset) {
-		if alarms := listClockAlarms(m.getReplicaStatus()); len(alarms) > 0 {
+		if alarms := listClockAlarms(m.getReplicaStatus().Clock); len(alarms) > 0 {
 			limiter.Do(func() { m.logger.Error("clock alarm", "alarms", alarms) })
 		}
 	}

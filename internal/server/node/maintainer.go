@@ -62,7 +62,7 @@ func (n *Node) maintainReplica(ctx context.Context, current *instance) {
 	for _, work := range []func(context.Context){
 		maintenance.servePeers, maintenance.releaseLeases, maintenance.adjustScrubRate, maintenance.requestRebuild, maintenance.logClockAlarms,
 		maintenance.reportReadDamage, maintenance.repairChunks, maintenance.repairSnapshots, maintenance.runScrubs,
-		maintenance.compareStates, maintenance.confirmCopiedStore, maintenance.acceptCopyIfNobodyServes, maintenance.leadIfNobodyCan, maintenance.pollClocksOfFirstRelease,
+		maintenance.compareStates, maintenance.confirmCopiedStore, maintenance.acceptCopyIfNobodyServes, maintenance.leadIfNobodyCan,
 		maintenance.checkKnownMemberships, maintenance.copyDeferredChunks, maintenance.maintainScanStates,
 		maintenance.confirmDeferredCopies, maintenance.reportMissingChunks, maintenance.limitRetainedFiles, maintenance.trackLostMembers,
 		maintenance.checkLostMembers, maintenance.maintainDeclaration,

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -78,7 +79,7 @@ type Node struct {
 	probes       chan peerProbe
 	loggedAdmins loggedAdminCache
 	declarations atomic.Pointer[declarations]
-	// ledgerClock belongs to the loop of the open replica. It keeps the agreed time for the next one.
+	// ledgerClock belongs to the loop of the open replica. It keeps the time for the next one.
 	ledgerClock *ledgerclock.Clock
 
 	// instance is nil while no replica is open; unavailableReason then says why.
@@ -97,7 +98,7 @@ func Run(ctx context.Context, options Options) error {
 func (n *Node) runOnFileSystem(ctx context.Context, options Options, base vfs.FS) (err error) {
 	fileSystem := newCountingFileSystem(base, options.DataDirectory)
 	n.options, n.config, n.logger, n.fileSystem, n.repairs = options, options.Config, options.Logger, fileSystem, newRepairState()
-	n.ledgerClock = ledgerclock.New(n.config.Signer.GetNodeID())
+	n.ledgerClock = ledgerclock.New(n.config.Signer.GetNodeID(), ledgerclock.RoundNumber(rand.Uint32()))
 	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
 	n.governor = pacing.NewGovernor(fileSystem.counters[n.getDataPath(datadir.LedgerDirectoryName)].getWrittenBytes)
 	if n.admission, err = n.newAdmissionController(); err != nil {
@@ -169,7 +170,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Logger:             n.logger,
 		Principals:         n.security.principals,
 		GetLocalPrincipals: n.security.saved.getNewestTable,
-		GetMajorityTime:    func() time.Time { return n.getReplicaStatus().MajorityTime },
+		GetMajorityTime:    func() time.Time { return n.getReplicaStatus().Clock.MajorityTime },
 	})
 	server := httpapi.NewServer(httpapi.Options{
 		Service:          clientService,

@@ -61,7 +61,10 @@ func (s *ledgerService) waitUntilTimePassed(ctx context.Context, current *instan
 		}
 		if !barrierStart.IsZero() {
 			remaining := limit.Subtract(position.Time) - time.Since(barrierStart)
-			if remaining > maxFutureTime {
+			if bound := current.getStatus().Clock.TimeBound; remaining > maxFutureTime && remaining <= maxFutureTime+bound-ledger.TimeTolerance {
+				return 0, fmt.Errorf("%w: the cluster's time is %s, and the true time can be up to %s later", ledger.ErrTimeUncertain,
+					position.Time.GetTime().Format(time.RFC3339Nano), bound)
+			} else if remaining > maxFutureTime {
 				return 0, fmt.Errorf("%w: it is %s, and the cluster's time is %s", cluster.ErrFutureTime,
 					limit.GetTime().Format(time.RFC3339Nano), position.Time.GetTime().Format(time.RFC3339Nano))
 			}

@@ -47,6 +47,7 @@ var (
 	CodeRequestTimeout     = &Code{"request_timeout", outcomeNotSubmitted}
 	CodeTransactionInvalid = &Code{"transaction_invalid", outcomeNotSubmitted}
 	CodeHistoryUnavailable = &Code{"history_unavailable", outcomeNotSubmitted}
+	CodeTimeUncertain      = &Code{"time_uncertain", outcomeNotSubmitted}
 	CodeUpgradeRequired    = &Code{"upgrade_required", outcomeNotSubmitted}
 	CodeWrongLedger        = &Code{"wrong_ledger", outcomeNotSubmitted}
 	CodeTimeout            = &Code{"timeout", outcomeUnknown}
@@ -171,6 +172,8 @@ func (s *Service) ConvertError(err error) *Error {
 		code = CodeTransactionInvalid
 	case errors.Is(err, cluster.ErrHistoryUnavailable):
 		code = CodeHistoryUnavailable
+	case errors.Is(err, ledger.ErrTimeUncertain):
+		code = CodeTimeUncertain
 	case errors.Is(err, cluster.ErrFutureTime):
 		code = CodeInvalidRequest
 	case durable.IsDiskFull(err):

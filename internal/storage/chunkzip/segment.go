@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/ledger"
@@ -83,9 +84,17 @@ const (
 	flagReplaces
 )
 
+// flagTimeBound is set in a kind that a time bound follows.
+const flagTimeBound = 0x40
+
 func (e *segmentEncoder) addRecord(previousID ledger.TransactionID, previousTime ledger.Timestamp) {
 	record := &e.record
-	e.addNumber(columnShape, uint64(record.Kind))
+	if record.TimeBound == 0 {
+		e.addNumber(columnShape, uint64(record.Kind))
+	} else {
+		e.addNumber(columnShape, uint64(record.Kind)|flagTimeBound)
+		e.addNumber(columnShape, uint64(record.TimeBound/ledger.TimeTolerance))
+	}
 	e.addNumber(columnShape, uint64(record.ID.Term-previousID.Term))
 	e.addNumber(columnShape, uint64(record.ID.Version-previousID.Version))
 	e.addNumber(columnNumbers, uint64(record.Time-previousTime))
@@ -174,7 +183,10 @@ func (d *segmentDecoder) readValue() []byte {
 
 func (d *segmentDecoder) readRecord() {
 	record, shape, numbers := &d.record, &d.columns[columnShape], &d.columns[columnNumbers]
-	record.Kind = ledger.RecordKind(shape.ReadUint8())
+	kind := shape.ReadUint8()
+	if record.Kind, record.TimeBound = ledger.RecordKind(kind&^flagTimeBound), 0; kind&flagTimeBound != 0 {
+		record.TimeBound = time.Duration(shape.ReadUvarint()) * ledger.TimeTolerance
+	}
 	record.ID.Term += ledger.Term(shape.ReadUvarint())
 	record.ID.Version += ledger.Version(shape.ReadUvarint())
 	record.Time += ledger.Timestamp(numbers.ReadUvarint())

@@ -30,9 +30,10 @@ func (d *eventDigest) addEvent(source client.Provenance, writes ...client.Write)
 	d.hash = mixBits(d.hash + maphash.Comparable(digestSeed, struct {
 		id        client.TransactionID
 		time      int64
+		timeBound time.Duration
 		principal string
 		requestID client.RequestID
-	}{source.TransactionID, source.Time.UnixMicro(), source.Principal, source.RequestID}))
+	}{source.TransactionID, source.Time.UnixMicro(), source.TimeBound, source.Principal, source.RequestID}))
 	for _, write := range writes {
 		d.hash = mixBits(d.hash + maphash.String(digestSeed, write.Key))
 		if !write.Delete {
@@ -43,7 +44,7 @@ func (d *eventDigest) addEvent(source client.Provenance, writes ...client.Write)
 
 func getProvenance(record *ledger.Record) client.Provenance {
 	return client.Provenance{
-		TransactionID: record.ID, Time: time.UnixMicro(int64(record.Time)), Principal: string(record.Principal),
+		TransactionID: record.ID, Time: time.UnixMicro(int64(record.Time)), TimeBound: record.TimeBound, Principal: string(record.Principal),
 		RequestID: client.RequestID{ClientID: string(record.ClientID), Number: record.RequestNumber},
 	}
 }

@@ -133,7 +133,7 @@ func init() {
 	register("time-search-ends-at-damage", "./internal/server/history", "TestTimeSearchNeedsOnlyTheRecordsOnBothSidesOfTheTime", "is intact",
 		replaceText("server/history/time_search.go", "if errors.Is(err, chunkstore.", "if false && errors.Is(err, chunkstore."))
 	register("time-search-guesses-in-a-lost-chunk", "./internal/server/history", "TestTimeSearchNeedsOnlyTheRecordsOnBothSidesOfTheTime", "is a guess",
-		replaceText("server/history/time_search.go", "return ledger.TransactionID{}, damageErr", "return found, errors.Unwrap(errors.Join(damageErr))"))
+		replaceText("server/history/time_search.go", "return ledger.TransactionID{}, damageErr", "return found.ID, errors.Unwrap(errors.Join(damageErr))"))
 	register("keep-a-withdrawn-loss", "./internal/storage/deletionindex", "TestIndexIsRebuiltOnceAnAcceptedLossIsWithdrawn", "stay unindexed",
 		replaceText("storage/deletionindex/maintainer.go", "current.FirstVersion != m.getFirstAvailableVersion()", "current.FirstVersion < m.getFirstAvailableVersion()"))
 	register("reuse-before-the-unlink-is-synced", "./internal/base/trash", "TestFileIsReusedOnlyAfterTheRemovalOfEachLinkIsDurable", "can bring back the other link",

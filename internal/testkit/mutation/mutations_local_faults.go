@@ -2,7 +2,7 @@ package main
 
 import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
-// These mutations let a node trust what it reads from its own memory, files or clock.
+// These mutations let a node trust what it reads from its own memory or files.
 func init() {
 	newMutation := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) mutation {
 		return mutation{name: "local-fault/" + name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
@@ -58,18 +58,6 @@ func init() {
 			replaceText("storage/chunkstore/sync.go", "if count > 0 {", "if false {")),
 		newMutation("sync-through-new-descriptor", "./internal/storage/chunkstore", "TestSyncReportsAWritebackErrorThatAnotherProcessHasReceived", "Expected error with",
 			replaceText("storage/chunkstore/sync.go", "\t\tif err := written.chunk.flushFile(vfs.File.SyncData)", "\t\twritten.chunk.syncFile, _ = s.fs.Open(s.getChunkPath(written.chunk.getOpenName()))\n\t\tif err := written.chunk.flushFile(vfs.File.SyncData)")),
-		newMutation("pause-expires-readings", "./internal/replication/ledgerclock", "TestReadingsFromBeforeAPauseDoNotBackdateTheTime", "backdated",
-			replaceText("replication/ledgerclock/peer_clock.go", "min(added.receivedAt.Sub(p.newest.receivedAt), maxReadingGap)", "added.receivedAt.Sub(p.newest.receivedAt)")),
-		newMutation("first-reading-trusted", "./internal/replication/ledgerclock", "TestDelayedVoteDoesNotBackdateAnAgreedTime", "backdated",
-			replaceText("replication/ledgerclock/clock.go", "if peer.observedTime < peer.settledAt", "if peer == nil")),
-		newMutation("peer-without-readings-agrees", "./internal/replication/ledgerclock", "TestPeerWithoutReadingsBoundsTheLocalClock", "Not equal",
-			replaceText("replication/ledgerclock/clock.go", "min(max(c.wallTime, earliest), earliest+ledger.Timestamp(bounds.Width.Microseconds()))", "max(c.wallTime, earliest)")),
-		newMutation("slowest-clock-of-a-majority-used", "./internal/replication/ledgerclock", "TestOneWrongClockBesideASilentVoterDoesNotMoveTheTime", "Not equal",
-			replaceText("replication/ledgerclock/clock.go", "return latest, false", "return earliest, false")),
-		newMutation("record-refutes-delayed-reading", "./internal/replication/ledgerclock", "TestRecordsOfTheTermDoNotRefuteADelayedClock", "Should be true",
-			replaceText("replication/ledgerclock/clock.go", "min(candidates[max(index, 0)], latest)", "candidates[max(index, 0)]")),
-		newMutation("corrected-clock-still-counts", "./internal/replication/ledgerclock", "TestClockErrorsThatDoNotOverlapAreNoMajority", "Not equal",
-			replaceText("replication/ledgerclock/clock.go", "peerTime = min(peerTime, c.agreed.extrapolateTo(c.now))", "")),
 		newMutation("irregular-snapshot-point-diverges", "./internal/storage/store", "TestCommittedRecordThatContradictsTheSnapshotIntervalIsApplied", "Received unexpected error",
 			replaceText("storage/store/apply.go", "b.irregularVersion = record.ID.Version", "return ErrDiverged")),
 		newMutation("comparison-timer-restarts", "./internal/server/node", "TestDailyComparisonKeepsItsTimerAcrossRestarts", "Should be true",

@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const clockJump = 2200 * 24 * time.Hour
@@ -37,8 +41,8 @@ func TestMinorityOfClocksDoesNotMoveRecordTime(t *testing.T) {
 			if node == s.leader || node == s.successor {
 				expected = offset
 			}
-			require.InDelta(t, expected, node.GetStatus().ClockOffset, float64(20*time.Millisecond), "%s", node)
-			require.Less(t, node.GetStatus().LedgerTimeLead, 20*time.Millisecond)
+			require.InDelta(t, expected, node.GetStatus().Clock.ClockOffset, float64(20*time.Millisecond), "%s", node)
+			require.Less(t, node.GetStatus().Clock.LedgerTimeLead, 20*time.Millisecond)
 		}
 		s.CheckInvariants()
 	}
@@ -58,6 +62,57 @@ func TestRecordTimeIsTrueAfterAllNodesWerePaused(t *testing.T) {
 	requireTrueRecordTime(t, s.Cluster, s.leader)
 }
 
+// The checker compares each record's time and bound with simulated time.
+func TestRecordStatesTheBoundOfUndecidableClocks(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{NodeCount: 3})
+	for _, node := range s.Nodes {
+		node.KillProcess()
+	}
+	s.RunFor(8 * time.Second)
+	s.successor.ShiftWallClock(-5 * time.Second)
+	s.successor.StartProcess()
+	s.leader.StartProcess()
+	s.RunFor(3 * time.Second)
+	s.leader.CommitRequests(NewRequest("", 0, Put("key", "early")))
+	require.InDelta(t, 5*time.Second, s.GetLeader().GetStatus().Clock.TimeBound, float64(ledger.TimeTolerance))
+
+	for _, node := range s.Nodes {
+		node.StartProcess()
+	}
+	s.WaitUntilReady()
+	s.RunFor(3 * time.Second)
+	requireTrueRecordTime(t, s.Cluster, s.leader)
+	s.CheckInvariants()
+}
+
+func TestNewLeaderNeedsNoClockRound(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{NodeCount: 5})
+	s.RunFor(time.Minute)
+	s.DropMessages(func(message *Message) bool {
+		return bytes.HasPrefix(message.payload, []byte{byte(cluster.ClockMessage)})
+	})
+	s.leader.KillProcess()
+	requireTrueRecordTime(t, s.Cluster, s.successor)
+}
+
+func TestUpgradedLeaderMeasuresTheClocksOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{NodeCount: 3, ClusterVersion: ledger.ClusterVersion2})
+	for _, node := range s.GetOtherNodes(s.leader) {
+		require.True(t, node.ReplaceBinary(true))
+		s.WaitUntilReady()
+	}
+	s.leader.KillProcess()
+	s.leader.ShiftWallClock(clockJump)
+	s.leader.StartProcess()
+	s.WaitUntilReady()
+	s.moveLeadership(s.leader)
+	requireTrueRecordTime(t, s.Cluster, s.leader)
+	s.CheckInvariants()
+}
+
 func TestEveryNodeReportsRecordTimeInTheFuture(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{NodeCount: 3})
@@ -67,6 +122,6 @@ func TestEveryNodeReportsRecordTimeInTheFuture(t *testing.T) {
 	s.ShiftAllWallClocks(-time.Hour)
 	s.RunFor(15 * time.Second)
 	for _, node := range s.Nodes {
-		require.InDelta(t, time.Hour, node.GetStatus().LedgerTimeLead, float64(20*time.Second))
+		require.InDelta(t, time.Hour, node.GetStatus().Clock.LedgerTimeLead, float64(20*time.Second))
 	}
 }

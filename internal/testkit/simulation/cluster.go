@@ -180,6 +180,7 @@ func (c *Cluster) createNodes() error {
 	}
 	if c.Checker, err = checker.New(genesis); err == nil {
 		c.Checker.DeactivatesClients = c.config.RequestLimits != requesttable.Limits{}
+		c.Checker.GetTrueTime = func() ledger.Timestamp { return ledger.NewTimestamp(c.GetTime()) }
 		c.Checker.GetMinRetainedDate = func() ledger.Timestamp {
 			return ledger.Timestamp(c.GetTime().Add(c.maxWallClockOffset - c.config.RequestLimits.DatedLifetime).UnixMicro())
 		}

@@ -16,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/sequencer"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -187,7 +188,7 @@ func TestProposeRefusesBatchOfAnotherTerm(t *testing.T) {
 	node, err := consensus.NewNode(consensus.Options{
 		Detector: detector.New(detector.Options{NodeID: 1}, startTime),
 		NodeID:   1, Membership: (&ledger.Genesis{Members: []ledger.Member{{ID: 1}}}).GetMembership(), Log: log, Recovery: recovery, SyncMarker: syncMarker, OnJoined: func() error { return nil },
-		Applied: cluster.GenesisPosition, Apply: func([]*raftpb.Entry) {},
+		Clock: ledgerclock.New(1, 0), Applied: cluster.GenesisPosition, Apply: func([]*raftpb.Entry) {},
 		Scheduler: &scheduler, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, startTime)
 	require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
@@ -33,7 +34,9 @@ type Node struct {
 	bootCount       int
 	hasJoined       bool
 	wallClockOffset time.Duration
-	degradation     Degradation
+	// clock lasts from StartProcess to the end of that process, across the replicas that it opens.
+	clock       *ledgerclock.Clock
+	degradation Degradation
 	// wasWALCorrupted is never cleared, because a saved disk can return the damage.
 	wasWALCorrupted bool
 	// runsPreviousBuild makes the node state the build of the previous release. It still runs this build's code.
@@ -115,6 +118,7 @@ func (n *Node) StartProcess() {
 		return
 	}
 	n.cluster.recordEvent("process start", n)
+	n.clock = ledgerclock.New(n.ID, ledgerclock.RoundNumber(n.processCount<<20))
 	n.createProcess().openReplica()
 	for _, peer := range n.cluster.GetOtherNodes(n) {
 		n.cluster.network.reportConnect(n, peer)
@@ -157,6 +161,7 @@ func (n *Node) ForceRejoin() {
 func (n *Node) ShiftWallClock(offset time.Duration) {
 	n.cluster.recordEvent("wall clock jump", n)
 	n.wallClockOffset += offset
+	n.cluster.Checker.RecordWrongClock(n.ID)
 	n.cluster.maxWallClockOffset = max(n.cluster.maxWallClockOffset, n.wallClockOffset)
 }
 

@@ -112,6 +112,7 @@ func (p *process) getReplicaOptions() replica.Options {
 		GetCPUTime:         func() time.Duration { return 0 },
 		MaxContactInterval: c.config.MaxContactInterval,
 		GetCrowding:        func() float64 { return c.config.Crowding },
+		Clock:              n.clock,
 		SyncMarker:         syncMarker,
 		HasJoined:          n.hasJoined,
 		OnJoined: func() error {

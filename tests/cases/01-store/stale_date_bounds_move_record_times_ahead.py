@@ -1,9 +1,9 @@
-"""The corrected clock of a 0.1.0 node counts as wrong for a minute while its link is slow, so a later error moves all record times ahead.
+"""The corrected clock of a node of the previous release counts as wrong for a minute while its link is slow, so a later error moves all record times ahead.
 
-Input: three nodes of 0.1.0, of which leader 1 and node 3 are upgraded. The clock of node 2 is 45 days ahead. The delay between nodes 1 and 2 rises to 1.1 s
-in each direction, and that clock is corrected. 25 s later the leader's clock has the same error for 4 s. The case needs LEDGERKV_TEST_OLD_BINARY and Linux on x86-64.
+Input: three nodes of 0.2.0, of which leader 1 and node 3 are upgraded. The clock of node 2 is 45 days ahead. The delay between nodes 1 and 2 rises to 1.1 s
+in each direction, and that clock is corrected. 25 s later the leader's clock has the same error for 4 s. The case needs LEDGERKV_TEST_PREVIOUS_BINARY and Linux on x86-64.
 Expected: two of the three clocks are right at all times, so record times stay right (docs/guarantees.md#fault-model).
-Actual: the requests for the Date header time out after 2 s, and each heartbeat response renews the last bounds as a current reading.
+Actual: with release 0.1.0, the requests for the Date header timed out after 2 s, and each heartbeat response renewed the last bounds as a current reading.
 Records stay 45 days ahead after all clocks are right.
 --control or CASE_CONTROL=1 lets the delay rise to 0.5 s."""
 import os
@@ -15,8 +15,8 @@ from record_time_helpers import FUTURE_OFFSET_SECONDS, IS_CONTROL, DelayedCluste
 
 
 def check_behavior():
-    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_OLD_BINARY")
-    harness.require_setup(old_binary, "the path of release 0.1.0 in LEDGERKV_TEST_OLD_BINARY", old_binary)
+    new_binary, old_binary = sys.argv[1], os.environ.get("LEDGERKV_TEST_PREVIOUS_BINARY")
+    harness.require_setup(old_binary, "the path of release 0.2.0 in LEDGERKV_TEST_PREVIOUS_BINARY", old_binary)
     sys.argv[1] = old_binary
     cluster = DelayedCluster(3)
     cluster.start_all_nodes()

@@ -20,6 +20,8 @@ type Checker struct {
 	DeactivatesClients bool
 	// GetMinRetainedDate returns the earliest date of a client ID that no clock has yet made old enough to be forgotten.
 	GetMinRetainedDate func() ledger.Timestamp
+	// GetTrueTime, unless nil, returns the time of a right clock.
+	GetTrueTime func() ledger.Timestamp
 	// ExpiredLinkCount counts the writes that have no link to the preceding delete.
 	ExpiredLinkCount int
 
@@ -36,6 +38,8 @@ type Checker struct {
 	digest  ledger.StateDigest
 	horizon ledger.Version
 
+	// wrongClockIDs holds the nodes whose clocks have ever been wrong.
+	wrongClockIDs []ledger.NodeID
 	// clock orders submissions and answers.
 	clock uint64
 	// acknowledgedVersion is the highest version that any client was told is committed.
@@ -105,7 +109,7 @@ func (c *Checker) RecordProposal(position cluster.LogPosition, payload []byte) e
 			return fmt.Errorf("P1: transaction ID %v was replicated with two different records", id)
 		}
 		c.proposedFrames[id] = frame
-		return nil
+		return c.checkRecordTime(frame)
 	})
 }
 

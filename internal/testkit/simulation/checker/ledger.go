@@ -73,6 +73,9 @@ func (c *Checker) appendFrame(frame []byte) error {
 	if err := c.checkRecord(&record); err != nil {
 		return fmt.Errorf("committed record %v: %w", record.ID, err)
 	}
+	if err := c.checkRecordTime(frame); err != nil {
+		return err
+	}
 	agreed := agreedRecord{id: record.ID, time: record.Time, frame: frame}
 	if record.Kind == ledger.KindTransaction && len(record.Writes) == 0 {
 		if err := c.voidRequest(&record); err != nil {

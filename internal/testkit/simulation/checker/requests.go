@@ -26,6 +26,8 @@ type Request struct {
 	// submittedAt and submittedAfter are the clock and the committed version at the first attempt.
 	submittedAt    uint64
 	submittedAfter ledger.Version
+	// submissionTime is the true time of the first attempt.
+	submissionTime ledger.Timestamp
 	// effectiveAttemptCount excludes the attempts that were answered as not submitted.
 	effectiveAttemptCount int
 
@@ -83,6 +85,9 @@ func (c *Checker) RecordSubmission(group []transaction.Request) ([]*Request, err
 		request := c.requestsByContent[key]
 		if request == nil {
 			request = &Request{Request: submitted, recordKey: key, predecessor: predecessor, submittedAt: c.clock, submittedAfter: c.GetCommittedVersion()}
+			if c.GetTrueTime != nil {
+				request.submissionTime = c.GetTrueTime()
+			}
 			c.addRequest(request)
 		} else if request.client == nil || !bytes.Equal(request.AppendContent(nil), submitted.AppendContent(nil)) {
 			return nil, fmt.Errorf("the ledger cannot tell two submissions of %v apart", request)
