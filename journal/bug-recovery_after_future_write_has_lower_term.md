@@ -1,4 +1,4 @@
-# With a wrong clock, a later restore can get a lower term (open)
+# With a wrong clock, a later restore can get a lower term
 
 Case: `recovery_after_future_write_has_lower_term`. Open. It remains from [two](bug-restore_with_late_clock_has_lower_term.md) [fixes](bug-restore_after_future_record_has_lower_term.md); a model developer wrote the case.
 
@@ -8,7 +8,7 @@ It becomes `invalid` once the new ledger reaches its version. No final status wa
 **Cause.** A clock that is behind the source's last write only selects an offset modulo 2^20 terms. By that arithmetic, two such restores also start within n terms of each other with a probability of about 2n in a million.
 Only then, and after n elections, can an ID be issued twice. That was not observed.
 
-**Why it is open.** A restore only reads its source, so the clock is all that distinguishes two of them, and a wrong clock gives no order. A source that is dated ahead looks like a clock that is behind.
+**Why it stayed open.** A restore only reads its source, so the clock is all that distinguishes two of them, and a wrong clock gives no order. A source that is dated ahead looks like a clock that is behind.
 A larger modulus makes a collision rarer, but puts a restore with a corrected clock below the earlier one for longer. No node can call a higher term `invalid`, since its ledger may still reach it.
 
 **Failed attempts.** A model developer built three rules for a clock that is behind the source's last write. Each passes the case, and each was discarded.
@@ -21,3 +21,5 @@ A larger modulus makes a collision rarer, but puts a restore with a corrected cl
 
 No function of the two times avoids all three. Its results for every wrong clock must lie between the record's time and the time of the next restore, and ordering them in that interval leaves too few terms between neighbours.
 A fix needs state that the restores share, such as a mark in the source, which may be read-only or a copy.
+
+**How it ended.** [Terms are now random](168-restore-terms.md), and a node calls a far higher term `invalid`, so restores need no order. The tests are `backup/TestRestoresOfOneSourceIssueDifferentTerms` and `simulation/TestIDOfAnotherLedgerIsInvalidAtOnce`.

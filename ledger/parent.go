@@ -22,7 +22,7 @@ var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 // Parent names the ledger from which a ledger was restored.
 //
 // The restore wrote the records of FirstTerm. Every term of an ancestor is
-// lower, and every elected term is higher.
+// lower, and every elected term is higher. DrawFirstTerm selects it.
 type Parent struct {
 	LedgerID string `json:"ledger_id"`
 	// TransactionID is the parent's last record that the state reflects.

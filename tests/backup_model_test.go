@@ -117,8 +117,8 @@ type backupModel struct {
 	isArchiveDamaged bool
 	// intactChunks holds the content that the chunks of each location had before any damage, by path.
 	intactChunks map[string][]byte
-	// highestTerm is that of any ledger so far, also an abandoned one.
-	highestTerm ledger.Term
+	// issuedTerms holds the terms of every ledger so far, also an abandoned one.
+	issuedTerms []ledger.Term
 	// hasExtendedSteps adds repeated restores, restores during a backup and --skip-history, which change the sequence of a seed.
 	hasExtendedSteps bool
 	// declarationHashes has the entry hash of each value that membership.HeldVersionsKey has had.
@@ -199,7 +199,7 @@ func (m *backupModel) writeKeys() {
 		}
 		result, err := connection.Commit(m.ctx, client.Transaction{Writes: []client.Write{write}})
 		require.NoError(m.t, err)
-		m.history, m.highestTerm = append(m.history, modelWrite{write, result.TransactionID}), max(m.highestTerm, result.TransactionID.Term)
+		m.history, m.issuedTerms = append(m.history, modelWrite{write, result.TransactionID}), append(m.issuedTerms, result.TransactionID.Term)
 	}
 }
 
@@ -513,7 +513,10 @@ func (m *backupModel) recoverCluster() {
 func (m *backupModel) replaceCluster(command []string) {
 	forEachNode(m.t, m.cluster.Nodes, (*localcluster.Node).Kill)
 	m.startCluster(append(m.addConsentFlag(command), "--trust", m.cluster.TrustPath)...)
-	require.Greater(m.t, m.loadGenesis().Parent.FirstTerm, m.highestTerm, "the new ledger may issue a transaction ID again")
+	firstTerm := m.loadGenesis().Parent.FirstTerm
+	for _, term := range m.issuedTerms {
+		require.True(m.t, term < firstTerm || term > firstTerm+10_000, "the new ledger, with first_term=%d, may issue an ID of term %d again", firstTerm, term)
+	}
 	m.requireNoPartialParent()
 	m.backedUp, m.isArchiveDamaged = nil, false
 	actual := map[string]modelWrite{}

@@ -28,7 +28,6 @@ func (p *parentState) observeDiscarded(frames []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		p.newestTime = max(p.newestTime, record.Time)
 		for _, write := range record.Writes {
 			p.principals.addWrite(record.ID, write.Key, write.Value)
 		}

@@ -128,9 +128,6 @@ func (r *recovery) openSurvivors(ctx context.Context) error {
 		}
 		r.parent.highestTerm = max(r.parent.highestTerm, survivor.log.Term)
 		r.result.CommittedID = selectLaterID(r.result.CommittedID, survivor.CommittedID)
-		if count := len(survivor.chunks); count > 0 {
-			r.parent.lastChunkPaths = append(r.parent.lastChunkPaths, survivor.chunks[count-1].location)
-		}
 	}
 	return nil
 }

@@ -73,9 +73,8 @@ type parentState struct {
 	stateWriter
 	root ledger.Hash
 	kept keptCheckpoint
-	// highestTerm and newestTime also cover the records that are discarded.
+	// highestTerm also covers the records that are discarded.
 	highestTerm ledger.Term
-	newestTime  ledger.Timestamp
 	principals  discardedPrincipals
 	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	archiveBucket   objectstore.Bucket
@@ -87,9 +86,7 @@ type parentState struct {
 	buckets           []objectstore.Bucket
 	// locations are the listings of the backups and archives from which the state was built.
 	locations []*storedLedger
-	// lastChunkPaths holds the last chunk of each survivor.
-	lastChunkPaths []string
-	warnings       []string
+	warnings  []string
 }
 
 func (p *parentState) addWarning(format string, arguments ...any) {
@@ -131,7 +128,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err := load(parent, directory); err != nil {
 		return nil, err
 	}
-	result, err := parent.describeState(ctx, genesis)
+	result, err := parent.describeState(genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -191,15 +188,12 @@ func getStagedDataPath(directory string) string {
 	return filepath.Join(directory, scratchName, datadir.DefaultName)
 }
 
-func (p *parentState) describeState(ctx context.Context, genesis *ledger.Genesis) (*NewLedger, error) {
+func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error) {
 	if err := p.applyPending(); err != nil {
 		return nil, err
 	}
 	position := p.store.GetPosition()
-	p.highestTerm, p.newestTime = max(p.highestTerm, position.Log.Term), max(p.newestTime, position.Time)
-	if err := p.limitNewestTime(ctx, time.Now()); err != nil {
-		return nil, err
-	}
+	p.highestTerm = max(p.highestTerm, position.Log.Term)
 	if genesis.Parent != nil {
 		p.highestTerm = max(p.highestTerm, genesis.Parent.FirstTerm)
 	}
@@ -213,7 +207,7 @@ func (p *parentState) describeState(ctx context.Context, genesis *ledger.Genesis
 	return &NewLedger{
 		Parent: ledger.Parent{
 			LedgerID: genesis.LedgerID, TransactionID: position.LastID, TreeRoot: p.root.String(),
-			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: selectFirstTerm(p.highestTerm, p.newestTime, time.Now()),
+			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, FirstTerm: ledger.DrawFirstTerm(p.highestTerm),
 			Genesis: genesis, Chain: position.Chain,
 		},
 		ParentTime:      time.UnixMicro(int64(position.Time)).UTC(),

@@ -22,49 +22,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestFirstTermExceedsEveryTermDespiteTheClock(t *testing.T) {
-	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
-	recent := selectFirstTerm(7, 0, now.Add(-time.Second))
-	for _, highestTerm := range []ledger.Term{7, ledger.Term(now.UnixMilli()) + termMargin, recent, selectFirstTerm(7, 0, now.AddDate(70, 0, 0))} {
-		for _, clock := range []time.Time{now, now.AddDate(-1, 0, 0), time.Unix(0, 0)} {
-			first, second := selectFirstTerm(highestTerm, 0, clock), selectFirstTerm(highestTerm, 0, clock.Add(time.Second))
-			require.Greater(t, first, highestTerm+1000)
-			if ledger.Term(clock.UnixMicro()/microsecondsPerTerm) <= highestTerm {
-				require.GreaterOrEqual(t, first, highestTerm+termMargin, "a clock that is behind needs the whole margin")
-			}
-			require.Greater(t, second, first+1000, "two restores of one source share terms")
-		}
-	}
-	grandchild := selectFirstTerm(recent, 0, now)
-	require.Greater(t, selectFirstTerm(7, 0, now.Add(time.Second)), grandchild+1000, "a later restore of the grandparent has lower terms")
-}
-
-func TestNewestRecordBoundsTheTermOfAClockThatIsBehind(t *testing.T) {
-	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
-	newestTime := ledger.Timestamp(now.UnixMicro())
-	earlier, later := selectFirstTerm(7, 0, now.Add(-time.Second)), selectFirstTerm(7, newestTime, now.Add(11*time.Second))
-	for _, clock := range []time.Time{now.Add(-time.Minute), now.AddDate(-1, 0, 0), time.Unix(0, 0)} {
-		first, second := selectFirstTerm(7, newestTime, clock), selectFirstTerm(7, newestTime, clock.Add(time.Second))
-		require.Greater(t, first, earlier+1000)
-		require.Greater(t, later, first+1000)
-		require.Greater(t, max(first, second), min(first, second)+1000, "two restores of one source share terms")
-	}
-}
-
-func TestRestoreTakesItsTermFromKeptAndDiscardedRecords(t *testing.T) {
-	source := newTestLedger(t).extendLedger(1, 'a')
-	source.recordTime = ledger.Timestamp(time.Now().AddDate(1, 0, 0).UnixMicro())
-	location := newTestLocation(source.extendLedger(1, 'b'))
-	// The storage agrees with the records, so this host's clock is behind.
-	require.NoError(t, os.Chtimes(location.listPaths("tails/*")[0], time.Time{}, time.UnixMicro(int64(source.recordTime)).Add(time.Minute)))
-	for _, version := range []ledger.Version{0, 5} {
-		result, err := location.runRestore(location.directory, version)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, result.Parent.FirstTerm, ledger.Term(source.recordTime/microsecondsPerTerm), "the term precedes the newest record")
-	}
-}
-
-func TestRecordFromAClockThatWasAheadLeavesTheTermToTheClock(t *testing.T) {
+func TestRestoresOfOneSourceIssueDifferentTerms(t *testing.T) {
 	source := newTestLedger(t)
 	source.recordTime = ledger.Timestamp(time.Now().AddDate(1, 0, 0).UnixMicro())
 	location := newTestLocation(source.extendLedger(1, 'a'))
@@ -73,8 +31,9 @@ func TestRecordFromAClockThatWasAheadLeavesTheTermToTheClock(t *testing.T) {
 	recovered, err := location.runRecover(RecoverOptions{}, location.chunks)
 	require.NoError(t, err)
 	for _, created := range []*NewLedger{restored.NewLedger, recovered.NewLedger} {
-		require.Less(t, created.Parent.FirstTerm, selectFirstTerm(7, 0, time.Now().Add(time.Minute)), "a later restore has a lower term")
+		require.Greater(t, created.Parent.FirstTerm, created.Parent.Genesis.GetTermLimit(created.Parent.TransactionID.Term))
 	}
+	require.Greater(t, max(restored.Parent.FirstTerm, recovered.Parent.FirstTerm), min(restored.Parent.FirstTerm, recovered.Parent.FirstTerm)+1000, "two restores of one source share terms")
 }
 
 // The parent has refusals, and more clients than it keeps in memory. Each size ends at another offset from a snapshot record.

@@ -93,7 +93,7 @@ func (r *Replica) advanceReads() {
 		if r.genesis.IsAncestorID(read.MinID) {
 			return r.applied.IsRestoreComplete(r.genesis)
 		}
-		return r.applied.LastID.Version >= read.MinID.Version || r.applied.Log.Term > read.MinID.Term
+		return r.applied.LastID.Version >= read.MinID.Version || r.applied.Log.Term > read.MinID.Term || read.MinID.Term > r.genesis.GetTermLimit(r.applied.Log.Term)
 	})
 	for queue.hasAnswerableRound(r.applied.Log.Index) {
 		queue.completeReads(queue.rounds[0].reads, nil, selectAll)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -36,8 +35,9 @@ func (i *instance) waitForVersion(ctx context.Context, version ledger.Version) e
 	if i.replica.GetChunks().GetConfirmedID().Version >= version {
 		return nil
 	}
-	// No term exceeds this one, so only the version decides the read.
-	return i.waitUntilReadable(ctx, service.Consistency{Session: true, MinID: ledger.TransactionID{Term: math.MaxUint64, Version: version}})
+	// The ledger does not pass this term, so only the version decides the read.
+	term := i.replica.GetGenesis().GetTermLimit(i.getStatus().Committed.Term)
+	return i.waitUntilReadable(ctx, service.Consistency{Session: true, MinID: ledger.TransactionID{Term: term, Version: version}})
 }
 
 // waitUntilCommitted blocks until the store holds id, or it is invalid or names no record of this ledger.

@@ -195,7 +195,7 @@ func (s *Store) GetTransactionStatus(id ledger.TransactionID) (transaction.Statu
 	switch {
 	case isVersionCommitted && versions.containsVersion(id.Version):
 		return transaction.StatusCommitted, nil
-	case isVersionCommitted || applied.Log.Term > id.Term:
+	case isVersionCommitted || applied.Log.Term > id.Term || id.Term > s.options.Genesis.GetTermLimit(applied.Log.Term):
 		return transaction.StatusInvalid, nil
 	default:
 		return transaction.StatusUnknown, nil

@@ -13,8 +13,10 @@ func init() {
 	const backupPackage = "./internal/admin/backup"
 	register("ends-before-genesis", "admin/backup/restore_records.go", "genesis.GetContinuedGenesis() == nil || signedVersion", "true || signedVersion",
 		"./tests", "TestRestoreRefusesASourceThatEndsBeforeItsGenesis", "Not equal")
-	register("term-ignores-clock", "admin/backup/first_term.go", " + clockTerm%clockTermModulus", "",
-		backupPackage, "TestFirstTermExceedsEveryTermDespiteTheClock", "share terms")
+	register("constant-first-term", "admin/backup/target.go", "ledger.DrawFirstTerm(p.highestTerm)", "p.highestTerm + 1<<30",
+		backupPackage, "TestRestoresOfOneSourceIssueDifferentTerms", "share terms")
+	register("foreign-term-unknown", "storage/store/read.go", " || id.Term > s.options.Genesis.GetTermLimit(applied.Log.Term)", "",
+		"./internal/testkit/simulation", "TestIDOfAnotherLedgerIsInvalidAtOnce", "Not equal")
 	register("head-not-confirmed", "storage/objectstore/s3.go", "if !errors.Is(err, ErrNotFound) {\n\t\treturn sizeBytes, err", "if true {\n\t\treturn sizeBytes, err",
 		"./internal/storage/objectstore", "TestS3MissingBucketIsNoMissingObject", "Not equal")
 	const unsignedTest = "TestRecoverNeedsConsentForUnsignedRecordsOfALocation"

@@ -14,10 +14,6 @@ func init() {
 		backupPackage, catchupPackage = "./internal/admin/backup", "./internal/replication/catchup"
 		restoredLedgerTest            = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
 	)
-	register("term-ignores-records", "admin/backup/first_term.go", "clockTerm < recordTerm", "false",
-		backupPackage, "TestRestoreTakesItsTermFromKeptAndDiscardedRecords", "precedes the newest record")
-	register("future-record-sets-term", "admin/backup/first_term.go", "writeMicroseconds > 0", "false",
-		backupPackage, "TestRecordFromAClockThatWasAheadLeavesTheTermToTheClock", "has a lower term")
 	register("prefer-drops-continuation", "admin/backup/recover_conflicts.go", "!s.hasEntry(r.preferred.log.End) && ", "",
 		backupPackage, "TestPreferringAStaleSurvivorDropsNoLogThatContinuesIt", "Not equal")
 	register("expired-snapshot-is-loss", "admin/backup/history_loss.go", "return s.completedVersion != 0 &&", "return false &&",
