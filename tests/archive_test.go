@@ -120,11 +120,12 @@ func (c *storageCluster) auditWithArchive(location string) {
 	verified := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", directory, "--archive", location, "--trust", c.TrustPath, "--require-signed")
 	require.EqualValues(t, 1, verified.FirstVersion)
 	require.GreaterOrEqual(t, verified.LastVersion, committed.Version, "a stopping cluster adds only its last checkpoint")
-	archived := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", "--archive", location, "--trust", c.TrustPath)
-	require.Equal(t, verified.TransactionCount, archived.TransactionCount, "the archive alone has every transaction")
+	runAudit("verify", "--trust", c.TrustPath)
+	// A member may commit a declaration at any time, also just before it stops.
 	countClientLines := func(output string) int {
 		return strings.Count(output, "\n") - strings.Count(output, `"system_key":"held-versions"`)
 	}
+	require.Equal(t, c.writeCount+1, countClientLines(runAudit("export", "--trust", c.TrustPath, "--include-unsigned")), "the archive alone has every transaction")
 	require.Equal(t, c.writeCount+1, countClientLines(runAudit("export", directory)))
 	require.Contains(t, runAudit("export", "--prefix", "first"), `"value":"value"`)
 	require.Equal(t, c.writeCount+1, countClientLines(runAudit("replay", directory)))
