@@ -22,8 +22,8 @@ The first build recognized the entries of 0.2.0 outboxes by the form of their ID
 The upgrade copies every row whose ID ends in an index to such a session, which is harmless for a chosen ID. An entry node that lags behind the upgrade still sends the old ID, so the leader answers `unavailable` to a new request of that form without an origin.
 
 The cost is one pause. With three million outbox rows, on three nodes that shared a loaded 32-core machine, no write committed for 11.2 s, and the peak memory of a node rose from 0.5 to 1.6 GB.
-The files of the replicas were equal afterwards. `BenchmarkRekeyer` gives 4 µs per row. 4,000 terminals that restart daily leave 1.5 million rows a year, or up to 32 times that if each start has a backlog.
-That worst case would need minutes and gigabytes, and was not run. These figures precede the merging of an opening's rows into one.
+The files of the replicas were equal afterwards. 4,000 terminals that restart daily leave 1.5 million rows a year, or up to 32 times that if each start has a backlog.
+That worst case would need minutes and gigabytes, and was not run. These figures are for one row per opening, and [32 cost less per row](bug-finalizing_stalls_writes_for_every_outbox_row.md).
 
 ## Until the upgrade is finalized
 

@@ -23,6 +23,10 @@ type Rekeyer struct {
 	// sessionRows wait for sessionClaims, which has the fingerprints of each session's claims.
 	sessionRows   []sessionRow
 	sessionClaims map[string][]transaction.Fingerprint
+
+	lastOpening, lastOpeningKey string
+	// rowEntries is reused for each row. Garbage would raise the peak memory of the upgrade.
+	rowEntries []entry
 }
 
 type sessionRow struct {
@@ -51,7 +55,8 @@ func computeClaimFingerprint(holder []byte) transaction.Fingerprint {
 func (r *Rekeyer) AddRow(name, value []byte) error {
 	row, err := DecodeInactiveClient(value)
 	if err == nil {
-		r.addWindow(name, row.getWindow())
+		r.rowEntries = row.appendEntries(r.rowEntries[:0])
+		r.addWindow(name, window{buffer: r.rowEntries, expiredThrough: row.expiredThrough})
 	}
 	return err
 }
@@ -61,25 +66,35 @@ func (r *Rekeyer) addWindow(name []byte, source window) {
 	kind, clientName := transaction.ClassifyClientID(clientID)
 	opening, _, mayBeOutbox := transaction.SplitLegacyOutboxID(clientID)
 	claimTag, isClaim := bytes.CutPrefix(principal, []byte(transaction.ClaimPrincipal))
-	getKey := func(clientID []byte) string {
-		return string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, nil, clientID))
-	}
 	switch {
 	case kind == transaction.SessionClient && !isClaim:
-		r.sessionRows = append(r.sessionRows, sessionRow{getKey(clientID), computeClaimFingerprint(principal), source})
+		source.buffer = slices.Clone(source.buffer)
+		r.sessionRows = append(r.sessionRows, sessionRow{getSessionKey(clientID), computeClaimFingerprint(principal), source})
 	// Release 0.2.0 claims only IDs with an index, so no caller can have forged this one.
 	case kind == transaction.SessionClient && len(clientName) == len(clientID):
 		for _, claim := range source.getEntries() {
-			r.sessionClaims[getKey(clientID)] = append(r.sessionClaims[getKey(clientID)], claim.fingerprint)
+			r.sessionClaims[getSessionKey(clientID)] = append(r.sessionClaims[getSessionKey(clientID)], claim.fingerprint)
 		}
 	case kind == transaction.ImportClient && !isClaim:
 		r.mergeWindow(string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, principal, clientID)), source)
 	// The copy of a chosen ID's row does no harm, since only a stated outbox entry reads it.
 	case kind == transaction.ChosenClient && mayBeOutbox && !isClaim:
-		r.mergeWindow(getKey(transaction.FormatLegacySessionID(opening)), source)
+		r.mergeWindow(r.getOpeningKey(opening), source)
 	case kind == transaction.ChosenClient && mayBeOutbox && len(claimTag) > 0:
-		r.mergeWindow(getKey(transaction.FormatLegacySessionID(opening)), window{buffer: r.convertRetiredClaims(source.getEntries()), expiredThrough: source.expiredThrough})
+		r.mergeWindow(r.getOpeningKey(opening), window{buffer: r.convertRetiredClaims(source.getEntries()), expiredThrough: source.expiredThrough})
 	}
+}
+
+func getSessionKey(sessionID []byte) string {
+	return string(transaction.AppendClientKey(nil, ledger.ClusterVersion3, nil, sessionID))
+}
+
+// getOpeningKey hashes each opening once, since its stored rows are adjacent.
+func (r *Rekeyer) getOpeningKey(opening []byte) string {
+	if r.lastOpeningKey == "" || r.lastOpening != string(opening) {
+		r.lastOpening, r.lastOpeningKey = string(opening), getSessionKey(transaction.FormatLegacySessionID(opening))
+	}
+	return r.lastOpeningKey
 }
 
 func (r *Rekeyer) mergeWindow(key string, source window) {
@@ -116,6 +131,7 @@ func (r *Rekeyer) StoreRows(table *Table, storeInactive func(name string, row In
 		}
 	}
 	for name, merged := range r.rows {
+		delete(r.rows, name)
 		// Of two outcomes of one number, a commit is kept rather than a refusal, and that rather than a void.
 		slices.SortFunc(merged.buffer, func(left, right entry) int {
 			return cmp.Or(compareEntries(left, right), cmp.Compare(right.term, left.term), cmp.Compare(left.detail, right.detail), cmp.Compare(left.fingerprint, right.fingerprint))

@@ -159,7 +159,7 @@ func BenchmarkRekeyer(b *testing.B) {
 	rekeyer, rows := NewRekeyer(nil), map[string][]byte{}
 	value := InactiveClient{highest: entry{number: 1 << 60, term: 2, detail: 1 << 30}, expiredThrough: 1 << 59}.Encode()
 	for index := range b.N {
-		require.NoError(b, rekeyer.AddRow(fmt.Appendf(nil, "gate-17\x00gate-17.%020x.0@0123abcd", index), value))
+		require.NoError(b, rekeyer.AddRow(fmt.Appendf(nil, "gate-17\x00gate-17.%020x.%d@0123abcd", index/32, index%32), value))
 	}
 	rekeyer.StoreRows(New(DefaultLimits), func(name string, row InactiveClient) { rows[name] = row.Encode() })
 }

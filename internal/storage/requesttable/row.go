@@ -34,14 +34,18 @@ type InactiveClient struct {
 }
 
 func (c InactiveClient) getWindow() window {
-	entries := append(make([]entry, 0, len(c.lowerEntries)+2), c.lowerEntries...)
+	return window{buffer: c.appendEntries(make([]entry, 0, len(c.lowerEntries)+2)), expiredThrough: c.expiredThrough}
+}
+
+func (c InactiveClient) appendEntries(entries []entry) []entry {
+	entries = append(entries, c.lowerEntries...)
 	if c.highest.number != 0 {
 		entries = append(entries, c.highest)
 	}
 	if c.isRetired {
 		entries = append(entries, retirement)
 	}
-	return window{buffer: entries, expiredThrough: c.expiredThrough}
+	return entries
 }
 
 // GetOutcome looks up one request of the client.
@@ -57,7 +61,9 @@ func (c InactiveClient) GetLastNumber() uint64 {
 
 // Encode returns the value of the client's row.
 func (c InactiveClient) Encode() []byte {
-	value := appendEntry(codec.AppendUvarint(nil, c.expiredThrough), c.highest)
+	const typicalEntryBytes = 24
+	value := make([]byte, 0, (len(c.lowerEntries)+1)*typicalEntryBytes+binary.MaxVarintLen64)
+	value = appendEntry(codec.AppendUvarint(value, c.expiredThrough), c.highest)
 	flagsOffset := len(value)
 	if value = append(value, 0); c.isRetired {
 		value[flagsOffset] |= rowFlagRetired
