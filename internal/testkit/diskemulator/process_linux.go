@@ -19,6 +19,9 @@ import (
 // fuseDescriptor is the server's descriptor of /dev/fuse.
 const fuseDescriptor = 3
 
+// releaseTimeout ends a server whose disk is unmounted but not released, as when another mount namespace has a copy of the mount.
+const releaseTimeout = 5 * time.Second
+
 // task is the work of one process: a probe of Directory or, with SizeBytes, the server of the disk that is mounted there.
 // A server never uses its own disk, since a process that waits for itself in the kernel cannot be killed.
 type task struct {
@@ -48,12 +51,18 @@ func RunProcess(argument string) error {
 		return err
 	}
 	model := &delayModel{capacity: work.Capacity, replayLag: work.ReplayLag}
+	result := make(chan error, 2)
+	go func() {
+		result <- (&fileServer{descriptor: fuseDescriptor, sizeBytes: work.SizeBytes, memory: memory, model: model}).serveRequests()
+	}()
 	go func() {
 		readSamples(os.Stdin, func(sample Sample) { model.addSample(sample, readClock()) })
 		// The last user of the file system then releases the loop device, and that ends serveRequests.
 		_ = runTool("umount", "--lazy", work.Directory) // It is not mounted if the setup has failed.
+		time.Sleep(releaseTimeout)
+		result <- nil
 	}()
-	return (&fileServer{descriptor: fuseDescriptor, sizeBytes: work.SizeBytes, memory: memory, model: model}).serveRequests()
+	return <-result
 }
 
 // taskProcess is the parent's handle of a process.

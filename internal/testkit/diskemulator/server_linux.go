@@ -80,7 +80,8 @@ func (s *fileServer) serveRequests() error {
 			err = s.waitForWork()
 		}
 	}
-	if errors.Is(err, unix.ENODEV) {
+	// ECONNABORTED is the same event during the read of a request.
+	if errors.Is(err, unix.ENODEV) || errors.Is(err, unix.ECONNABORTED) {
 		return nil
 	}
 	return fmt.Errorf("serve /dev/fuse: %w", err)

@@ -1,12 +1,13 @@
 //go:build process
 
-package tests
+package bench_test
 
 import (
 	"bytes"
 	"encoding/json"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,8 +17,14 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/diskemulator"
 )
 
-// It is not parallel: its short window must contain commits.
+// The test needs root, which the tests of the directory tests give up.
 func TestFullSizeProfileGivesEachNodeADisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the benchmark runs in another process, which -race does not instrument")
+	}
+	binaryPath := filepath.Join(t.TempDir(), "ledgerkv")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binaryPath, "hubbard.example/ledgerkv/cmd/ledgerkv").CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	for realDisk, realIndex := range map[string]int{"leader": 0, "follower": 2} {
 		t.Run(realDisk, func(t *testing.T) {
 			directory := t.TempDir()
@@ -25,7 +32,7 @@ func TestFullSizeProfileGivesEachNodeADisk(t *testing.T) {
 				t.Skip(err)
 			}
 			var stderr bytes.Buffer
-			command := exec.CommandContext(newContext(t), binaryPath, "bench", "--local", "--profile=full-size", "--real-disk", realDisk, "--json", "--data-dir", directory,
+			command := exec.CommandContext(t.Context(), binaryPath, "bench", "--local", "--profile=full-size", "--real-disk", realDisk, "--json", "--data-dir", directory,
 				"--nodes=3", "--terminals=10", "--read-terminals=4", "--rate=200", "--read-rate=50", "--keys=1000", "--scan-rate=2000", "--watchers=10", "--history-rate=20",
 				"--receipt-rate=20", "--start=cold", "--duration=3s", "--drain-timeout=2m", "--chunk-size=64KiB", "--snapshot-interval=100", "--local-retention=0")
 			command.Stderr = &stderr
