@@ -42,6 +42,19 @@ Omitting the usual bound would save that byte, but a record alone could then not
 A read by time checks only the last record that it includes: the true times of records ascend, so that record's bound also bounds all earlier ones.
 It fails if that record can have been written more than 250 ms after the requested time, which the usual bound never allows.
 
+## Measurements
+
+Failover did not grow. `bench --local --fault leader-kill --fault-interval 2s --rate 3000 --terminals 300 --keys 20000 --duration 24s` ran on five nodes with their data in memory,
+alternately before and after the change, on a shared 32-core host with a load average of about 23. Each run had 12 kills and passed its checks. The full rate was not measured.
+
+| Build | Median commit gap of each run, ms | Worst, ms |
+|---|---|---|
+| Before | 3.4, 5.6, 4.8 | 6.2, 7.5, 6.8 |
+| After | 3.9, 3.3, 4.4 | 4.4, 6.0, 10.2 |
+
+`TestNewLeaderNeedsNoClockRound` shows the reason without timing: a new leader commits although every clock message is dropped.
+The property test passed 2,000 seeds. In a mixed cluster with 0.2.0, the worst of 28 combinations of a wrong clock and a leader was 8 ms from its request.
+
 ## The limit
 
 Two of three voters restart, and their clocks differ by 5 s. "A is slow" and "B is fast" give the same readings, the same disks and the same messages, and need different times.
