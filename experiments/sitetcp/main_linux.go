@@ -106,7 +106,7 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-// raiseTimerResolution does what bench does: a periodic timerfd ends the runtime's sleeps of a whole millisecond.
+// raiseTimerResolution starts a periodic timerfd, which ends the runtime's sleeps of a whole millisecond.
 func raiseTimerResolution() {
 	descriptor, period := requireValue(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)), unix.NsecToTimespec(200_000)
 	checkError(unix.TimerfdSettime(descriptor, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil))

@@ -204,6 +204,9 @@ func (r *siteRun) finishResult(result *Result, measured *phase) error {
 		result.MedianFaultGap, result.WorstFaultGap = measured.writes.SetFaultGaps(result.Faults)
 	}
 	result.Sites = r.computeResult(measured.writes, result.SchedulingLag)
+	if err := r.cluster.Network.CheckResources(); err != nil {
+		result.Sites.InvalidReasons = append(result.Sites.InvalidReasons, err.Error())
+	}
 	r.cluster.Network.Sites.RemoveConditions()
 	return r.endOutage()
 }

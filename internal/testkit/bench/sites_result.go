@@ -223,13 +223,10 @@ func (t *siteTimeline) computeLatencies(recorders []*Recorder, start, end int) S
 	return SiteLatencies{All: all.getPercentiles(), LeaderSite: leaderSite.getPercentiles(), Sites: sites}
 }
 
-// findLongestGap gives the last period the gap that outlasts the window.
+// findLongestGap considers the gaps that end in the period, and one that covers its last interval and outlasts it.
 func (t *siteTimeline) findLongestGap(start, end int) time.Duration {
-	endTime := t.writes.start + time.Duration(end)*t.writes.intervalDuration
-	if end == len(t.samples)-1 {
-		endTime = math.MaxInt64
-	}
-	return t.writes.findLongestGap(t.writes.start+time.Duration(start)*t.writes.intervalDuration, endTime)
+	getTime := func(index int) time.Duration { return t.writes.start + time.Duration(index)*t.writes.intervalDuration }
+	return max(t.writes.findLongestGap(getTime(start), getTime(end)), t.writes.findLongestGap(getTime(end-1), getTime(end)))
 }
 
 // computeReturn also returns the index at which the catch-up or the window ends.

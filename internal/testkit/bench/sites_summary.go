@@ -34,7 +34,7 @@ func (r *Result) CheckSites() error {
 	if r.Sites == nil || len(r.Sites.InvalidReasons) == 0 {
 		return nil
 	}
-	return errors.New(strings.Join(r.Sites.InvalidReasons, "; ") + "; use an idle machine with more cores, or lower --rate")
+	return errors.New(strings.Join(r.Sites.InvalidReasons, "; ") + "; use an idle machine with more cores and open files, or lower --rate or --terminals")
 }
 
 func (o SiteOptions) describeSites() string {

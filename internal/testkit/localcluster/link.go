@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -14,8 +15,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// siteReadBufferBytes keeps the kernel from hiding megabytes of backlog in front of a limited path.
-const siteReadBufferBytes = 128 << 10
+const (
+	// siteReadBufferBytes keeps the kernel from hiding megabytes of backlog in front of a limited path.
+	siteReadBufferBytes = 128 << 10
+	// A dial to a paused node hangs once its backlog is full. terminalDialTimeout frees the descriptors of the terminals that have given up.
+	terminalDialTimeout = 500 * time.Millisecond
+	acceptRetryDelay    = 10 * time.Millisecond
+)
 
 // Link is a TCP proxy for the connections that node From dials to node To. From is 0 for the terminals of a site.
 type Link struct {
@@ -57,8 +63,12 @@ func (l *Link) acceptConnections() {
 	defer close(l.acceptDone)
 	for {
 		source, err := l.listener.Accept()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return
+		} else if err != nil {
+			l.network.recordSocketError(err)
+			time.Sleep(acceptRetryDelay)
+			continue
 		}
 		l.mutex.Lock()
 		generation := l.generation
@@ -87,8 +97,13 @@ func (l *Link) proxyConnection(generation context.Context, source net.Conn) {
 	if l.waitUntilHealed(ctx); !l.waitForHandshake(ctx) {
 		return
 	}
-	target, err := new(net.Dialer).DialContext(ctx, "tcp", l.targetAddress)
+	var dialer net.Dialer
+	if l.From == 0 {
+		dialer.Timeout = terminalDialTimeout
+	}
+	target, err := dialer.DialContext(ctx, "tcp", l.targetAddress)
 	if err != nil {
+		l.network.recordSocketError(err)
 		return
 	}
 	closeWhenDone(target)

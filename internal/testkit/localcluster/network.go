@@ -2,10 +2,12 @@ package localcluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/testkit/sitenet"
@@ -21,6 +23,7 @@ type Network struct {
 	links, terminalLinks Links
 	// siteEndpoints is indexed by the terminals' site, and then parallel to the initial nodes.
 	siteEndpoints [][]string
+	shortage      atomic.Pointer[error]
 	lagObserver   atomic.Pointer[func(time.Duration)]
 }
 
@@ -116,6 +119,21 @@ func (n *Network) StallSites(duration time.Duration) {
 // between sites. recordLag is called concurrently.
 func (n *Network) SetLagObserver(recordLag func(time.Duration)) {
 	n.lagObserver.Store(&recordLag)
+}
+
+// recordSocketError keeps the first error that is the proxies' own, and not a node's refusal or silence.
+func (n *Network) recordSocketError(err error) {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		n.shortage.CompareAndSwap(nil, &err)
+	}
+}
+
+// CheckResources reports whether a proxy has delayed or dropped a connection for lack of descriptors or ports.
+func (n *Network) CheckResources() error {
+	if err := n.shortage.Load(); err != nil {
+		return fmt.Errorf("the proxies ran out of descriptors or ports: %w", *err)
+	}
+	return nil
 }
 
 // GetAllLinks returns every link between nodes.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -95,6 +96,37 @@ func TestHandshakeExchangeAndStallTakeTheirTime(t *testing.T) {
 	sendByte(t, source, target)
 	require.GreaterOrEqual(t, time.Since(startTime), stall+roundTrip/2)
 	require.EqualValues(t, 3, deliveryCount.Load())
+}
+
+// exhaustedListener fails its first Accept as a process without descriptors does.
+type exhaustedListener struct {
+	net.Listener
+	hasFailed bool
+}
+
+func (l *exhaustedListener) Accept() (net.Conn, error) {
+	if !l.hasFailed {
+		l.hasFailed = true
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func TestProxyReportsAndSurvivesALackOfDescriptors(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	link := &Link{network: &Network{}, listener: &exhaustedListener{Listener: listener}, acceptDone: make(chan struct{})}
+	require.NoError(t, link.network.CheckResources())
+	go link.acceptConnections()
+	select {
+	case <-link.acceptDone:
+		t.Error("the proxy stopped accepting before its listener was closed")
+	case <-time.After(5 * acceptRetryDelay):
+	}
+	require.NoError(t, listener.Close())
+	<-link.acceptDone
+	require.ErrorIs(t, link.network.CheckResources(), syscall.EMFILE)
 }
 
 func TestOnlyTrafficBetweenSitesIsProxied(t *testing.T) {

@@ -30,10 +30,10 @@ func requireTime(t *testing.T, expected, actual time.Duration) {
 
 func TestSegmentsQueueAndThenCrossHalfTheRoundTrip(t *testing.T) {
 	route := newRoute(Conditions{RoundTrip: 10 * time.Millisecond, Mbit: packetPerMillisecondMbit, Queue: 3 * time.Millisecond})
-	for packetCount := time.Duration(1); packetCount <= 5; packetCount++ {
+	for packetCount := 1; packetCount <= 5; packetCount++ {
 		arrivalAt, resumeAt := route.SendSegment(0, packetPayloadBytes)
-		requireTime(t, (packetCount+5)*time.Millisecond, arrivalAt)
-		requireTime(t, max(packetCount-3, 0)*time.Millisecond, resumeAt)
+		requireTime(t, time.Duration(packetCount+5)*time.Millisecond, arrivalAt)
+		requireTime(t, time.Duration(max(packetCount-3, 0))*time.Millisecond, resumeAt)
 	}
 	require.EqualValues(t, 5*packetBytes, route[0].GetSentBytes())
 
