@@ -138,6 +138,20 @@ func restoreCurrentState(ctx context.Context, t *testing.T, c *localcluster.Clus
 	return child
 }
 
+// requireVoidReceipt requires that the newest record of a session is verified as void.
+func requireVoidReceipt(ctx context.Context, t *testing.T, c *localcluster.Cluster) {
+	last, err := connectToCluster(t, c.GetClientOptions()).Put(ctx, "marker", nil)
+	require.NoError(t, err)
+	id, output := last.TransactionID, ""
+	for !strings.Contains(output, ledger.SessionMarker) {
+		id.Version--
+		receipt := runCommand(ctx, t, "receipt", "get", id.String(), "--endpoints", c.Nodes[0].Endpoint)
+		output = runWithInput(ctx, t, 0, strings.NewReader(receipt), "receipt", "verify", "-", "--trust", c.TrustPath)
+	}
+	require.Contains(t, output, "was not executed", "verdict on a void record")
+	require.NotContains(t, output, "is committed")
+}
+
 func TestSessionExecutesOnceUnderAnyPrincipal(t *testing.T) {
 	t.Parallel()
 	const number = 1886929958421902244
@@ -178,6 +192,7 @@ func TestOrderedRequestsKeepTheirOrderAndTheirVoidsOutlastRestores(t *testing.T)
 	require.Equal(t, "syntax", altered[0].Error.Part)
 	require.Equal(t, []string{"", ""}, listCodes(w.sendLines(streamPath, formatOrderedAddition(20, 0, firstID)+formatOrderedAddition(30, 20, firstID))))
 	require.Equal(t, "request_superseded", w.sendTransaction(formatOrderedAddition(25, 20, firstID)).Error.Code)
+	requireVoidReceipt(ctx, t, c)
 
 	c = restoreCurrentState(ctx, t, c)
 	w = connect()

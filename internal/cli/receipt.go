@@ -140,6 +140,10 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 	}
 	signer := genesis.GetGenesisAt(checkpoint.Version)
 	kind, isTransaction := recordKindNames[record.Kind], record.Kind == ledger.KindTransaction
+	isVoid := isTransaction && len(record.Writes) == 0
+	if isVoid {
+		kind = "void"
+	}
 	if p.json {
 		result := struct {
 			verifiedCheckpoint
@@ -154,7 +158,12 @@ func (p *resultPrinter) verifyReceipt(genesis *ledger.Genesis, content, kept []b
 		p.printJSON(result)
 		return nil
 	}
-	fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\nsigned by a majority through version %d\n", kind, record.ID, signer.Name, signer.LedgerID, checkpoint.Version)
+	if isVoid {
+		fmt.Fprintf(p, "void: record %s of ledger %s (%s) proves that the request below was not executed, and never will be\n", record.ID, signer.Name, signer.LedgerID)
+	} else {
+		fmt.Fprintf(p, "ok: %s %s is committed in ledger %s (%s)\n", kind, record.ID, signer.Name, signer.LedgerID)
+	}
+	fmt.Fprintf(p, "signed by a majority through version %d\n", checkpoint.Version)
 	if signer != genesis {
 		fmt.Fprintf(p, "ledger %s was restored from that ledger; request the receipt again for the signatures of its members\n", genesis.LedgerID)
 	}

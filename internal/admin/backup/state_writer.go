@@ -54,6 +54,7 @@ func (w *stateWriter) addFrame(frame []byte) error {
 	w.batch.Time, w.batch.Frames = record.Time, append(w.batch.Frames, frame...)
 	if record.RequestNumber != 0 {
 		w.batch.Decisions = append(w.batch.Decisions, rebuildDecision(record, w.clusterVersion))
+		w.rebuildSessionClaim(record)
 	}
 	if record.Kind == ledger.KindSnapshot || record.Kind == ledger.KindUpgrade {
 		return w.applyPending()
@@ -80,6 +81,20 @@ func (w *stateWriter) startLedger(record *ledger.Record, frame []byte) error {
 		return err
 	}
 	return w.store.StartLedger(genesis, root)
+}
+
+// rebuildSessionClaim restores the claim that tells the upgrade to cluster version 3 who owns a session. The first claim
+// stays, and nobody else knows the public ID before the owner's first record. That record may precede an earlier restore.
+func (w *stateWriter) rebuildSessionClaim(record *ledger.Record) {
+	if w.clusterVersion >= ledger.ClusterVersion3 || w.store.GetGenesis().GetContinuedGenesis() != nil {
+		return
+	}
+	if kind, name := transaction.ClassifyClientID(record.ClientID); kind == transaction.SessionClient {
+		w.batch.Decisions = append(w.batch.Decisions, transaction.Decision{
+			Client: transaction.AppendClientKey(nil, w.clusterVersion, []byte(transaction.ClaimPrincipal), name), Number: 1,
+			Outcome: transaction.Outcome{Fingerprint: transaction.ComputeClaimFingerprint(record.Principal)},
+		})
+	}
 }
 
 func rebuildDecision(record *ledger.Record, version ledger.ClusterVersion) transaction.Decision {

@@ -1,6 +1,10 @@
 package transaction
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // ClaimPrincipal, with the ledger's tag after a restore, is the principal of every claim. It is no valid name, so no caller shares its request IDs.
 const ClaimPrincipal = "(claim)"
@@ -11,4 +15,10 @@ const ClaimPrincipal = "(claim)"
 func NewClaimContent(holder []byte) Request {
 	key := slices.Concat([]byte(ClaimPrincipal), holder)
 	return Request{Conditions: []Condition{{Kind: KeyExists, Key: key}, {Kind: KeyAbsent, Key: key}}, Writes: []Write{{Key: key}}}
+}
+
+// ComputeClaimFingerprint returns the fingerprint of every claim for holder.
+func ComputeClaimFingerprint(holder []byte) Fingerprint {
+	claim := NewClaimContent(holder)
+	return Fingerprint(xxhash.Sum64(claim.AppendContent(nil)))
 }

@@ -68,6 +68,13 @@ func SplitLegacyOutboxID(clientID []byte) (opening, tag []byte, isValid bool) {
 	return opening, clientID[len(untagged):], isValid
 }
 
+// MayBeUnconvertedEntry reports whether a request can be the entry of a 0.2.0 outbox from a node that has not applied the
+// upgrade to cluster version 3. A node that has applied it states the origin of every acceptable ID of this form.
+func MayBeUnconvertedEntry(clientID []byte, origin Origin) bool {
+	_, tag, isValid := SplitLegacyOutboxID(clientID)
+	return origin == OriginUnstated && isValid && len(tag) > 0
+}
+
 // FormatLegacySessionID returns the session that holds the entries of such an opening from cluster version 3 on.
 // Its secret is not UTF-8, so no client can give it.
 func FormatLegacySessionID(opening []byte) []byte {

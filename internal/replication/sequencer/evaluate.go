@@ -118,7 +118,8 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 		s.options.Reply(origin, reply)
 		return
 	case transaction.RequestNew:
-		if s.speculation.mayBeUnconvertedEntry(request) {
+		// Such an entry must not execute under its old key, which its retries no longer read.
+		if s.speculation.clusterVersion >= ledger.ClusterVersion3 && !request.Reserved && transaction.MayBeUnconvertedEntry(request.ClientID, request.Origin) {
 			reply.Result.Code = transaction.Unavailable
 			s.options.Reply(origin, reply)
 			return
@@ -154,16 +155,6 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 		reply.Result.Code = transaction.Accepted
 		s.options.Reply(origin, reply)
 	}
-}
-
-// mayBeUnconvertedEntry recognizes the entry of a 0.2.0 outbox from a node that has not applied the upgrade. It must not execute
-// under its old key, which its retries no longer read. A node that has applied the upgrade states the origin of every ID of this form.
-func (s *speculation) mayBeUnconvertedEntry(request *forward.Request) bool {
-	if s.clusterVersion < ledger.ClusterVersion3 || request.Origin != transaction.OriginUnstated || request.Reserved {
-		return false
-	}
-	_, tag, isValid := transaction.SplitLegacyOutboxID(request.ClientID)
-	return isValid && len(tag) > 0
 }
 
 func (s *speculation) findDecision(key layerKey) (_ speculativeDecision, found bool) {

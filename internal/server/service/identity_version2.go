@@ -133,7 +133,7 @@ func (s *Service) listClaims(requests []transaction.Request) (claims []transacti
 			continue
 		}
 		claim := transaction.NewClaimContent(request.Principal)
-		if claim.Principal, claim.ClientID, claim.Number = []byte(transaction.ClaimPrincipal), name, number; s.isRestored() {
+		if claim.Principal, claim.ClientID, claim.Number = []byte(transaction.ClaimPrincipal), name, number; s.isRestored() && request.IsLegacyOutboxEntry {
 			claim.Principal = append(claim.Principal, ledger.GetClientTag(s.genesis.LedgerID)...)
 		}
 		claims, indexes = append(claims, claim), append(indexes, index)

@@ -125,7 +125,7 @@ func stopsStream(failure *Error) bool {
 }
 
 // submitGroup submits the valid lines before the first failure that stops the
-// stream, and returns their results.
+// stream, and returns their results. Those may end early, after a result that stops it.
 func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 	requestCount := 0
 	for _, failure := range group.failures {
@@ -139,6 +139,29 @@ func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 		return nil
 	}
 	group.results = slices.Grow(group.results[:0], requestCount)[:requestCount]
-	s.submitAdmitted(call, group.requests[:requestCount], group.results, false)
+	for start, end := 0, 0; start < requestCount; start = end {
+		end = start + countJointRequests(group.requests[start:requestCount])
+		s.submitAdmitted(call, group.requests[start:end], group.results[start:end], false)
+		if end < requestCount && slices.ContainsFunc(group.results[start:end], isUndecided) {
+			return group.results[:end]
+		}
+	}
 	return group.results
+}
+
+// countJointRequests returns how many of requests may share a submission. A leader rejects unconverted entries
+// once the upgrade has committed, and would execute any other request that followed them.
+func countJointRequests(requests []transaction.Request) int {
+	for index := 1; index < len(requests); index++ {
+		previous, next := &requests[index-1], &requests[index]
+		if transaction.MayBeUnconvertedEntry(previous.ClientID, previous.Origin) && !transaction.MayBeUnconvertedEntry(next.ClientID, next.Origin) {
+			return index
+		}
+	}
+	return len(requests)
+}
+
+func isUndecided(result transaction.Result) bool {
+	failure := getResultError(result)
+	return failure != nil && stopsStream(failure)
 }

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -41,14 +39,9 @@ func NewRekeyer(principalNames []string) *Rekeyer {
 	r := &Rekeyer{retiredClaims: map[transaction.Fingerprint]bool{}, rows: map[string]window{}, sessionClaims: map[string][]transaction.Fingerprint{}}
 	// The empty name is that of an insecure cluster.
 	for _, name := range slices.Concat(principalNames, []string{""}) {
-		r.retiredClaims[computeClaimFingerprint([]byte(name+retiredClaimSuffix))] = true
+		r.retiredClaims[transaction.ComputeClaimFingerprint([]byte(name+retiredClaimSuffix))] = true
 	}
 	return r
-}
-
-func computeClaimFingerprint(holder []byte) transaction.Fingerprint {
-	claim := transaction.NewClaimContent(holder)
-	return transaction.Fingerprint(xxhash.Sum64(claim.AppendContent(nil)))
 }
 
 // AddRow takes the key and the value of an inactive client's row.
@@ -69,7 +62,7 @@ func (r *Rekeyer) addWindow(name []byte, source window) {
 	switch {
 	case kind == transaction.SessionClient && !isClaim:
 		source.buffer = slices.Clone(source.buffer)
-		r.sessionRows = append(r.sessionRows, sessionRow{getSessionKey(clientID), computeClaimFingerprint(principal), source})
+		r.sessionRows = append(r.sessionRows, sessionRow{getSessionKey(clientID), transaction.ComputeClaimFingerprint(principal), source})
 	// Release 0.2.0 claims only IDs with an index, so no caller can have forged this one.
 	case kind == transaction.SessionClient && len(clientName) == len(clientID):
 		for _, claim := range source.getEntries() {

@@ -96,7 +96,7 @@ func TestRekeyingKeepsOnlyRetiredClaims(t *testing.T) {
 	const number = 1 << 60
 	table := newStoredTable(DefaultLimits)
 	addClaim := func(number uint64, holder string) {
-		outcome := transaction.Outcome{Fingerprint: computeClaimFingerprint([]byte(holder))}
+		outcome := transaction.Outcome{Fingerprint: transaction.ComputeClaimFingerprint([]byte(holder))}
 		table.applyDecisions(t, 0, transaction.Decision{Client: []byte("(claim)@0123abcd\x00" + testOutboxID), Number: number, Outcome: outcome})
 	}
 	addClaim(number, "first(retired)")
@@ -113,7 +113,7 @@ func TestRekeyingKeepsOnlyRetiredClaims(t *testing.T) {
 func TestRekeyingTakesASessionOnlyFromItsOwner(t *testing.T) {
 	table := newStoredTable(DefaultLimits)
 	newClaim := func(clientID, holder string) transaction.Decision {
-		return transaction.Decision{Client: []byte("(claim)\x00" + clientID), Number: 1, Outcome: transaction.Outcome{Fingerprint: computeClaimFingerprint([]byte(holder))}}
+		return transaction.Decision{Client: []byte("(claim)\x00" + clientID), Number: 1, Outcome: transaction.Outcome{Fingerprint: transaction.ComputeClaimFingerprint([]byte(holder))}}
 	}
 	table.applyDecisions(t, 0, newClaim(testSessionID, "first"), newDecision("first\x00"+testSessionID+".1", 1),
 		newClaim(testSessionID+".2", "second"), newDecision("second\x00"+testSessionID+".2", 2))

@@ -40,6 +40,11 @@ func (s *Store) StartLedger(genesis *ledger.Genesis, root ledger.Hash) error {
 	return s.WriteFlush(flush, root)
 }
 
+// GetGenesis returns the genesis of the last applied record's ledger.
+func (s *Store) GetGenesis() *ledger.Genesis {
+	return s.options.Genesis
+}
+
 // GetDataDirectory returns Options.DataDirectory.
 func (s *Store) GetDataDirectory() string {
 	return s.options.DataDirectory
