@@ -29,6 +29,8 @@ func appendTransactionCSV(buffer []byte, record *ledger.Record) []byte {
 		buffer = appendCSVCell(append(buffer, ','), record.ClientID)
 		buffer = strconv.AppendUint(append(buffer, ','), record.RequestNumber, 10)
 		switch name, isSystem := cutSystemPrefix(write.Key); {
+		case write.Delete && isSystem:
+			buffer = appendCSVCell(append(buffer, ",delete_system,"...), name)
 		case write.Delete:
 			buffer = appendCSVCell(append(buffer, ",delete,"...), write.Key)
 		case isSystem:

@@ -48,7 +48,7 @@ type ImportResult struct {
 	// UnknownCount rows have a condition, an addition or a request ID of their own, and the
 	// cluster no longer retains whether they committed. No later call executes them.
 	UnknownCount int `json:"unknown_count"`
-	// PrincipalChangeCount exported changes of principals are not imported, and are not part of RowCount.
+	// PrincipalChangeCount exported changes of principals and other system keys are not imported, and are not part of RowCount.
 	PrincipalChangeCount int `json:"principal_change_count"`
 	// RefusedCount rows never commit: a condition or an addition failed, or their own request ID is in use.
 	RefusedCount int `json:"refused_count"`

@@ -142,7 +142,7 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 		}
 		fmt.Fprintf(printer, " (client ID %s)\n", result.ClientID)
 		if result.PrincipalChangeCount > 0 {
-			fmt.Fprintf(printer, "%d changes of principals in the file were not imported\n", result.PrincipalChangeCount)
+			fmt.Fprintf(printer, "%d changes of principals and other system keys in the file were not imported\n", result.PrincipalChangeCount)
 		}
 	}
 	switch {

@@ -115,12 +115,12 @@ func (t *exportTable) decodeWrite(cells []string) (exportedWrite, error) {
 		return exportedWrite{}, fmt.Errorf("value_base64 is %.40q, expected it to start with %q and value to be empty", encoded, exportedBase64Marker)
 	case operation == "put":
 		return exportedWrite{Key: string(key), Value: &value}, nil
-	case operation == "put_system":
+	case operation == "put_system", operation == "delete_system":
 		return exportedWrite{SystemKey: string(key)}, nil
 	case operation == "delete" && len(value) == 0:
 		return exportedWrite{Key: string(key), Delete: true}, nil
 	default:
-		return exportedWrite{}, fmt.Errorf("operation is %.40q, expected put, put_system, or delete without a value", operation)
+		return exportedWrite{}, fmt.Errorf("operation is %.40q, expected put, put_system, delete_system, or delete without a value", operation)
 	}
 }
 
