@@ -10,4 +10,4 @@
   [A later fix](bug-expired_round_trip_refuses_writes_after_pause.md) removed that cost within one term.
 - **What remains:** an outdated estimate can still delay a refusal that starts within those 10 s.
 
-**How it ended.** The case was deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md), because every leader now answers a Ping. The expiry of the estimate and its unit test remain.
+**How it ended.** Since [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md), every leader answers a Ping, and the case has a leader of 0.2.0. The expiry of the estimate and its unit test remain.

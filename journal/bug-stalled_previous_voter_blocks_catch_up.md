@@ -13,4 +13,4 @@ The later confirmation has no limit, and neither has a wait in which some voter 
 
 **Cost.** During an upgrade, a voter of 0.2.0-dev that is only slow can cause a second hash of the state before the receiver serves.
 
-**How it ended.** The fix and the case were deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case `voter_stalled_during_hash_blocks_catch_up` covers what remains.
+**How it ended.** The fix was deleted with [the end of interoperation with 0.1.0 and 0.2.0-dev](160-refusing-old-releases.md). The case now has a voter of 0.2.0.

@@ -8,13 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-var seedCount = flag.Uint("seed-count", 60, "number of random schedules")
+var seedCount = flag.Uint("seed-count", tier.Select[uint](20, 150), "number of random schedules for each set of faults")
 
 const (
 	scheduleStep = 20 * time.Millisecond
@@ -22,7 +23,16 @@ const (
 	maxMessageAge = 6 * time.Second
 	// A corrected clock counts as wrong until each round that can have seen its error has ended.
 	errorSeparation = 2 * maxMessageAge
+	// maxLag is how early the time of a record may be with scheduleFaults.checksLag.
+	maxLag = ledger.TimeTolerance + 100*time.Millisecond
 )
+
+// scheduleFaults selects the faults in addition to clocks that are ahead and elections.
+type scheduleFaults struct {
+	hasSlowClocks, hasRestarts, hasPauses, hasSuspensions, hasLinkDelays bool
+	// checksLag is set where the answers determine the time, so that a wide bound does not excuse an early one.
+	checksLag bool
+}
 
 type scheduledMessage struct {
 	Message
@@ -43,6 +53,7 @@ type scheduledNode struct {
 
 // schedule uses one Clock for each voter as a replica does. Its durations count from startTime, in true time.
 type schedule struct {
+	scheduleFaults
 	random     *rand.Rand
 	membership *ledger.Membership
 	nodes      []*scheduledNode
@@ -62,32 +73,34 @@ func (s *schedule) drawRightOffset() time.Duration {
 func (s *schedule) injectFault() {
 	node := s.nodes[s.random.IntN(len(s.nodes))]
 	duration := time.Duration(1+s.random.IntN(400)) * scheduleStep
-	switch until := s.elapsed + duration; s.random.IntN(9) {
-	case 0, 1, 2:
+	switch until, kind := s.elapsed+duration, s.random.IntN(9); {
+	case kind < 3:
 		rightNodes := slices.DeleteFunc(slices.Clone(s.nodes), func(other *scheduledNode) bool { return other == node || s.elapsed < other.wrongUntil+errorSeparation })
 		// A jump back would hide a suspension.
 		if len(rightNodes) >= cluster.GetMajority(len(s.nodes)) && s.elapsed > node.pausedUntil {
 			node.offset = s.drawDuration(200*time.Millisecond, 400*time.Millisecond, 1100*time.Millisecond, 5*time.Second, time.Hour, farAhead)
-			node.offset = s.drawDuration(node.offset, -node.offset)
+			if s.hasSlowClocks {
+				node.offset = s.drawDuration(node.offset, -node.offset)
+			}
 			node.wrongUntil = until
 		}
-	case 3:
+	case kind == 3:
 		s.leader = node
 		node.RequestRound()
-	case 4:
+	case kind == 4 && s.hasRestarts:
 		for _, other := range s.nodes {
 			if other == node || duration%(3*scheduleStep) == 0 {
 				other.Clock, other.inbox = New(other.nodeID, RoundNumber(s.random.Uint32())), nil
 				other.downUntil = s.elapsed + s.drawDuration(0, duration, 2*duration)
 			}
 		}
-	case 5:
+	case kind == 5 && s.hasPauses:
 		node.pausedUntil = max(node.pausedUntil, until)
-	case 6:
+	case kind == 6 && s.hasSuspensions:
 		if s.elapsed > max(node.pausedUntil, node.wrongUntil) && duration > time.Second {
 			node.pausedUntil, node.suspension = until, node.suspension+duration-scheduleStep
 		}
-	default:
+	case kind > 6 && s.hasLinkDelays:
 		node.maxLinkDelay = s.drawDuration(0, 0, 100*time.Millisecond, 800*time.Millisecond, 4*time.Second)
 	}
 }
@@ -140,11 +153,13 @@ func (s *schedule) checkNode(node *scheduledNode) error {
 	// The schedule's arithmetic and the Clock's both round to microseconds.
 	const roundingError = time.Millisecond
 	trueTime := ledger.NewTimestamp(startTime.Add(s.elapsed))
-	recordTime, latest, _ := node.GetRecordTime()
+	recordTime, latest, isReady := node.GetRecordTime()
 	offset := node.GetStatus(0).ClockOffset
 	switch lead, lag := recordTime.Subtract(trueTime), trueTime.Subtract(latest); {
 	case node.getInterval().earliest.Subtract(trueTime) > roundingError, lead > ledger.TimeTolerance+roundingError, lag > roundingError:
 		return fmt.Errorf("node=%d has lead=%v, and its interval ends %v before the true time, at elapsed=%v", node.nodeID, lead, lag, s.elapsed)
+	case s.checksLag && node == s.leader && isReady && lead < -maxLag:
+		return fmt.Errorf("leader=%d backdates a record by %v at elapsed=%v", node.nodeID, -lead, s.elapsed)
 	case offset.Abs() > node.offset.Abs()+ledger.TimeTolerance:
 		return fmt.Errorf("node=%d reports clock_offset=%v for an error of %v at elapsed=%v", node.nodeID, offset, node.offset, s.elapsed)
 	}
@@ -152,9 +167,9 @@ func (s *schedule) checkNode(node *scheduledNode) error {
 }
 
 // runSchedule injects faults for two minutes, and then requires that every node gets the usual bound again.
-func runSchedule(seed uint64) error {
+func runSchedule(seed uint64, faults scheduleFaults) error {
 	const faultsEnd, scheduleEnd = 2 * time.Minute, 160 * time.Second
-	s := &schedule{random: rand.New(rand.NewPCG(seed, 1))}
+	s := &schedule{scheduleFaults: faults, random: rand.New(rand.NewPCG(seed, 1))}
 	s.membership = newMembership(1 + s.random.IntN(7))
 	for _, member := range s.membership.Nodes {
 		s.nodes = append(s.nodes, &scheduledNode{Clock: New(member.ID, 0), offset: s.drawRightOffset(), wrongUntil: -errorSeparation, drift: float64(s.random.IntN(3)-1) * 490e-6})
@@ -191,7 +206,18 @@ func runSchedule(seed uint64) error {
 }
 
 func TestIntervalHoldsTheTrueTimeInRandomSchedules(t *testing.T) {
-	for seed := range uint64(*seedCount) {
-		require.NoError(t, runSchedule(seed), "wrong time with seed=%d", seed)
+	for name, faults := range map[string]scheduleFaults{
+		"all faults":          {hasSlowClocks: true, hasRestarts: true, hasPauses: true, hasSuspensions: true, hasLinkDelays: true},
+		"restarts":            {hasRestarts: true, checksLag: true},
+		"restarts and pauses": {hasRestarts: true, hasPauses: true},
+		"pauses":              {hasPauses: true, checksLag: true},
+		"slow clocks":         {hasSlowClocks: true, checksLag: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(*seedCount) {
+				assert.NoError(t, runSchedule(seed, faults), "wrong time with seed=%d", seed)
+			}
+		})
 	}
 }

@@ -22,6 +22,6 @@ func TestParametersOfReleasedClusterVersionsNeverChange(t *testing.T) {
 	version2 := version1
 	version2.flushWriteCount, version2.flushChunkCount = 200_000, 1024
 	version2.requestLimits.MaxTimeStep, version2.requestLimits.DatedLifetime = time.Hour, 720*time.Hour
-	require.Equal(t, []parameters{version1, version2}, parametersByVersion[ledger.ClusterVersion1:ledger.ClusterVersion2+1], "a change needs a new cluster version")
+	require.Equal(t, []parameters{version1, version2, version2}, parametersByVersion[ledger.ClusterVersion1:], "a change needs a new cluster version")
 	require.Equal(t, 1024, transaction.RetainedOutcomeCount)
 }

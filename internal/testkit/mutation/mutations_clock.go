@@ -16,6 +16,7 @@ func init() {
 		newClockMutation("fastest-clock-trusted", scheduleTest, "wrong time", intervalFile, "starts[len(starts)-rank]", "starts[len(starts)-1]"),
 		newClockMutation("slowest-clock-trusted", scheduleTest, "wrong time", intervalFile, "ends[rank-1]", "ends[0]"),
 		newClockMutation("leader-tolerance-accumulates", scheduleTest, "wrong time", clockFile, "leaderTime-maxLead", "leaderTime"),
+		newClockMutation("wide-bound-excuses-early-time", scheduleTest, "backdates a record", clockFile, "return min(known.earliest+maxClockError, known.latest), known.latest", "return min(c.wallTime, known.earliest), known.latest"),
 		newClockMutation("suspension-ignored", "TestSuspensionDoesNotBackdateTheTime", "wrong time", clockFile, "known.latest+max(jump, 0)", "known.latest"),
 		newClockMutation("rounds-combined", "TestAnswersToDifferentRoundsAreNoMajority", "wrong time", clockFile, "candidate.number == number", "true"),
 		newClockMutation("one-round-replaces-interval", "TestOneRoundDoesNotReplaceTheInterval", "wrong time", clockFile, "min(known.earliest, measured.earliest)", "measured.earliest"),

@@ -29,6 +29,8 @@ func init() {
 		"client/import.go", "return row.traits != 0", "return false")
 	register("rejected-header-is-refusal", "./client", "TestOnlyAVerdictOnTheContentIsARefusal", "outcome after a rejection",
 		"client/attempt.go", "failure.part != partContent", "false")
+	register("rejected-query-is-a-verdict", httpapi, "TestRejectionNamesThePartOfTheRequest", "does not contain",
+		"internal/server/httpapi/server.go", "return failure.SetPart(service.PartQuery)", "return failure")
 	register("outbox-names-no-predecessor", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "predecessors of the lines",
 		"client/stream.go", "`\"after\"`, previous.Number)", "`\"after\"`, 0)")
 	register("outbox-names-no-first-ledger", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "lines with an order and a first ledger",

@@ -98,21 +98,24 @@ class UpgradingCluster:
                 pathlib.Path(directory, file_name).write_bytes((self.cluster.config_directory / "admin" / file_name).read_bytes())
 
     def check_image(self, terminal, image, credentials, expected_count=1, final_codes=("committed",)):
-        """Upgrades the cluster. The image sends at each stage, and must keep its entries until it gets final_codes. The counter must not change."""
+        """Upgrades the cluster. The image sends at each stage with each client that opens it, and must keep its entries until each gets one of final_codes. The counter must not change."""
         def send_image(release):
             terminal.restore_image(image)
             pending_count = terminal.run_steps(release, credentials).pending_count
             report = terminal.run_steps(release, credentials, FLUSH)
-            is_refused = report == Report(["upgrade_required"], pending_count)
-            return "refused" if is_refused else "answered" if report.outcomes and set(report.outcomes) <= set(final_codes) else report
+            if report == Report(["upgrade_required"], pending_count):
+                return "refused"
+            # Only outbox_copied stops the sender, which then keeps its entries.
+            is_complete = report == Report(["outbox_copied"], pending_count) or (len(report.outcomes), report.pending_count) == (pending_count, 0)
+            return "answered" if pending_count and is_complete and set(report.outcomes) <= set(final_codes) else report
 
-        stages = {"old node": send_image(CURRENT)}
+        log = image[terminal.directory / "outbox.log"]
+        releases = ("0.2.0", CURRENT) if b'"origin_ctime_ns"' in log else ("0.2.0-dev", "0.2.0", CURRENT)
+        stages = {("old node", CURRENT): send_image(CURRENT)}
         self.upgrade_node()
-        stages["version 2"] = send_image(CURRENT)
+        stages |= {("version 2", release): send_image(release) for release in releases}
         self.finalize_upgrade()
-        if b'"origin_ctime_ns"' not in (log := image[terminal.directory / "outbox.log"]) and b'"session"' not in log:
-            stages["client of 0.2.0-dev"] = send_image("0.2.0-dev")
-        stages["version 3"] = send_image(CURRENT)
+        stages |= {("version 3", release): send_image(release) for release in releases}
         count = self.cluster.get_value("counter")
-        is_safe = stages["old node"] == stages.get("client of 0.2.0-dev", "refused") == "refused" and stages["version 2"] in ("refused", "answered")
-        return is_safe and stages["version 3"] == "answered" and count == (expected_count and str(expected_count)), f"the counter is {count}, and the image gets {stages}"
+        is_safe = all(result == "refused" or (result == "answered" and stage != "old node" and release != "0.2.0-dev") for (stage, release), result in stages.items())
+        return is_safe and stages["version 3", CURRENT] == "answered" and count == (expected_count and str(expected_count)), f"the counter is {count}, and the image gets {stages}"
