@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/replication/repair"
 )
 
 func TestReasonsShowNoQuotedKey(t *testing.T) {
@@ -12,7 +14,7 @@ func TestReasonsShowNoQuotedKey(t *testing.T) {
 	cause := fmt.Sprintf("scan prefix %q: read table 7.sst", `container/"secret\`)
 	n.setUnavailableReason("waiting: %s", cause)
 	require.Equal(t, "waiting: scan prefix [redacted]: read table 7.sst", n.getReplicaStatus().Detail)
-	n.repairs.storeDamage.Store(&cause)
+	n.repairs.updateState(func(state *repair.State) { state.Damage = &repair.Damage{Reason: cause} })
 	require.ErrorContains(t, n.repairs.checkStore(), "scan prefix [redacted]: read table 7.sst")
 }
 

@@ -22,9 +22,9 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -42,21 +42,13 @@ const (
 	maxSourceWait    = 2 * time.Minute
 )
 
-// errRebuildDue stops a replica whose store a peer can replace.
-var errRebuildDue = errors.New("store is damaged")
-
 // repairState is what repair remembers from one replica to the next.
 type repairState struct {
 	// sourceHandler is nil unless a replica is open and its store is trusted.
 	sourceHandler atomic.Pointer[http.Handler]
-	// storeDamage, until a rebuild, keeps the replica from evaluating or answering. It still votes.
-	storeDamage atomic.Pointer[string]
-	// unconfirmedSourceID has the same effect until the voters confirm the files that were
-	// copied from that peer. It is 0 for several peers. unconfirmedMutex orders its writes.
-	unconfirmedSourceID atomic.Pointer[ledger.NodeID]
-	unconfirmedMutex    sync.Mutex
-	// localRebuildRetryAt is nil unless the node's own files have failed to repair storeDamage.
-	localRebuildRetryAt atomic.Pointer[time.Time]
+	// state is replaced as a whole by updateState. unconfirmedMutex orders the writes of the marker of an unconfirmed copy.
+	state            atomic.Pointer[repair.State]
+	unconfirmedMutex sync.Mutex
 	// isDiverged is set once the node refuses service because its ledger differs from the cluster's.
 	isDiverged atomic.Bool
 	// isClosedForRepair is unset while the replica opens, after which it may confirm a peer's copy.
@@ -78,15 +70,31 @@ type repairState struct {
 
 func newRepairState() *repairState {
 	state := &repairState{damagedChunks: map[ledger.Version]*chunkstore.DamageError{}}
+	state.state.Store(&repair.State{})
 	state.metrics = newRepairMetrics(state)
 	return state
+}
+
+func (s *repairState) getState() repair.State {
+	return *s.state.Load()
+}
+
+// updateState returns the previous state. It may call update several times.
+func (s *repairState) updateState(update func(*repair.State)) repair.State {
+	for {
+		previous := s.state.Load()
+		next := *previous
+		if update(&next); s.state.CompareAndSwap(previous, &next) {
+			return *previous
+		}
+	}
 }
 
 // ServeHTTP answers the peers' requests for files and state hashes.
 func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if service := s.hashes.service.Load(); service != nil && request.URL.Path == cosign.Path {
 		service.ServeHTTP(writer, request)
-	} else if request.URL.Path == cosign.Path && s.unconfirmedSourceID.Load() != nil {
+	} else if request.URL.Path == cosign.Path && s.getState().UnconfirmedSourceID != nil {
 		cosign.RefusalUnconfirmedCopy.WriteResponse(writer)
 	} else if request.URL.Path == cosign.Path && s.isClosedForRepair.Load() {
 		cosign.RefusalReplicaClosed.WriteResponse(writer)
@@ -98,39 +106,48 @@ func (s *repairState) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 }
 
 func (s *repairState) checkStore() error {
-	if damage := s.storeDamage.Load(); damage != nil {
-		return fmt.Errorf("%w: waiting for a peer to repair from: %s", cluster.ErrUnavailable, redactQuotedText(*damage))
+	state := s.getState()
+	if state.Damage != nil {
+		return fmt.Errorf("%w: waiting for a peer to repair from: %s", cluster.ErrUnavailable, redactQuotedText(state.Damage.Reason))
 	}
-	if s.unconfirmedSourceID.Load() != nil {
+	if state.UnconfirmedSourceID != nil {
 		return fmt.Errorf("%w: it votes, and waits for a majority of the voters to confirm the state that it copied; start the missing nodes", cluster.ErrUnavailable)
 	}
 	return nil
 }
 
 func (s *repairState) needsRebuild() bool {
-	return s.storeDamage.Load() != nil
+	return s.getState().Damage != nil
 }
 
 func (s *supervisor) loadDamageMarker() error {
-	reason, err := s.readMarker(datadir.DamageFileName)
-	s.repairs.storeDamage.Store(reason)
+	content, err := s.readMarker(datadir.DamageFileName)
+	var damage *repair.Damage
+	if content != nil {
+		damage = new(repair.DecodeMarker(*content))
+	}
+	s.repairs.updateState(func(state *repair.State) { state.Damage = damage })
 	return err
 }
 
+func (s *supervisor) classifyFault(cause error) repair.Fault {
+	return repair.ClassifyFault(cause, s.hasOpenedReplica.Load())
+}
+
 func (s *supervisor) recordStoreDamage(cause error) {
-	// Any other damage replaces a digest mismatch.
-	if s.repairs.needsRebuild() && !s.repairs.hasDigestMismatch() {
+	damage := repair.DecideDamage(s.repairs.getState(), s.classifyFault(cause))
+	if damage == nil {
 		return
 	}
-	if s.repairs.needsRebuild() && !store.IsDigestMismatch(cause.Error()) {
-		// The reason must differ from a later failure to open; see canFallBackToLocalRebuild.
-		cause = fmt.Errorf("%w; the state was already suspect", cause)
-	}
-	if s.repairs.storeDamage.Swap(new(cause.Error())) == nil {
+	if s.repairs.updateState(func(state *repair.State) { state.Damage = damage }).Damage == nil {
 		s.repairs.metrics.damageFound.WithLabelValues(kindStore).Inc()
 	}
-	s.logger.Error("store must be rebuilt", "cause", cause)
-	if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DamageFileName), []byte(cause.Error())); err != nil {
+	s.logger.Error("store must be rebuilt", "cause", cause, "kind", damage.Kind)
+	content, err := repair.EncodeMarker(*damage)
+	if err == nil {
+		err = durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DamageFileName), content)
+	}
+	if err != nil {
 		s.logger.Error("a restart will not know of the damage", "error", err)
 	}
 }
@@ -139,10 +156,10 @@ func (s *supervisor) clearDamage() error {
 	if err := os.Remove(s.getDataPath(datadir.DamageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if s.repairs.storeDamage.Swap(nil) != nil {
+	if s.repairs.needsRebuild() {
+		s.repairs.updateState(func(state *repair.State) { state.Damage, state.LocalRebuildRetryAt = nil, time.Time{} })
 		// The rebuild has replaced the snapshot files too.
 		s.repairs.hasSnapshotDamage.Store(false)
-		s.repairs.localRebuildRetryAt.Store(nil)
 	}
 	return durable.SyncDirectory(vfs.Default, s.options.DataDirectory)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -87,7 +88,7 @@ func describeDecisions(t *testing.T, s *supervisor, options Options, causes []na
 	for _, stage := range []string{"open", "closed"} {
 		s.hasOpenedReplica.Store(stage == "open")
 		var names []string
-		for _, next := range append([]namedCause{{"due", errRebuildDue}, {"lag", &consensus.BehindError{}}}, causes...) {
+		for _, next := range append([]namedCause{{"due", repair.ErrRebuildDue}, {"lag", &consensus.BehindError{}}}, causes...) {
 			if s.canFallBackToLocalRebuild(next.cause) {
 				names = append(names, next.name)
 			}

@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
-	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 )
@@ -25,10 +24,8 @@ const (
 	localRebuildDelayFactor = 10
 )
 
-// isLocalRebuildDue is false after a digest mismatch, which the node's own deltas would repeat.
 func (s *repairState) isLocalRebuildDue() bool {
-	retryAt := s.localRebuildRetryAt.Load()
-	return !s.hasDigestMismatch() && (retryAt == nil || time.Now().After(*retryAt))
+	return s.getState().IsLocalRebuildDue(time.Now())
 }
 
 // prefersLocalRebuild is true for the only voter, which may have no peer.
@@ -40,10 +37,8 @@ func (n *Node) canRebuildLocally() bool {
 	return n.repairs.needsRebuild() && n.prefersLocalRebuild()
 }
 
-// canRepairRejectedBlockLocally reports whether the only known damage is a rejected block, and a local rebuild is due.
 func (s *repairState) canRepairRejectedBlockLocally() bool {
-	damage := s.storeDamage.Load()
-	return damage != nil && engine.IsRejectedBlock(*damage) && s.isLocalRebuildDue()
+	return s.getState().CanRepairRejectedBlockLocally(time.Now())
 }
 
 // hasOnlyPeersBehindLog reports whether a peer answers, and the stores of all that do precede this node's WAL.
@@ -52,16 +47,8 @@ func (m *maintainer) hasOnlyPeersBehindLog(ctx context.Context) bool {
 	return m.hasUndamagedPeer(ctx) && !catchup.HasSource(ctx, m.listPeers(0), m.config.NodeID, m.current.replica.GetLogStartIndex())
 }
 
-// canFallBackToLocalRebuild reports whether the only known damage is cause, which keeps the replica from opening, or a rejected block.
-// A lagging peer may then never become a source. Any other damage may be a wrong state, which the deltas share.
 func (s *supervisor) canFallBackToLocalRebuild(cause error) bool {
-	_, isTableError := errors.AsType[*engine.TableError](cause)
-	isSameKind := errors.Is(cause, errRebuildDue) || engine.IsRejectedBlock(cause.Error()) || isTableError && !s.hasOpenedReplica.Load()
-	if isSameKind && s.repairs.canRepairRejectedBlockLocally() {
-		return true
-	}
-	damage := s.repairs.storeDamage.Load()
-	return damage != nil && *damage != "" && strings.Contains(cause.Error(), *damage) && !s.hasOpenedReplica.Load() && s.repairs.isLocalRebuildDue()
+	return s.repairs.getState().CanFallBackToLocalRebuild(s.classifyFault(cause), time.Now())
 }
 
 // rebuildLocally replaces the store of the closed replica with an earlier one, from which the WAL continues.
@@ -82,7 +69,8 @@ func (s *supervisor) rebuildLocally(ctx context.Context) error {
 	}
 	s.repairs.metrics.recordRepair(kindStore, err)
 	if errors.Is(err, store.ErrDamaged) || errors.Is(err, wal.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		s.repairs.localRebuildRetryAt.Store(new(time.Now().Add(max(minLocalRebuildDelay, localRebuildDelayFactor*time.Since(startedAt)))))
+		retryAt := time.Now().Add(max(minLocalRebuildDelay, localRebuildDelayFactor*time.Since(startedAt)))
+		s.repairs.updateState(func(state *repair.State) { state.LocalRebuildRetryAt = retryAt })
 		return fmt.Errorf("%w, and the node's own files cannot rebuild it: %w", store.ErrDamaged, err)
 	} else if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -74,7 +75,7 @@ func TestSuspectStateIsNotRebuiltFromItsOwnDeltas(t *testing.T) {
 }
 
 func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
-	checksumMismatch := fmt.Errorf("%w: %s", store.ErrDamaged, engine.BlockChecksumMismatchText)
+	checksumMismatch := fmt.Errorf("%w: %w", store.ErrDamaged, &engine.RejectedBlockError{Err: errors.New("block has a wrong checksum")})
 	for _, earlierDamage := range []error{nil, &store.DigestMismatchError{}, errors.New("the voters have another state")} {
 		s := newUnstartedSupervisor(t.TempDir())
 		if earlierDamage != nil {
@@ -82,7 +83,7 @@ func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
 		}
 		s.recordStoreDamage(checksumMismatch)
 		s.hasOpenedReplica.Store(true)
-		for _, cause := range []error{errRebuildDue, checksumMismatch, fmt.Errorf("read another table: %w", checksumMismatch)} {
+		for _, cause := range []error{repair.ErrRebuildDue, checksumMismatch, fmt.Errorf("read another table: %w", checksumMismatch)} {
 			require.Equal(t, earlierDamage == nil, s.canFallBackToLocalRebuild(cause), "the local rebuild after earlier_damage=%v and cause=%v", earlierDamage, cause)
 		}
 		require.False(t, s.canFallBackToLocalRebuild(fmt.Errorf("%w: rows are out of order", store.ErrDamaged)), "the local rebuild after another kind of damage")
@@ -90,12 +91,12 @@ func TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally(t *testing.T) {
 }
 
 func TestLocalRebuildFollowsARejectedBlock(t *testing.T) {
-	alteredBlock := fmt.Errorf("%w: offset 0: block contradicts the table's hash tree", store.ErrDamaged)
+	alteredBlock := fmt.Errorf("%w: offset 0: %w", store.ErrDamaged, &engine.RejectedBlockError{Err: errors.New("block contradicts the table's hash tree")})
 	s := newUnstartedSupervisor(t.TempDir())
 	s.hasOpenedReplica.Store(true)
 	s.recordStoreDamage(alteredBlock)
 	require.True(t, s.canFallBackToLocalRebuild(alteredBlock))
-	require.True(t, s.canFallBackToLocalRebuild(errRebuildDue))
+	require.True(t, s.canFallBackToLocalRebuild(repair.ErrRebuildDue))
 	otherTableError := &engine.TableError{Path: "000001.sst", Err: fmt.Errorf("%w: bad magic number", store.ErrDamaged)}
 	require.False(t, s.canFallBackToLocalRebuild(otherTableError))
 

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -229,7 +230,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 	var retries backoff
 	for timing.SleepContext(ctx, max(retries.getNextDelay(maxRepairDelay), pollInterval)) {
 		if m.repairs.hasDigestMismatch() && m.isMismatchShared(ctx) {
-			m.current.stopWithError(errStoreConfirmed)
+			m.current.stopWithError(repair.ErrStoreConfirmed)
 			return
 		}
 		status := m.current.getStatus()
@@ -241,7 +242,7 @@ func (m *maintainer) requestRebuild(ctx context.Context) {
 		if status.Role == cluster.RoleLeader {
 			m.current.resign(leadershipTransferTimeout)
 		}
-		m.current.stopWithError(errRebuildDue)
+		m.current.stopWithError(repair.ErrRebuildDue)
 		return
 	}
 }

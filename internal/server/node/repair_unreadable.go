@@ -14,7 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
-	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -53,12 +53,24 @@ func (s *supervisor) handleUnreadableFile(ctx context.Context, cause error) erro
 	}
 	s.repairs.metrics.damageFound.WithLabelValues(kind).Inc()
 	if kind == kindStore {
-		if reason := new(cause.Error()); s.repairs.storeDamage.CompareAndSwap(nil, reason) {
-			defer s.repairs.storeDamage.CompareAndSwap(reason, nil)
-		}
-		return s.repairFiles(ctx, fmt.Errorf("%w: %s", errRebuildDue, cause.Error()))
+		defer s.assumeStoreDamage(cause)()
+		return s.repairFiles(ctx, fmt.Errorf("%w: %s", repair.ErrRebuildDue, cause.Error()))
 	}
 	return s.replaceUnreadableFile(ctx, cause, path, kind, keptDirectory)
+}
+
+// assumeStoreDamage treats an undamaged store as damaged, without a marker, until the returned function is called.
+func (s *supervisor) assumeStoreDamage(cause error) (endAssumption func()) {
+	assumed := repair.DecideDamage(repair.State{}, s.classifyFault(cause))
+	replaceDamage := func(expected, next *repair.Damage) {
+		s.repairs.updateState(func(state *repair.State) {
+			if state.Damage == expected {
+				state.Damage = next
+			}
+		})
+	}
+	replaceDamage(nil, assumed)
+	return func() { replaceDamage(assumed, nil) }
 }
 
 // waitUntilReadable answers rejoin probes while the file of cause, which no peer can replace, is unreadable.
@@ -173,20 +185,10 @@ func (s *supervisor) newIOError(cause error) error {
 	return fmt.Errorf("stopping after an I/O error in %s; check the disk before restarting: %w", s.options.DataDirectory, cause)
 }
 
-// isSealedChunkDamage reports a chunk that a verified copy replaces, without a change before that.
-func isSealedChunkDamage(cause error) bool {
-	damage, isDamaged := errors.AsType[*chunkstore.DamageError](cause)
-	if !isDamaged {
-		return false
-	}
-	name, _ := ledger.ParseChunkName(damage.FileName)
-	return name.IsSealed()
-}
-
-// isRepairedByReopening is false if opening has just failed, and if the volume is gone, and with it the lock.
-func (s *supervisor) isRepairedByReopening() bool {
+// hasVolume is false if the volume is gone, and with it the lock.
+func (s *supervisor) hasVolume() bool {
 	_, err := os.Stat(s.getDataPath(datadir.LockFileName))
-	return err == nil && s.hasOpenedReplica.Load()
+	return err == nil
 }
 
 func (s *supervisor) delayReopening(ctx context.Context, cause error) {

@@ -103,7 +103,7 @@ func (m *maintainer) startStateHashes() (stop func()) {
 		},
 	})
 	// The hash of an unconfirmed copy would repeat the vote of its source.
-	if m.repairs.unconfirmedSourceID.Load() == nil {
+	if m.repairs.getState().UnconfirmedSourceID == nil {
 		m.repairs.hashes.service.Store(m.hashService)
 	}
 	return func() {

@@ -17,6 +17,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/cosign"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -36,23 +37,22 @@ const (
 	unreadyWitnessTimeout = 15 * time.Second
 )
 
-var (
-	// errStoreConfirmed stops a replica that may now serve, so that it is opened as any other.
-	errStoreConfirmed = errors.New("the voters have confirmed the store")
-	errWitnessMissing = errors.New("a voter that could confirm the copied state has not answered")
-)
+var errWitnessMissing = errors.New("a voter that could confirm the copied state has not answered")
 
 // hasDigestMismatch reports whether the only known damage may be in a committed record.
 func (s *repairState) hasDigestMismatch() bool {
-	damage := s.storeDamage.Load()
-	return damage != nil && store.IsDigestMismatch(*damage)
+	return s.getState().HasDamage(repair.KindDigestMismatch)
+}
+
+func (s *repairState) setUnconfirmedSource(sourceID *ledger.NodeID) {
+	s.updateState(func(state *repair.State) { state.UnconfirmedSourceID = sourceID })
 }
 
 func (s *supervisor) loadUnconfirmedMarker() error {
 	content, err := s.readMarker(datadir.UnconfirmedFileName)
 	if content != nil {
 		sourceID, _ := strconv.ParseUint(*content, 10, 64) // An unknown source is 0.
-		s.repairs.unconfirmedSourceID.Store(new(ledger.NodeID(sourceID)))
+		s.repairs.setUnconfirmedSource(new(ledger.NodeID(sourceID)))
 	}
 	return err
 }
@@ -64,7 +64,7 @@ func (n *Node) recordUnconfirmedCopy(sourceID ledger.NodeID) error {
 	}
 	n.repairs.unconfirmedMutex.Lock()
 	defer n.repairs.unconfirmedMutex.Unlock()
-	if earlierID := n.repairs.unconfirmedSourceID.Load(); earlierID != nil && (*earlierID == sourceID || *earlierID == 0) {
+	if earlierID := n.repairs.getState().UnconfirmedSourceID; earlierID != nil && (*earlierID == sourceID || *earlierID == 0) {
 		return nil
 	} else if earlierID != nil {
 		sourceID = 0
@@ -73,19 +73,19 @@ func (n *Node) recordUnconfirmedCopy(sourceID ledger.NodeID) error {
 	if err := durable.ReplaceFile(vfs.Default, n.getDataPath(datadir.UnconfirmedFileName), fmt.Append(nil, uint64(sourceID))); err != nil {
 		return err
 	}
-	n.repairs.unconfirmedSourceID.Store(&sourceID)
+	n.repairs.setUnconfirmedSource(&sourceID)
 	return nil
 }
 
-// clearSuspicion follows errStoreConfirmed.
-func (s *supervisor) clearSuspicion() error {
+// markStoreVerified follows repair.ErrStoreConfirmed.
+func (s *supervisor) markStoreVerified() error {
 	if s.repairs.hasDigestMismatch() {
 		return s.clearDamage()
 	}
 	if err := os.Remove(s.getDataPath(datadir.UnconfirmedFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.repairs.unconfirmedSourceID.Store(nil)
+	s.repairs.setUnconfirmedSource(nil)
 	return nil
 }
 
@@ -105,7 +105,7 @@ func (m *maintainer) isMismatchShared(ctx context.Context) bool {
 
 // confirmCopiedStore stops the replica once the voters have confirmed or contradicted an unconfirmed copy.
 func (m *maintainer) confirmCopiedStore(ctx context.Context) {
-	sourceID := m.repairs.unconfirmedSourceID.Load()
+	sourceID := m.repairs.getState().UnconfirmedSourceID
 	if sourceID == nil || m.repairs.needsRebuild() {
 		return
 	}
@@ -121,7 +121,7 @@ func (m *maintainer) confirmCopiedStore(ctx context.Context) {
 			err = confirmer.ConfirmBase(ctx, store.HashedState{Index: request.Index, Statement: own}, *sourceID, ctx.Err)
 		}
 		if err == nil || errors.Is(err, store.ErrDamaged) {
-			m.current.stopWithError(cmp.Or(err, errStoreConfirmed))
+			m.current.stopWithError(cmp.Or(err, repair.ErrStoreConfirmed))
 			return
 		}
 		m.logger.Debug("the confirmation of the copied state must be repeated", "error", err)
@@ -132,7 +132,7 @@ func (m *maintainer) confirmCopiedStore(ctx context.Context) {
 // store is in service. No voter could otherwise evaluate a request, not even the removal of the absent voters.
 // The comparison with the voters stays due, so it follows their return.
 func (m *maintainer) acceptCopyIfNobodyServes(ctx context.Context) {
-	if m.repairs.unconfirmedSourceID.Load() == nil || m.repairs.needsRebuild() {
+	if m.repairs.getState().UnconfirmedSourceID == nil || m.repairs.needsRebuild() {
 		return
 	}
 	confirmer := m.newConfirmer(0, nil)
@@ -153,7 +153,7 @@ func (m *maintainer) acceptCopyIfNobodyServes(ctx context.Context) {
 			deadline = time.Now().Add(witnessTimeout)
 		} else if time.Now().After(deadline) {
 			m.logger.Warn("every connected voter holds an unconfirmed copy or is out of service; this node serves from its own, and compares it when more voters return")
-			m.current.stopWithError(errStoreConfirmed)
+			m.current.stopWithError(repair.ErrStoreConfirmed)
 			return
 		}
 	}

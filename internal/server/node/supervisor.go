@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,22 +16,18 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
-	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/migrate"
 	"hubbard.example/ledgerkv/internal/storage/store"
-	"hubbard.example/ledgerkv/internal/storage/wal"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
 	// pollInterval separates the checks for store damage, free disk space and a forced rejoin.
 	pollInterval = 500 * time.Millisecond
 )
-
-// irregularSnapshotPattern matches the reason for which earlier releases stopped every replica at a committed record that the store now applies.
-var irregularSnapshotPattern = regexp.MustCompile(`kind \d+ is not valid at version \d+ with snapshot interval`)
 
 // supervisor is the one goroutine that opens replicas, and repairs the data directory while none is open.
 type supervisor struct {
@@ -49,7 +44,7 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if divergence != nil && irregularSnapshotPattern.MatchString(*divergence) {
+	if divergence != nil && migrate.IsObsoleteDivergenceMarker(*divergence) {
 		if err := os.Remove(s.getDataPath(datadir.DivergedFileName)); err != nil {
 			return err
 		}
@@ -91,44 +86,47 @@ func (s *supervisor) observeLoadUntilOpen(ctx context.Context) {
 
 // handleFailure returns nil once the replica may be opened again, or ctx has ended.
 func (s *supervisor) handleFailure(ctx context.Context, cause error) error {
-	_, isBehind := errors.AsType[*consensus.BehindError](cause)
-	_, isMismatch := errors.AsType[*store.DigestMismatchError](cause)
-	altered, isAltered := errors.AsType[*chunkstore.AlteredRecordError](cause)
-	class := iofault.Classify(cause)
-	if errors.Is(cause, store.ErrDamaged) && iofault.FindUnreadablePath(cause) == "" {
+	fault := s.classifyFault(cause)
+	if fault.MustRecordDamage() {
 		s.recordStoreDamage(cause)
 	}
-	switch {
-	case errors.Is(cause, consensus.ErrRemoved):
+	switch repair.DecideAction(s.repairs.getState(), fault) {
+	case repair.ActionRefuseAfterRemoval:
 		s.refuseAfterRemoval(ctx)
-	case isAltered && class == iofault.WriteFailed:
+	case repair.ActionExitAfterIOError:
 		return s.newIOError(cause)
-	case isAltered:
+	case repair.ActionDiscardAlteredRecords:
+		altered, _ := errors.AsType[*chunkstore.AlteredRecordError](cause)
 		return s.discardAlteredRecords(ctx, altered)
-	case errors.Is(cause, replica.ErrDiverged):
+	case repair.ActionRefuseAfterDivergence:
 		if err := durable.ReplaceFile(vfs.Default, s.getDataPath(datadir.DivergedFileName), []byte(cause.Error())); err != nil {
 			return errors.Join(cause, err)
 		}
 		s.refuseAfterDivergence(ctx, cause.Error())
-	case class == iofault.Full:
+	case repair.ActionWaitForDiskSpace:
 		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
-	case class == iofault.WriteFailed:
+	case repair.ActionHandleFailedWrite:
 		return s.handleFailedWrite(ctx, cause)
-	case class == iofault.Unreadable && !isSealedChunkDamage(cause):
+	case repair.ActionHandleUnreadableFile:
 		return s.handleUnreadableFile(ctx, cause)
-	case errors.Is(cause, errStoreConfirmed) && !errors.Is(cause, store.ErrDamaged):
+	case repair.ActionTrustStore:
 		s.logger.Info("serving again", "cause", cause)
-		if err := s.clearSuspicion(); err != nil {
+		if err := s.markStoreVerified(); err != nil {
 			return s.handleFailure(ctx, err)
 		}
-	case isMismatch && s.repairs.hasDigestMismatch():
+	case repair.ActionCompareWithVoters:
 		// The next replica asks the voters before it requests a rebuild.
-	case isBehind, errors.Is(cause, errRebuildDue), errors.Is(cause, store.ErrDamaged), errors.Is(cause, ledger.ErrCorrupt):
+	case repair.ActionRepairFiles:
 		return s.repairFiles(ctx, cause)
-	case errors.Is(cause, consensus.ErrSuperseded), errors.Is(cause, wal.ErrCorrupt):
+	case repair.ActionRejoin:
 		s.logger.Warn("rejoining", "cause", cause)
 		timing.SleepContext(ctx, s.reopenBackoff.getNextDelay(maxRepairDelay))
-	case class == iofault.Exhausted, class == iofault.Absent && s.isRepairedByReopening():
+	case repair.ActionReopenAfterDelay:
+		s.delayReopening(ctx, cause)
+	case repair.ActionReopenIfVolumeExists:
+		if !s.hasVolume() {
+			return cause
+		}
 		s.delayReopening(ctx, cause)
 	default:
 		return cause

@@ -50,14 +50,13 @@ func appendBlockTrailer(block []byte, encoding byte) []byte {
 	return binary.LittleEndian.AppendUint32(block, crc32.Checksum(block, castagnoliTable))
 }
 
-// BlockChecksumMismatchText ends the error of a block that fails its checksum. Damage markers store it.
-const BlockChecksumMismatchText = "block has a wrong checksum"
+var errBlockChecksum error = &RejectedBlockError{errors.New("block has a wrong checksum")}
 
 // decodeBlock returns the content of block. It aliases block or, if that is compressed, *buffer.
 func decodeBlock(block []byte, buffer *[]byte) (_ []byte, err error) {
 	end := len(block) - blockTrailerBytes
 	if end < 0 || crc32.Checksum(block[:end+1], castagnoliTable) != binary.LittleEndian.Uint32(block[end+1:]) {
-		return nil, errors.New(BlockChecksumMismatchText)
+		return nil, errBlockChecksum
 	}
 	switch block[end] {
 	case encodingPlain:

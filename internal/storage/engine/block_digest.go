@@ -27,7 +27,7 @@ const (
 	rootBlockBytes      = 8 + digestBytes + blockTrailerBytes
 )
 
-var errAlteredBlock = errors.New("block contradicts the table's hash tree")
+var errAlteredBlock error = &RejectedBlockError{errors.New("block contradicts the table's hash tree")}
 
 type digest [digestBytes]byte
 

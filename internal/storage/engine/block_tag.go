@@ -18,7 +18,7 @@ const (
 	tableIDBlockBytes = 8 + blockTrailerBytes
 )
 
-var errMisplacedBlock = errors.New("block belongs to another offset or table")
+var errMisplacedBlock error = &RejectedBlockError{errors.New("block belongs to another offset or table")}
 
 // tableID is 0 for a table without tags.
 type tableID uint64

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"sync/atomic"
 	"syscall"
 
@@ -38,15 +37,33 @@ func (e *TableError) Unwrap() error {
 	return e.Err
 }
 
-// rejectedBlockPattern matches the end of the error of each check that precedes every use of a block:
-// the checksum of either table format, the tag, the hash tree and the length of the read.
-var rejectedBlockPattern = regexp.MustCompile(`(` + BlockChecksumMismatchText + `|block \d+/\d+: \w+ checksum mismatch \w+ != \w+|` +
-	errMisplacedBlock.Error() + `|` + errAlteredBlock.Error() + `|read table .*: ` + ErrDamaged.Error() + `: EOF)$`)
+// RejectedBlockError is the failure of a check that precedes every use of a block: the checksum of
+// either table format, the tag, the hash tree or the length of the read. The block has supplied no row.
+type RejectedBlockError struct {
+	Err error
+}
 
-// IsRejectedBlock reports whether message is that of a read that rejected a block, which so supplied no row.
-// It takes a text because damage markers store one.
-func IsRejectedBlock(message string) bool {
-	return rejectedBlockPattern.MatchString(message)
+func (e *RejectedBlockError) Error() string {
+	return e.Err.Error()
+}
+
+// Unwrap returns the cause.
+func (e *RejectedBlockError) Unwrap() error {
+	return e.Err
+}
+
+// IsRejectedBlock reports whether the final cause of err is a RejectedBlockError.
+// Unlike errors.As, it is false if another error has been joined after that one.
+func IsRejectedBlock(err error) bool {
+	switch wrapper := err.(type) { //nolint:errorlint // Each level of the chain is examined in turn.
+	case *RejectedBlockError:
+		return true
+	case interface{ Unwrap() []error }:
+		causes := wrapper.Unwrap()
+		return len(causes) > 0 && IsRejectedBlock(causes[len(causes)-1])
+	default:
+		return err != nil && IsRejectedBlock(errors.Unwrap(err))
+	}
 }
 
 // firstError retains the first error that it is given.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"io/fs"
 	"syscall"
 	"testing"
@@ -64,7 +65,7 @@ func TestEachDamagedByteOfAnOpenTableIsARejectedBlock(t *testing.T) {
 					require.Equal(t, opened.reader.(*pagedReader).fixedBlocksDigest, paged.fixedBlocksDigest, "offset=%d", offset)
 				}
 				for _, err := range []error{damaged.describeError(damaged.reader.verifyBlocks()), damaged.loadTail()} {
-					require.True(t, err == nil || IsRejectedBlock(err.Error()), "path=%s offset=%d: %v", path, offset, err)
+					require.True(t, err == nil || IsRejectedBlock(err), "path=%s offset=%d: %v", path, offset, err)
 				}
 				require.NoError(t, damaged.Close())
 			}
@@ -72,8 +73,8 @@ func TestEachDamagedByteOfAnOpenTableIsARejectedBlock(t *testing.T) {
 		}
 		opened.fileBytes++ // The file is now shorter than it was at the opening.
 		err := opened.loadTail()
-		require.True(t, IsRejectedBlock(err.Error()), "path=%s: %v", path, err)
-		require.False(t, IsRejectedBlock(err.Error()+"; the state was already suspect"))
+		require.True(t, IsRejectedBlock(err), "path=%s: %v", path, err)
+		require.False(t, IsRejectedBlock(errors.Join(err, errRowOrder)))
 		require.NoError(t, opened.Close())
 	}
 }

@@ -58,7 +58,7 @@ type sstableReader struct {
 }
 
 func openSSTableReader(file *tableFile) (*sstableReader, error) {
-	reader, err := sstable.NewReader(context.Background(), file, sstableOptions.MakeReaderOptions())
+	reader, err := sstable.NewReader(context.Background(), sstableFile{file}, sstableOptions.MakeReaderOptions())
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (r *sstableReader) findFilter(tail fileRegion) (bloomFilter, error) {
 	stored := tail.getSlice(location{int64(handle.Offset), int64(handle.Length + block.TrailerLen)})
 	if len(stored) >= block.TrailerLen {
 		if err := block.ValidateChecksum(r.BlockReader().ChecksumType(), stored, handle); err != nil {
-			return nil, err
+			return nil, &RejectedBlockError{err}
 		}
 	}
 	if len(stored) < block.TrailerLen || stored[handle.Length] != byte(block.NoCompressionIndicator) {
@@ -116,7 +116,7 @@ func (r *sstableReader) verifyBlocks() error {
 		return fmt.Errorf("table has the attributes %s, expected only puts and deletes of single rows", unexpected)
 	}
 	// This call uses no read handle, and so depends on the kernel's readahead.
-	vfs.SequentialReadsOption.Apply(r.BlockReader().Readable().(*tableFile).file)
+	vfs.SequentialReadsOption.Apply(r.BlockReader().Readable().(sstableFile).file)
 	return r.ValidateBlockChecksums()
 }
 

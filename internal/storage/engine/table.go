@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 
@@ -112,6 +113,9 @@ func (t *table) readProperties() error {
 func (t *table) describeError(err error) error {
 	if err == nil || errors.Is(err, host.ErrNotCached) {
 		return err
+	}
+	if err == io.EOF { //nolint:errorlint // Only the read of the file returns it unwrapped.
+		err = &RejectedBlockError{err}
 	}
 	return &TableError{Path: t.path, Err: ClassifyParseError(err)}
 }
@@ -232,5 +236,5 @@ func VerifyTable(fs vfs.FS, path string, throttle func(bytes int) error) error {
 		return cmp.Or(throttleErr, err)
 	}
 	err := verified.reader.verifyBlocks()
-	return cmp.Or(throttleErr, verified.describeError(errors.Join(err, verified.Close())))
+	return cmp.Or(throttleErr, verified.describeError(cmp.Or(err, verified.Close())))
 }

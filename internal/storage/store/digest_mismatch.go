@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"hubbard.example/ledgerkv/internal/base/checkedjson"
@@ -19,8 +18,6 @@ import (
 const (
 	digestOffsetsFormatVersion = 1
 	maxDigestOffsetsBytes      = 1 << 20
-	// digestMismatchText is also in the errors of earlier releases.
-	digestMismatchText = "computed digest="
 )
 
 // digestOffset is the recorded digest and key count, less those of the rows.
@@ -43,16 +40,11 @@ type DigestMismatchError struct {
 }
 
 func (e *DigestMismatchError) Error() string {
-	return fmt.Sprintf("%v: %s%s key_count=%d, expected digest=%s key_count=%d",
-		ErrDamaged, digestMismatchText, e.actual.Digest, e.actual.KeyCount, e.expected.Digest, e.expected.KeyCount)
+	return fmt.Sprintf("%v: computed digest=%s key_count=%d, expected digest=%s key_count=%d",
+		ErrDamaged, e.actual.Digest, e.actual.KeyCount, e.expected.Digest, e.expected.KeyCount)
 }
 
 func (e *DigestMismatchError) Unwrap() error { return ErrDamaged }
-
-// IsDigestMismatch reports whether message is that of a DigestMismatchError.
-func IsDigestMismatch(message string) bool {
-	return strings.Contains(message, digestMismatchText)
-}
 
 // CutDigestMismatch takes the results of a pass, for a caller that compares the statement with the voters'.
 func CutDigestMismatch(statement ledger.StateStatement, err error) (ledger.StateStatement, *DigestMismatchError, error) {

@@ -38,5 +38,5 @@ func TestAcceptedDigestOffsetCoversLaterRecordsAndNoOtherMismatch(t *testing.T) 
 	commitWrite(ledger.Write{Key: key})
 	err := store.VerifyDigest(nil)
 	require.ErrorIs(t, err, ErrDamaged)
-	require.True(t, IsDigestMismatch(err.Error()))
+	require.ErrorAs(t, err, new(*DigestMismatchError))
 }

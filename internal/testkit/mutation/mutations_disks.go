@@ -60,7 +60,7 @@ func init() {
 		newMutation("replica-opens-without-reserve", processes, "TestReplicaStaysClosedWithoutThePruningReserve", "reserve disk space for pruning",
 			replaceText("server/node/supervisor.go", "err = s.archive.allocateReserve()", "_ = s.archive.allocateReserve()")),
 		newMutation("missing-file-ends-process", processes, "TestFilesThatARunningNodeLosesAreRepaired", "exit status 1",
-			replaceText("server/node/repair_unreadable.go", "err == nil && s.hasOpenedReplica.Load()", "err == nil && false")),
+			replaceText("replication/repair/action.go", "iofault.Absent && fault.HasOpenedReplica", "iofault.Absent && false")),
 		newMutation("corrected-damage-is-not-counted", processes, "TestDamageThatAStartCorrectsIsCounted", "is not positive",
 			replaceText("replication/replica/storage.go", "if o.OnDamage != nil {", "if false {")),
 		newMutation("chunk-is-verified-in-advance", "./internal/replication/catchup", "TestChunkIsSentDuringItsVerificationButNeverWholeIfDamaged", "the stream starts before",

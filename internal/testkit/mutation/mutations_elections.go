@@ -95,7 +95,7 @@ func init() {
 		newSimulationMutation("elections/read-only-node-counts-as-intact", "TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers", "recovering",
 			replaceText("replication/consensus/responder.go", "disk.metadata.Disk = rejoin.DiskLost", "")),
 		newElectionUnitMutation("elections/suspect-state-is-rebuilt-locally", "./internal/server/node", "TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally", "the local rebuild after",
-			replaceText("server/node/repair_local.go", "engine.IsRejectedBlock(*damage) && ", "")),
+			replaceText("replication/repair/state.go", "s.HasDamage(KindRejectedBlock) && ", "s.Damage != nil && ")),
 		newSimulationMutation("elections/saturated-leader-stays", "TestOnlyALeaderWithSaturatedLinksIsReplaced", "the number of elections",
 			replaceText("replication/detector/saturation.go", "minQueueDelay    = time.Second", "minQueueDelay = time.Hour")),
 		newSimulationMutation("elections/shared-saturation-repeats-elections", "TestOnlyALeaderWithSaturatedLinksIsReplaced", "the number of elections",

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -274,20 +275,23 @@ func (p *process) releaseResources() {
 // handleError does what the supervisor of package node does after a replica has stopped.
 func (p *process) handleError(cause error) {
 	c := p.cluster
-	switch behind, isBehind := errors.AsType[*consensus.BehindError](cause); {
-	case isBehind:
+	// The simulator injects no damage into a store, so it expects none.
+	fault := repair.ClassifyFault(cause, true)
+	switch action := repair.DecideAction(repair.State{}, fault); {
+	case action == repair.ActionRepairFiles && fault.IsBehind:
+		behind, _ := errors.AsType[*consensus.BehindError](cause)
 		p.responder = replica.NewResponder(p.getReplicaOptions())
 		c.recordEvent("replica behind the WAL", fmt.Sprintf("%v: %v", p.node, cause))
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), func() { p.startCatchUp(behind) })
-	case errors.Is(cause, consensus.ErrRemoved):
+	case action == repair.ActionRefuseAfterRemoval:
 		p.node.retireNode()
-	case errors.Is(cause, wal.ErrCorrupt) && p.node.wasWALCorrupted:
+	case action == repair.ActionRejoin && fault.IsWALCorrupt && p.node.wasWALCorrupted:
 		c.recordEvent("WAL damage found by a read", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)
-	case errors.Is(cause, consensus.ErrSuperseded):
+	case action == repair.ActionRejoin && fault.IsSuperseded:
 		c.recordEvent("superseded incarnation", p.node)
 		p.rounds.addAction(c.drawLatency(c.config.DiskLatency), p.openReplica)
 	default:
-		c.check(fmt.Errorf("%v stopped with an unexpected error: %w", p.node, cause))
+		c.check(fmt.Errorf("%v stopped with an unexpected error (action: %s): %w", p.node, action, cause))
 	}
 }
