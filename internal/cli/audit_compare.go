@@ -117,10 +117,8 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 	}
 	archived.AttestationTimeout = attestationTimeout
 	// A backup has no attestation, and is compared with directories only.
-	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas) == 0 && len(directories) == 0 {
+	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas)+len(report.Attestations.Missing)+len(directories) == 0 {
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
-	} else if err == nil && len(report.Attestations.Replicas) == 0 {
-		report.Attestations.Missing = nil
 	}
 	return report, err
 }

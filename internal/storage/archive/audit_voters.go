@@ -17,12 +17,18 @@ const (
 
 // waitForVoters returns the ranges of chunks that voters have not attested. A running
 // cluster attests a chunk after uploading it, so the newest chunks get AttestationTimeout.
+// A backup has no attestation, and none is expected of it.
 func (c *attestationComparison) waitForVoters(genesis *ledger.Genesis, chunks []ledger.ChunkName) ([]AttestedRange, error) {
+	if len(c.ranges) == 0 {
+		if isArchive, err := c.archive.IsWrittenByNodes(c.ctx); err != nil || !isArchive {
+			return []AttestedRange{}, err
+		}
+	}
 	deadline := time.Now().Add(c.AttestationTimeout)
 	for {
 		missing := c.findMissingRanges(genesis, chunks)
 		includesNewestChunk := func(gap AttestedRange) bool { return gap.LastVersion == chunks[len(chunks)-1].LastVersion }
-		if len(c.ranges) == 0 || !slices.ContainsFunc(missing, includesNewestChunk) || !time.Now().Before(deadline) {
+		if !slices.ContainsFunc(missing, includesNewestChunk) || !time.Now().Before(deadline) {
 			return missing, nil
 		}
 		timing.SleepContext(c.ctx, attestationPollInterval)

@@ -1,7 +1,7 @@
 """`audit compare --archive` fails permanently after the removal of a healthy, running voter.
 
 Input: four nodes with an archive. "member remove 4" runs during writes, and no node is stopped, paused or rebuilt.
-Expected: exit status 0. Only "a node that was rebuilt, or removed while it was down" leaves chunks unattested (docs/archive.md#auditing).
+Expected: exit status 0, since every replica was intact.
 Actual: node 4 does not attest the chunks that were sealed before its removal and archived after it, so every later audit has exit status 1.
 CASE_CONTROL=1 ends the writes and waits for the attestations before the removal."""
 import os
