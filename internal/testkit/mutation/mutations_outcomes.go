@@ -31,6 +31,8 @@ func init() {
 		"client/attempt.go", "failure.part != partContent", "false")
 	register("rejected-query-is-a-verdict", httpapi, "TestRejectionNamesThePartOfTheRequest", "does not contain",
 		"internal/server/httpapi/server.go", "return failure.SetPart(service.PartQuery)", "return failure")
+	register("stored-entries-share-a-request", "./tests", "TestConformanceOfTheOrderOfStoredEntries", "count of stored entries in one request",
+		"client/outbox_send.go", `(session == "" || `, "(")
 	register("outbox-names-no-predecessor", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "predecessors of the lines",
 		"client/stream.go", "`\"after\"`, previous.Number)", "`\"after\"`, 0)")
 	register("outbox-names-no-first-ledger", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "lines with an order and a first ledger",
