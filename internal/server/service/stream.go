@@ -139,12 +139,13 @@ func (s *Service) submitGroup(call *Call, group *Group) []transaction.Result {
 		return nil
 	}
 	group.results = slices.Grow(group.results[:0], requestCount)[:requestCount]
-	for start, end := 0, 0; start < requestCount; start = end {
-		end = start + countJointRequests(group.requests[start:requestCount])
+	for start := 0; start < requestCount; {
+		end := start + countJointRequests(group.requests[start:requestCount])
 		s.submitAdmitted(call, group.requests[start:end], group.results[start:end], false)
 		if end < requestCount && slices.ContainsFunc(group.results[start:end], isUndecided) {
 			return group.results[:end]
 		}
+		start = end
 	}
 	return group.results
 }
