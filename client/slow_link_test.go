@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 const slowLinkAttemptTimeout = 2 * time.Second
@@ -33,6 +35,7 @@ func TestLargeRequestIsSentAloneAfterATimeout(t *testing.T) {
 }
 
 func TestBatchShrinksAfterATimeout(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	const transactionCount, maxLineCount = 8, 2
 	var node *mockNode
 	node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {

@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 func TestPeersConnectIfTheHandshakeExceedsItsTimeout(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	firstOptions, secondOptions := newSecuredPairOptions(t, newAuthority(t))
 	proxy := startProxy(t, firstOptions.Peers.Addresses[2])

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 // sendUntilReceived returns the first message that arrives while sender repeats "new".
@@ -76,6 +77,7 @@ func TestStalledStreamToUnreachablePeerIsClosed(t *testing.T) {
 }
 
 func TestPausedPeerResumesWithoutLoss(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	first, second, proxy := startProxiedPair(t)
 	proxy.pauseLock.Lock()

@@ -17,6 +17,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -127,6 +128,7 @@ func TestDialerAcceptsOnlyTheExpectedMember(t *testing.T) {
 }
 
 func TestPeerPortBoundsUnidentifiedConnections(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	firstOptions, secondOptions := newSecuredPairOptions(t, newAuthority(t))
 	second := startNode(t, secondOptions)
 	dialPort := func(content []byte) net.Conn {

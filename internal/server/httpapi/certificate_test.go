@@ -25,6 +25,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 func sendText(t *testing.T, connection net.Conn, text string) {
@@ -140,6 +141,7 @@ func (b *isolatedBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes 
 }
 
 func TestDelayedReadOfAnIsolatedNodeIsRefused(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	t.Parallel()
 	backend := &isolatedBackend{}
 	backend.onSessionRead = func() {
@@ -157,6 +159,7 @@ func TestDelayedReadOfAnIsolatedNodeIsRefused(t *testing.T) {
 }
 
 func TestCertificateExpiresAtTheMajorityTime(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	now := time.Now()
 	for name, lifetime := range map[string]time.Duration{"certificate": time.Hour, "pinned certificate": time.Hour, "CA": 3 * time.Hour} {
 		var majorityTime atomic.Pointer[time.Time]

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	testtier "hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 var testShape = Shape{RunsPerTier: 3, StepBytes: 1 << 10, BottomRatio: 1.5}
@@ -108,6 +109,7 @@ func requireRows(t *testing.T, expected model, view *View, random *rand.Rand, ke
 }
 
 func TestRowsMatchTheModelAcrossCompactionsAndRestarts(t *testing.T) {
+	testtier.SkipUnlessFull(t)
 	var maxUsedTier atomic.Int64
 	t.Cleanup(func() { require.GreaterOrEqual(t, maxUsedTier.Load(), int64(2)) })
 	for seed := range uint64(40) {
@@ -211,6 +213,7 @@ func TestFailedWriteLosesNothing(t *testing.T) {
 }
 
 func TestRunsSpaceAndWritesStayBounded(t *testing.T) {
+	testtier.SkipUnlessFull(t)
 	const keyCount, rowsPerIngest, ingestCount = 8000, 40, 1200
 	value := strings.Repeat("v", 40)
 	for name, drawWrite := range map[string]func(random *rand.Rand, ordinal int, changes model){

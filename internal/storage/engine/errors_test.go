@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	testtier "hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 func TestOnlyAFailedReadIsDamage(t *testing.T) {
@@ -39,6 +41,7 @@ func TestUnorderedInputOfACompactionIsDamage(t *testing.T) {
 
 // Damage that keeps a table from opening needs no classification, since the table then supplies no row at all.
 func TestEachDamagedByteOfAnOpenTableIsARejectedBlock(t *testing.T) {
+	testtier.SkipUnlessFull(t)
 	fs := vfs.NewMem()
 	sstableWriter, err := CreateSSTable(fs, "/sstable")
 	require.NoError(t, err)

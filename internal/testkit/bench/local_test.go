@@ -12,10 +12,12 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/tier"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestRunLocalWithRealServers(t *testing.T) {
+	tier.SkipUnlessFull(t)
 	binary := filepath.Join(t.TempDir(), "ledgerkv")
 	output, err := exec.Command("go", "build", "-o", binary, "hubbard.example/ledgerkv/cmd/ledgerkv").CombinedOutput()
 	require.NoError(t, err, "%s", output)
