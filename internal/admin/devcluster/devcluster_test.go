@@ -23,7 +23,6 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -85,13 +84,6 @@ func getProcessID(endpoint string) int {
 	body, _ := io.ReadAll(response.Body)
 	processID, _ := strconv.Atoi(string(body))
 	return processID
-}
-
-func newTestMembers(basePort int) (members []config.Member) {
-	for id := range ledger.NodeID(testNodeCount) {
-		members = append(members, newMember(id+1, basePort))
-	}
-	return members
 }
 
 // newTestOptions reserves the ports of the cluster.
