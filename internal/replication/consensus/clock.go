@@ -42,7 +42,7 @@ func (n *Node) RequestClockInHeartbeat(peerID ledger.NodeID, number ledgerclock.
 func (n *Node) takeClockReading(peerID ledger.NodeID, envelope *Envelope) {
 	switch message := envelope.message; {
 	case message.GetType() == raftpb.MsgHeartbeatResp && len(message.Context) == clockContextBytes:
-		n.options.Clock.AddAnswer(n.membership, peerID, ledgerclock.RoundNumber(binary.LittleEndian.Uint32(message.Context)), envelope.clockReading)
+		n.options.Clock.AddAnswer(peerID, ledgerclock.RoundNumber(binary.LittleEndian.Uint32(message.Context)), envelope.clockReading)
 		message.Context = nil
 	case message.GetType() == raftpb.MsgHeartbeat && envelope.clockReading != 0 && ledger.Term(message.GetTerm()) >= n.state.Term:
 		n.options.Clock.AddLeaderTime(envelope.clockReading)

@@ -27,6 +27,11 @@ func (r *Rejoiner) addKnownMembershipToWrite(write *logWrite) {
 	}
 }
 
+// GetKnownMembership returns the newest membership that this node has heard of. It can be ahead of the applied one.
+func (r *Rejoiner) GetKnownMembership() rejoin.KnownMembership {
+	return r.disk.metadata.KnownMembership
+}
+
 // LearnKnownMembership adopts known membership if it is newer than this node's.
 func (r *Rejoiner) LearnKnownMembership(knownMembership rejoin.KnownMembership) {
 	if knownMembership.IsNewerThan(r.disk.metadata.KnownMembership) {

@@ -7,6 +7,9 @@
 // Invariant: if a majority's clocks are right throughout each round, the interval holds the true time. A delay, a
 // pause, a restart or a silent voter can only widen it. Answers to different rounds are never combined, so clock
 // errors at different times do not add up to a majority.
+//
+// The interval belongs to one membership. A node that is behind may have measured against former voters, whose
+// majority can be a minority of the present ones, so nothing that it has measured outlasts that membership.
 package ledgerclock
 
 import (
@@ -43,6 +46,8 @@ type Clock struct {
 	now      time.Time
 	wallTime ledger.Timestamp
 
+	// membership is nil until SetMembership, which must precede StartDueRound.
+	membership *ledger.Membership
 	// known starts at 0 until the first round or the first heartbeat.
 	known      interval
 	measuredAt time.Time
@@ -70,6 +75,20 @@ func (c *Clock) SetLocalTime(now time.Time, wallTime ledger.Timestamp) {
 		// The monotonic clock stops while a machine is suspended, so a jump ahead may be time that has passed.
 		known := c.getInterval()
 		c.resetInterval(known.earliest, min(known.latest+max(jump, 0), unbounded))
+	}
+}
+
+// SetMembership names the voters that rounds ask. Another membership discards the interval and the open rounds,
+// even if it has the same voters, because the node may have skipped memberships in which those were a minority.
+func (c *Clock) SetMembership(membership *ledger.Membership) {
+	if membership == c.membership {
+		return
+	}
+	previous := c.membership
+	c.membership = membership
+	if previous == nil || previous.Version != membership.Version || !slices.Equal(previous.GetVoterIDs(), membership.GetVoterIDs()) {
+		c.measuredAt = time.Time{}
+		c.resetInterval(0, unbounded)
 	}
 }
 
@@ -106,9 +125,9 @@ func (c *Clock) GetNextRoundTime() time.Time {
 
 // StartDueRound starts a round if one is due. The caller then asks the other voters for their clocks.
 // recordTime is that of the newest record.
-func (c *Clock) StartDueRound(membership *ledger.Membership, recordTime ledger.Timestamp) (_ RoundNumber, isStarted bool) {
+func (c *Clock) StartDueRound(recordTime ledger.Timestamp) (_ RoundNumber, isStarted bool) {
 	if !c.now.Before(c.GetNextRoundTime()) {
-		c.excludeWrongClocks(membership, recordTime)
+		c.excludeWrongClocks(recordTime)
 		if c.known.latest < unbounded && !c.scheduledRoundAt.IsZero() {
 			c.remainingRoundCount = max(c.remainingRoundCount-1, 0)
 		}
@@ -119,18 +138,18 @@ func (c *Clock) StartDueRound(membership *ledger.Membership, recordTime ledger.T
 	c.lastNumber, c.isRoundRequested = c.lastNumber+1, false
 	c.rounds = append(c.rounds[max(len(c.rounds)+1-maxRoundCount, 0):], round{c.lastNumber, c.now, map[ledger.NodeID]interval{}})
 	number := c.lastNumber
-	c.AddAnswer(membership, c.nodeID, number, c.wallTime)
+	c.AddAnswer(c.nodeID, number, c.wallTime)
 	return number, true
 }
 
 // AddAnswer takes the time that a node's clock showed when it received the request of a round.
-func (c *Clock) AddAnswer(membership *ledger.Membership, nodeID ledger.NodeID, number RoundNumber, wallTime ledger.Timestamp) {
+func (c *Clock) AddAnswer(nodeID ledger.NodeID, number RoundNumber, wallTime ledger.Timestamp) {
 	index := slices.IndexFunc(c.rounds, func(candidate round) bool { return candidate.number == number })
 	if index < 0 {
 		return
 	}
 	c.rounds[index].readings[nodeID] = newReading(wallTime, c.rounds[index].startedAt, c.now)
-	readings, majority := c.listReadings(c.rounds[index], membership)
+	readings, majority := c.listReadings(c.rounds[index])
 	if len(readings) < majority {
 		return
 	}
@@ -143,8 +162,8 @@ func (c *Clock) AddAnswer(membership *ledger.Membership, nodeID ledger.NodeID, n
 	}
 }
 
-func (c *Clock) listReadings(answered round, membership *ledger.Membership) (readings []interval, majority int) {
-	voterIDs := membership.GetVoterIDs()
+func (c *Clock) listReadings(answered round) (readings []interval, majority int) {
+	voterIDs := c.membership.GetVoterIDs()
 	for _, id := range voterIDs {
 		if reading, found := answered.readings[id]; found {
 			readings = append(readings, reading.advanceTo(c.now))
@@ -163,13 +182,13 @@ func (c *Clock) narrowInterval(other interval) {
 
 // excludeWrongClocks combines the last complete round again, without the clocks that the interval or recordTime proves wrong.
 // Each of those leaves one wrong clock fewer among the rest, so a right clock beside a wrong one and a silent voter suffices.
-func (c *Clock) excludeWrongClocks(membership *ledger.Membership, recordTime ledger.Timestamp) {
+func (c *Clock) excludeWrongClocks(recordTime ledger.Timestamp) {
 	possible := c.getInterval()
 	if recordTime-maxLead <= possible.latest {
 		possible.earliest = max(possible.earliest, recordTime-maxLead)
 	}
 	for _, answered := range slices.Backward(c.rounds) {
-		readings, majority := c.listReadings(answered, membership)
+		readings, majority := c.listReadings(answered)
 		if len(readings) < majority || c.now.Sub(answered.startedAt) < settlingRoundDelay {
 			continue
 		}

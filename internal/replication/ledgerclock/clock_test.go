@@ -41,6 +41,7 @@ type fixture struct {
 func newFixture(t *testing.T, offsets ...time.Duration) *fixture {
 	f := &fixture{Clock: New(1, 0), t: t, membership: newMembership(len(offsets)), trueTime: startTime, offsets: offsets}
 	f.advanceTime(0)
+	f.SetMembership(f.membership)
 	return f
 }
 
@@ -54,7 +55,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 }
 
 func (f *fixture) startRound() RoundNumber {
-	number, isStarted := f.StartDueRound(f.membership, f.recordTime)
+	number, isStarted := f.StartDueRound(f.recordTime)
 	require.True(f.t, isStarted, "a round is due")
 	return number
 }
@@ -64,10 +65,10 @@ func (f *fixture) runFor(duration time.Duration, check func()) {
 	const step = 10 * time.Millisecond
 	for range duration / step {
 		f.advanceTime(step)
-		number, isStarted := f.StartDueRound(f.membership, f.recordTime)
+		number, isStarted := f.StartDueRound(f.recordTime)
 		for index, offset := range f.offsets {
 			if isStarted && index > 0 && offset != silent {
-				f.AddAnswer(f.membership, ledger.NodeID(index+1), number, f.getWallTime(offset))
+				f.AddAnswer(ledger.NodeID(index+1), number, f.getWallTime(offset))
 			}
 			if check != nil {
 				check()
@@ -105,6 +106,25 @@ func TestLearnersHaveNoInfluence(t *testing.T) {
 	f.membership.Nodes[3].IsLearner, f.membership.Nodes[4].IsLearner = true, true
 	f.runFor(time.Second, f.requireTrueTimeUnlessWaiting)
 	f.requireTrueTime(false)
+}
+
+func TestAnotherMembershipDiscardsTheInterval(t *testing.T) {
+	for _, next := range []struct {
+		version    ledger.Version
+		voterCount int
+	}{{1, 3}, {0, 3}, {1, 1}} {
+		f := newFixture(t, farAhead)
+		f.runFor(time.Second, nil)
+		f.SetMembership(newMembership(1))
+		require.NotZero(t, f.GetStatus(0), "a reopened replica has another copy of the same membership")
+
+		membership := newMembership(next.voterCount)
+		membership.Version = next.version
+		f.SetMembership(membership)
+		_, _, isReady := f.GetRecordTime()
+		require.False(t, isReady, "is_ready with membership=%+v", next)
+		require.Zero(t, f.GetStatus(0))
+	}
 }
 
 func TestMinorityOfAnswersGivesNoTime(t *testing.T) {
@@ -164,8 +184,8 @@ func TestAnswersToDifferentRoundsAreNoMajority(t *testing.T) {
 	f := newFixture(t, 0, 0, 0)
 	first, delayedAnswer := f.startRound(), f.getWallTime(farAhead)
 	f.advanceTime(settlingRoundDelay)
-	f.AddAnswer(f.membership, 3, f.startRound(), f.getWallTime(farAhead))
-	f.AddAnswer(f.membership, 2, first, delayedAnswer)
+	f.AddAnswer(3, f.startRound(), f.getWallTime(farAhead))
+	f.AddAnswer(2, first, delayedAnswer)
 	recordTime, _, _ := f.GetRecordTime()
 	require.LessOrEqual(t, recordTime, f.getWallTime(0), "wrong time")
 }
@@ -176,7 +196,7 @@ func TestOneRoundDoesNotReplaceTheInterval(t *testing.T) {
 	f.advanceTime(narrowRoundDelay)
 	number := f.startRound()
 	for _, id := range []ledger.NodeID{2, 3, 2} {
-		f.AddAnswer(f.membership, id, number, f.getWallTime(farAhead))
+		f.AddAnswer(id, number, f.getWallTime(farAhead))
 		f.requireTrueTimeUnlessWaiting()
 	}
 	f.runFor(time.Second, f.requireTrueTimeUnlessWaiting)
@@ -215,7 +235,7 @@ func TestDelayedAnswerOnlyWidensTheInterval(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	answer := f.getWallTime(0)
 	f.advanceTime(4 * time.Second)
-	f.AddAnswer(f.membership, 2, number, answer)
+	f.AddAnswer(2, number, answer)
 	_, latest, isReady := f.GetRecordTime()
 	require.False(t, isReady, "is_ready before a further round")
 	require.GreaterOrEqual(t, latest, f.getWallTime(3*time.Second))

@@ -29,7 +29,7 @@ const (
 
 // scheduleFaults selects the faults in addition to clocks that are ahead and elections.
 type scheduleFaults struct {
-	hasSlowClocks, hasRestarts, hasPauses, hasSuspensions, hasLinkDelays bool
+	hasSlowClocks, hasRestarts, hasPauses, hasSuspensions, hasLinkDelays, hasMembershipChanges bool
 	// checksLag is set where the answers determine the time, so that a wide bound does not excuse an early one.
 	checksLag bool
 }
@@ -49,17 +49,21 @@ type scheduledNode struct {
 	drift      float64
 	suspension time.Duration
 	inbox      []scheduledMessage
+	// Until outdatedUntil, the node knows only outdatedMembership.
+	outdatedMembership *ledger.Membership
+	outdatedUntil      time.Duration
 }
 
-// schedule uses one Clock for each voter as a replica does. Its durations count from startTime, in true time.
+// schedule uses one Clock for each node as a replica does. Its durations count from startTime, in true time.
 type schedule struct {
 	scheduleFaults
-	random     *rand.Rand
-	membership *ledger.Membership
-	nodes      []*scheduledNode
-	leader     *scheduledNode
-	elapsed    time.Duration
-	recordTime ledger.Timestamp
+	random *rand.Rand
+	// memberships ends with the present one.
+	memberships []*ledger.Membership
+	nodes       []*scheduledNode
+	leader      *scheduledNode
+	elapsed     time.Duration
+	recordTime  ledger.Timestamp
 }
 
 func (s *schedule) drawDuration(choices ...time.Duration) time.Duration {
@@ -70,14 +74,40 @@ func (s *schedule) drawRightOffset() time.Duration {
 	return s.drawDuration(0, 0, -99*time.Millisecond, 99*time.Millisecond)
 }
 
+func (s *schedule) getMembership() *ledger.Membership {
+	return s.memberships[len(s.memberships)-1]
+}
+
+// drawMembership makes any subset of the nodes the voters, which covers additions, removals, replacements and skipped changes.
+func (s *schedule) drawMembership() *ledger.Membership {
+	membership := newMembership(len(s.nodes))
+	membership.Version = ledger.Version(len(s.memberships))
+	for _, index := range s.random.Perm(len(s.nodes))[:s.random.IntN(len(s.nodes))] {
+		membership.Nodes[index].IsLearner = true
+	}
+	return membership
+}
+
+// hasRightMajority counts the clock of wrongNode, which may be nil, as wrong.
+func (s *schedule) hasRightMajority(membership *ledger.Membership, wrongNode *scheduledNode) bool {
+	voterIDs := membership.GetVoterIDs()
+	rightIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id ledger.NodeID) bool {
+		return s.nodes[id-1] == wrongNode || s.elapsed < s.nodes[id-1].wrongUntil+errorSeparation
+	})
+	return len(rightIDs) >= cluster.GetMajority(len(voterIDs))
+}
+
 func (s *schedule) injectFault() {
 	node := s.nodes[s.random.IntN(len(s.nodes))]
 	duration := time.Duration(1+s.random.IntN(400)) * scheduleStep
 	switch until, kind := s.elapsed+duration, s.random.IntN(9); {
+	case s.hasMembershipChanges && s.random.IntN(30) == 0:
+		if next := s.drawMembership(); s.hasRightMajority(next, nil) {
+			s.memberships = append(s.memberships, next)
+		}
 	case kind < 3:
-		rightNodes := slices.DeleteFunc(slices.Clone(s.nodes), func(other *scheduledNode) bool { return other == node || s.elapsed < other.wrongUntil+errorSeparation })
 		// A jump back would hide a suspension.
-		if len(rightNodes) >= cluster.GetMajority(len(s.nodes)) && s.elapsed > node.pausedUntil {
+		if s.hasRightMajority(s.getMembership(), node) && s.elapsed > node.pausedUntil {
 			node.offset = s.drawDuration(200*time.Millisecond, 400*time.Millisecond, 1100*time.Millisecond, 5*time.Second, time.Hour, farAhead)
 			if s.hasSlowClocks {
 				node.offset = s.drawDuration(node.offset, -node.offset)
@@ -92,6 +122,11 @@ func (s *schedule) injectFault() {
 			if other == node || duration%(3*scheduleStep) == 0 {
 				other.Clock, other.inbox = New(other.nodeID, RoundNumber(s.random.Uint32())), nil
 				other.downUntil = s.elapsed + s.drawDuration(0, duration, 2*duration)
+			}
+			if other.now.IsZero() && s.hasMembershipChanges {
+				// The disk of a restarted node may be empty or old.
+				other.outdatedMembership = s.memberships[s.random.IntN(len(s.memberships))]
+				other.outdatedUntil = other.downUntil + s.drawDuration(0, 0, duration)
 			}
 		}
 	case kind == 5 && s.hasPauses:
@@ -116,6 +151,11 @@ func (s *schedule) sendMessage(sender, receiver *scheduledNode, message Message,
 func (s *schedule) runRound(node *scheduledNode) error {
 	trueTime := startTime.Add(s.elapsed)
 	node.SetLocalTime(trueTime.Add(time.Duration(float64(s.elapsed)*node.drift)-node.suspension), ledger.NewTimestamp(trueTime.Add(node.offset)))
+	if s.elapsed < node.outdatedUntil {
+		node.SetMembership(node.outdatedMembership)
+	} else {
+		node.SetMembership(s.getMembership())
+	}
 	inbox := node.inbox
 	node.inbox = nil
 	for _, message := range inbox {
@@ -127,7 +167,7 @@ func (s *schedule) runRound(node *scheduledNode) error {
 		case message.isHeartbeat:
 			node.AddLeaderTime(message.WallTime)
 		case message.IsAnswer:
-			node.AddAnswer(s.membership, message.senderID, message.Round, message.WallTime)
+			node.AddAnswer(message.senderID, message.Round, message.WallTime)
 		default:
 			s.sendMessage(node, s.nodes[message.senderID-1], Message{message.Round, true, node.GetLocalTime()}, false)
 		}
@@ -135,13 +175,13 @@ func (s *schedule) runRound(node *scheduledNode) error {
 			return err
 		}
 	}
-	number, isStarted := node.StartDueRound(s.membership, s.recordTime)
+	number, isStarted := node.StartDueRound(s.recordTime)
 	recordTime, _, isReady := node.GetRecordTime()
 	for _, peer := range s.nodes {
 		if isStarted {
 			s.sendMessage(node, peer, Message{Round: number}, false)
 		}
-		if node == s.leader && isReady && s.elapsed%(10*scheduleStep) == 0 {
+		if node == s.leader && isReady && node.membership == s.getMembership() && s.elapsed%(10*scheduleStep) == 0 {
 			s.recordTime = max(s.recordTime, recordTime)
 			s.sendMessage(node, peer, Message{WallTime: recordTime}, true)
 		}
@@ -152,6 +192,10 @@ func (s *schedule) runRound(node *scheduledNode) error {
 func (s *schedule) checkNode(node *scheduledNode) error {
 	// The schedule's arithmetic and the Clock's both round to microseconds.
 	const roundingError = time.Millisecond
+	if node.membership != s.getMembership() {
+		// Former voters may have a majority of wrong clocks. Such a node writes no record.
+		return nil
+	}
 	trueTime := ledger.NewTimestamp(startTime.Add(s.elapsed))
 	recordTime, latest, isReady := node.GetRecordTime()
 	offset := node.GetStatus(0).ClockOffset
@@ -170,8 +214,8 @@ func (s *schedule) checkNode(node *scheduledNode) error {
 func runSchedule(seed uint64, faults scheduleFaults) error {
 	const faultsEnd, scheduleEnd = 2 * time.Minute, 160 * time.Second
 	s := &schedule{scheduleFaults: faults, random: rand.New(rand.NewPCG(seed, 1))}
-	s.membership = newMembership(1 + s.random.IntN(7))
-	for _, member := range s.membership.Nodes {
+	s.memberships = append(s.memberships, newMembership(1+s.random.IntN(7)))
+	for _, member := range s.getMembership().Nodes {
 		s.nodes = append(s.nodes, &scheduledNode{Clock: New(member.ID, 0), offset: s.drawRightOffset(), wrongUntil: -errorSeparation, drift: float64(s.random.IntN(3)-1) * 490e-6})
 	}
 	for s.leader = s.nodes[0]; s.elapsed < scheduleEnd; s.elapsed += scheduleStep {
@@ -207,7 +251,8 @@ func runSchedule(seed uint64, faults scheduleFaults) error {
 
 func TestIntervalHoldsTheTrueTimeInRandomSchedules(t *testing.T) {
 	for name, faults := range map[string]scheduleFaults{
-		"all faults":          {hasSlowClocks: true, hasRestarts: true, hasPauses: true, hasSuspensions: true, hasLinkDelays: true},
+		"all node faults":     {hasSlowClocks: true, hasRestarts: true, hasPauses: true, hasSuspensions: true, hasLinkDelays: true},
+		"membership changes":  {hasSlowClocks: true, hasRestarts: true, hasPauses: true, hasSuspensions: true, hasLinkDelays: true, hasMembershipChanges: true},
 		"restarts":            {hasRestarts: true, checksLag: true},
 		"restarts and pauses": {hasRestarts: true, hasPauses: true},
 		"pauses":              {hasPauses: true, checksLag: true},

@@ -16,10 +16,10 @@ func TestSlowRoundsReachAFirstTime(t *testing.T) {
 			f := newFixture(t, offset, 0, silent)
 			for loopIndex, isReady := 0, false; !isReady; loopIndex++ {
 				require.LessOrEqual(t, loopIndex, 2*settlingRoundCount, "is_ready stays unset with offset=%v round_trip=%v", offset, roundTrip)
-				number, isStarted := f.StartDueRound(f.membership, 0)
+				number, isStarted := f.StartDueRound(0)
 				answer := f.getWallTime(0)
 				if f.advanceTime(roundTrip); isStarted {
-					f.AddAnswer(f.membership, 2, number, answer)
+					f.AddAnswer(2, number, answer)
 				}
 				_, _, isReady = f.GetRecordTime()
 			}

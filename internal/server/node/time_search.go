@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -17,6 +18,8 @@ import (
 const (
 	// maxFutureTime is how far a requested time may be ahead of the cluster's. The request waits until it has passed.
 	maxFutureTime = time.Second
+	// maxStatusAge allows for the time since the replica published its status, which it has done for the last time barrier.
+	maxStatusAge = maxFutureTime - 2*ledger.TimeTolerance
 	// timeBarrierTimeout covers an election.
 	timeBarrierTimeout = 3 * time.Second
 )
@@ -61,9 +64,9 @@ func (s *ledgerService) waitUntilTimePassed(ctx context.Context, current *instan
 		}
 		if !barrierStart.IsZero() {
 			remaining := limit.Subtract(position.Time) - time.Since(barrierStart)
-			if bound := current.getStatus().Clock.TimeBound; remaining > maxFutureTime && remaining <= maxFutureTime+bound-ledger.TimeTolerance {
-				return 0, fmt.Errorf("%w: the cluster's time is %s, and the true time can be up to %s later", ledger.ErrTimeUncertain,
-					position.Time.GetTime().Format(time.RFC3339Nano), bound)
+			if remaining > maxFutureTime && !isFutureTime(limit.GetTime(), current.getStatus().Clock, position.ClusterVersion) {
+				return 0, fmt.Errorf("%w: the cluster's time is %s, and the true time can be as late as %s", ledger.ErrTimeUncertain,
+					position.Time.GetTime().Format(time.RFC3339Nano), limit.GetTime().Format(time.RFC3339Nano))
 			} else if remaining > maxFutureTime {
 				return 0, fmt.Errorf("%w: it is %s, and the cluster's time is %s", cluster.ErrFutureTime,
 					limit.GetTime().Format(time.RFC3339Nano), position.Time.GetTime().Format(time.RFC3339Nano))
@@ -79,6 +82,16 @@ func (s *ledgerService) waitUntilTimePassed(ctx context.Context, current *instan
 		}
 	}
 	return 0, fmt.Errorf("%w: this node has not committed through %s", cluster.ErrTimeout, limit.GetTime().Format(time.RFC3339Nano))
+}
+
+// isFutureTime reports whether instant, which is well ahead of the leader's time, is also ahead of the true time.
+// Only this node's interval shows that, because the leader's time can lag by a bound that no time barrier states.
+func isFutureTime(instant time.Time, clock ledgerclock.Status, version ledger.ClusterVersion) bool {
+	if clock.TimeBound == 0 {
+		// A follower among peers of release 0.2.0 never has an interval, and times before cluster version 3 are trusted.
+		return version < ledger.ClusterVersion3
+	}
+	return instant.After(clock.MajorityTime.Add(clock.TimeBound + maxStatusAge))
 }
 
 // commitTimeBarrier raises the store's time to the present, without a record. It submits a request that

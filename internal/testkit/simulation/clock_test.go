@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -84,6 +85,32 @@ func TestRecordStatesTheBoundOfUndecidableClocks(t *testing.T) {
 	s.RunFor(3 * time.Second)
 	requireTrueRecordTime(t, s.Cluster, s.leader)
 	s.CheckInvariants()
+}
+
+func TestNodeThatIsBehindIgnoresTheClocksOfFormerVoters(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, Config{NodeCount: 1})
+	first := c.Nodes[0]
+	addVoter(t, c, first)
+	addVoter(t, c, first)
+	first.ShiftWallClock(clockJump)
+	c.RunFor(time.Second)
+
+	// The new member has applied only the genesis membership, whose sole voter is first.
+	node := addLearner(t, c, first)
+	droppedAppends := c.DropMessages(To(node), OfType(raftpb.MsgApp))
+	node.StartProcess()
+	c.RunFor(3 * time.Second)
+	status := node.GetStatus()
+	require.Equal(t, ledger.GenesisID.Version, status.Membership.Version)
+	require.Zero(t, status.Clock.ClockOffset, "clock_offset")
+	require.Equal(t, ledger.TimeTolerance, status.Clock.TimeBound, "time_bound beside clock_offset")
+
+	droppedAppends.Remove()
+	waitUntilVoter(c, node)
+	require.NoError(t, node.ChangeMembers(node.GetTransfer()))
+	requireTrueRecordTime(t, c, node)
+	c.CheckInvariants()
 }
 
 func TestNewLeaderNeedsNoClockRound(t *testing.T) {

@@ -2,22 +2,21 @@
 
 Input: two of three voters restart. The link between them delays by 50 ms, and the new leader's clock is an hour ahead. The new leader is paused for 3 s,
 about 250 ms after its election, and a client writes at the end of the pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so a record's time is not before its request (docs/architecture.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
 Actual: the pause counts as the last 100 ms of the wait, so a reading that waited for its end becomes the first time.
 --control or CASE_CONTROL=1 pauses the leader 1 s after its election."""
 import concurrent.futures
-import datetime
 import signal
 import time
 
 import harness
-from record_time_helpers import IS_CONTROL, start_cluster
+from record_time_helpers import IS_CONTROL, check_record_timings, start_cluster
 
 PAUSE_SECONDS, LINK_DELAY_SECONDS, OFFSET_SECONDS = 3, 0.05, 3600
 
 
-def measure_offset_after_pause(cluster, pause_delay_seconds, key):
-    """Returns the seconds from a request at the end of the leader's pause to its record's time, or None if the write fails."""
+def run_trial(cluster, pause_delay_seconds, key):
+    """Returns one trial for check_record_timings."""
     # The longer log makes node 1 the winner of the election.
     cluster.transfer_leadership(1)
     cluster.kill_nodes(2)
@@ -33,26 +32,20 @@ def measure_offset_after_pause(cluster, pause_delay_seconds, key):
     time.sleep(PAUSE_SECONDS)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         sent_at = time.time()
-        response = executor.submit(cluster.send_request, 1, "PUT", f"/v1/kv/{key}", "1")
+        executor.submit(cluster.send_request, 1, "PUT", f"/v1/kv/{key}", "1")
         time.sleep(0.01)
         cluster.processes[1].send_signal(signal.SIGCONT)
-        status = response.result()[0]
     cluster.link_delays.clear()
     cluster.set_clock_offset(1, 0)
     cluster.start_nodes(3)
     cluster.require_ready(*cluster.node_ids)
-    items = cluster.send_request(1, "GET", f"/v1/history/{key}")[1].get("items")
-    return datetime.datetime.fromisoformat(items[0]["time"]).timestamp() - sent_at if status == 200 and items else None
+    return cluster.list_record_timings(key, sent_at), cluster.write_until_bound_is_narrow(key)
 
 
 def check_behavior():
     cluster = start_cluster(3)
-    offsets = []
-    for index, delay_seconds in enumerate((0.2, 0.23, 0.26, 0.29, 0.32, 0.35)):
-        offsets.append(measure_offset_after_pause(cluster, 1 if IS_CONTROL else delay_seconds, f"probe/{index}"))
-    offsets = [offset for offset in offsets if offset is not None]
-    harness.require_setup(offsets, "a committed write", "none")
-    return min(offsets) > -1, f"the seconds from each request to its record's time are {[round(offset, 2) for offset in offsets]}"
+    delays = (0.2, 0.23, 0.26, 0.29, 0.32, 0.35)
+    return check_record_timings([run_trial(cluster, 1 if IS_CONTROL else delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate(delays)])
 
 
-harness.run_case(check_behavior, "a pause of the leader backdates no record")
+harness.run_case(check_behavior, "a pause of the leader backdates no record beyond its time bound")

@@ -2,22 +2,21 @@
 
 Input: all three voters restart. The new leader's clock is an hour behind. Its links delay by 30 ms and 100 ms, and the link between the followers by 6 s, so they elect
 no other. It is paused for 1.1 s, at most 200 ms after its election, and a client writes at the end of the pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so a record's time is not before its request (docs/architecture.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
 Actual: the two readings that waited for the end of the pause match each other and are not behind the leader's clock, so they need no confirmation.
 --control or CASE_CONTROL=1 pauses the leader 2 s after its election."""
 import concurrent.futures
-import datetime
 import signal
 import time
 
 import harness
-from record_time_helpers import IS_CONTROL, start_cluster
+from record_time_helpers import IS_CONTROL, check_record_timings, start_cluster
 
 PAUSE_SECONDS, OFFSET_SECONDS, LINK_DELAYS, FOLLOWER_LINK_DELAY_SECONDS = 1.1, -3600, {2: 0.03, 3: 0.1}, 6
 
 
-def measure_offset_after_pause(cluster, pause_delay_seconds, key):
-    """Returns the seconds from a request at the end of the leader's pause to its record's time, or None if node 1 does not commit it."""
+def run_trial(cluster, pause_delay_seconds, key):
+    """Returns one trial for check_record_timings."""
     # The longer log and the shorter link make node 1 the likely winner of the election.
     cluster.transfer_leadership(1)
     cluster.kill_nodes(2)
@@ -41,18 +40,16 @@ def measure_offset_after_pause(cluster, pause_delay_seconds, key):
         time.sleep(0.01)
         cluster.processes[1].send_signal(signal.SIGCONT)
     cluster.link_delays.clear()
+    later_timings = cluster.write_until_bound_is_narrow(key)
     cluster.set_clock_offset(1, 0)
     cluster.require_ready(*cluster.node_ids)
-    items = cluster.send_request(1, "GET", f"/v1/history/{key}")[1].get("items")
-    return round(datetime.datetime.fromisoformat(items[0]["time"]).timestamp() - sent_at, 2) if is_leader and items else None
+    timings = cluster.list_record_timings(key, sent_at)
+    return (timings, later_timings) if is_leader else ([], timings + later_timings)
 
 
 def check_behavior():
     cluster = start_cluster(3)
-    offsets = [measure_offset_after_pause(cluster, delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate((0.03, 0.06, 0.1, 0.15, 0.2))]
-    offsets = [offset for offset in offsets if offset is not None]
-    harness.require_setup(offsets, "a write that node 1 commits", "none")
-    return min(offsets) > -0.5, f"the seconds from each request to its record's time are {offsets}"
+    return check_record_timings([run_trial(cluster, delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate((0.03, 0.06, 0.1, 0.15, 0.2))])
 
 
-harness.run_case(check_behavior, "a pause of the leader backdates no record")
+harness.run_case(check_behavior, "a pause of the leader backdates no record beyond its time bound")

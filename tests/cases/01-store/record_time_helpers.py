@@ -9,6 +9,7 @@ import socket
 import sys
 import threading
 import time
+import typing
 
 import harness
 from slow_clock_backdates_records_clock import set_clock_offset
@@ -16,6 +17,17 @@ from slow_clock_backdates_records_clock import set_clock_offset
 IS_CONTROL = "--control" in sys.argv or bool(os.environ.get("CASE_CONTROL"))
 sys.argv = [argument for argument in sys.argv if argument != "--control"]
 FUTURE_OFFSET_SECONDS = 45 * 86400
+TOLERANCE_SECONDS = 0.25
+
+
+class RecordTiming(typing.NamedTuple):
+    """The seconds from a request to its record's time and to a moment after the commit, and the record's time bound."""
+    offset_seconds: float
+    elapsed_seconds: float
+    bound_seconds: float
+
+    def is_within_bound(self) -> bool:
+        return -self.bound_seconds <= self.offset_seconds <= self.elapsed_seconds + TOLERANCE_SECONDS
 
 
 def start_thread(target, *arguments):
@@ -96,6 +108,33 @@ class DelayedCluster(harness.Cluster):
         harness.require_setup(status == 200, "status 200 for a history", f"{status} {content}")
         record_time = datetime.datetime.fromisoformat(content["items"][0]["time"]).timestamp()
         return record_time - min(max(record_time, sent_at), received_at)
+
+    def list_record_timings(self, key: str, sent_at: float) -> list[RecordTiming]:
+        """Returns one timing if the only write of key has committed, and otherwise none."""
+        items = self.send_request(1, "GET", f"/v1/history/{key}")[1].get("items") or []
+        return [RecordTiming(datetime.datetime.fromisoformat(item["time"]).timestamp() - sent_at, time.time() - sent_at,
+                             item.get("time_bound_ms", 1000 * TOLERANCE_SECONDS) / 1000) for item in items]
+
+    def write_until_bound_is_narrow(self, prefix: str) -> list[RecordTiming]:
+        """Writes through node 1 until a record has the usual bound, for at most 20 s. Returns the timings of all those records."""
+        timings: list[RecordTiming] = []
+
+        def has_narrow_record() -> bool:
+            sent_at = time.time()
+            self.send_request(1, "PUT", f"/v1/kv/{prefix}/{sent_at}", "1")
+            timings.extend(self.list_record_timings(f"{prefix}/{sent_at}", sent_at))
+            return bool(timings) and timings[-1].bound_seconds == TOLERANCE_SECONDS
+
+        harness.wait_until(has_narrow_record, 20, 0.25)
+        return timings
+
+
+def check_record_timings(trials: list[tuple[list[RecordTiming], list[RecordTiming]]]) -> tuple[bool, str]:
+    """Each trial has the timings of the writes during its pauses, and those of write_until_bound_is_narrow after them."""
+    harness.require_setup(any(paused for paused, _ in trials), "a committed write during a pause", "none")
+    is_passed = all(later and later[-1].bound_seconds == TOLERANCE_SECONDS and all(timing.is_within_bound() for timing in paused + later) for paused, later in trials)
+    summary = [[[(round(timing.offset_seconds, 2), timing.bound_seconds) for timing in timings] for timings in trial] for trial in trials]
+    return is_passed, f"the seconds from each request to its record's time, with its bound, during and after the pauses of each trial are {summary}"
 
 
 def start_cluster(node_count):

@@ -2,22 +2,21 @@
 
 Input: two of three voters restart. The link between them delays by 50 ms, and the new leader's clock is an hour ahead. From 150 ms after its election,
 the leader is paused six times for 1 s, and runs for 30 ms between the pauses. A client writes at the end of each pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so a record's time is not before its request (docs/architecture.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
 Actual: each pause counts as 100 ms of readings, and the readings that waited are continuous, so they are confirmed although earlier ones showed a later time.
 --control or CASE_CONTROL=1 begins the pauses 2 s after the election."""
 import concurrent.futures
-import datetime
 import signal
 import time
 
 import harness
-from record_time_helpers import IS_CONTROL, start_cluster
+from record_time_helpers import IS_CONTROL, check_record_timings, start_cluster
 
 PAUSE_SECONDS, PAUSE_COUNT, RUN_SECONDS, LINK_DELAY_SECONDS, OFFSET_SECONDS = 1, 6, 0.03, 0.05, 3600
 
 
-def measure_offsets(cluster, prefix):
-    """Returns the seconds from each request at the end of a pause to its record's time."""
+def run_trial(cluster, prefix):
+    """Returns one trial for check_record_timings."""
     # The longer log makes node 1 the winner of the election.
     cluster.transfer_leadership(1)
     cluster.kill_nodes(2)
@@ -45,15 +44,12 @@ def measure_offsets(cluster, prefix):
     cluster.set_clock_offset(1, 0)
     cluster.start_nodes(3)
     cluster.require_ready(*cluster.node_ids)
-    return [round(datetime.datetime.fromisoformat(item["time"]).timestamp() - sent_at, 2)
-            for key, sent_at in request_times.items() for item in cluster.send_request(1, "GET", f"/v1/history/{key}")[1].get("items") or []]
+    return [timing for key, sent_at in request_times.items() for timing in cluster.list_record_timings(key, sent_at)], cluster.write_until_bound_is_narrow(prefix)
 
 
 def check_behavior():
     cluster = start_cluster(3)
-    offsets = [offset for index in range(3) for offset in measure_offsets(cluster, f"probe/{index}")]
-    harness.require_setup(offsets, "a committed write", "none")
-    return min(offsets) > -0.5, f"the seconds from each request to its record's time are {offsets}"
+    return check_record_timings([run_trial(cluster, f"probe/{index}") for index in range(3)])
 
 
-harness.run_case(check_behavior, "pauses of the leader backdate no record")
+harness.run_case(check_behavior, "pauses of the leader backdate no record beyond its time bound")
