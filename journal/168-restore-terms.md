@@ -21,6 +21,7 @@ Release 0.2.0 ordered restores by the clock, and a node could only call a *lower
 
 - Two restores that share no state share a term with a probability of about n / 2^40 for n elections in all. Only shared state could exclude that. With right clocks 0.2.0 excluded it; with wrong ones it had 2n in a million.
 - Their first terms are within 2^28 of each other once in 2,048 pairs. The lower one then reports the other's IDs as `unknown`, which is not wrong, until it reaches their versions. The fixed range has the same rate.
+- The three cases `*_has_lower_term` require `invalid` from one given ledger of such a pair, so each fails by chance about once in 4,096 runs. That is accepted.
 - An ID that was called invalid could commit after 2^28 further elections, which is 25 years at one every 3 s, and only with exactly its version in exactly its term.
 
 ## Cost

@@ -7,3 +7,10 @@
 - **Test:** the case of this name, as an expected failure.
 
 **How it ended.** [Round-trip intervals](167-record-times-from-intervals.md) replaced the one-way readings. An answer that waited for the end of a pause widens the interval, and writes wait for a further round (`ledgerclock/TestUndecidableClocksGiveAWideBound`).
+
+**A later failure of the case.** With [intervals](167-record-times-from-intervals.md), the case failed on a loaded host with a record 0.59 s before its request. A loop reproduced that value, with a stored bound of 1.25 s.
+The pause can begin before node 3 has connected. The leader then has only its own clock and that of node 2, which differ by 1.1 s and which nothing decides between. It waits for the rest of its four rounds,
+0.5 s here, and takes the earlier clock. That is the stated limit, and waiting longer would only move the threshold. Every record of the loop was within its bound.
+
+The case asserted a fixed 0.5 s, which the promise does not give. It and the three other cases that pause a restarted leader now require that every record is within its stored bound,
+which is usually the stricter 250 ms, and that the bound is 250 ms again after the pauses.

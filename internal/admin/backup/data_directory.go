@@ -4,8 +4,10 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +33,8 @@ type ledgerStarter struct {
 	*stateWriter
 	genesis *ledger.Genesis
 	signers []*ledger.Signer
+	// timeBound is that of the parent's last record, whose time the first term repeats.
+	timeBound time.Duration
 }
 
 // writeDataDirectory completes a data directory that holds the parent's chunks. It closes the parent's store, and moves it there.
@@ -41,6 +45,9 @@ func (s ledgerStarter) writeDataDirectory(directory string, changes []PrincipalC
 		}
 	}
 	if s.chunks, err = chunkstore.Open(vfs.Default, filepath.Join(directory, datadir.LedgerDirectoryName), s.genesis); err != nil {
+		return err
+	}
+	if s.timeBound, err = s.readParentTimeBound(); err != nil {
 		return err
 	}
 	if err := s.writeFirstTerm(changes); err != nil {
@@ -58,6 +65,23 @@ func (s ledgerStarter) writeDataDirectory(directory string, changes []PrincipalC
 		}
 	}
 	return durable.SyncDirectory(vfs.Default, directory)
+}
+
+// readParentTimeBound skips the genesis record of an earlier restore, which has no bound.
+func (s ledgerStarter) readParentTimeBound() (time.Duration, error) {
+	for version := s.genesis.Parent.TransactionID.Version; ; version-- {
+		var record ledger.Record
+		frame, err := s.chunks.ReadFrames(version, 1)
+		if err == nil {
+			err = record.DecodePrefix(frame[ledger.FrameHeaderBytes:])
+		}
+		if err != nil {
+			return 0, fmt.Errorf("read the time bound of version %d: %w", version, err)
+		}
+		if record.Kind != ledger.KindGenesis || version <= s.chunks.GetFirstLocalVersion() {
+			return record.TimeBound, nil
+		}
+	}
 }
 
 // writeFirstTerm ends with a checkpoint, so the output can be audited before any node starts.
@@ -82,6 +106,10 @@ func (s ledgerStarter) writeFirstTerm(changes []PrincipalChange) error {
 func (s ledgerStarter) appendRecord(record ledger.Record) error {
 	record.ID = ledger.TransactionID{Term: s.genesis.Parent.FirstTerm, Version: s.store.GetPosition().LastID.Version + 1}
 	record.Time = s.genesis.CreatedAt
+	// A read by time checks only the bound of its last record. That is never the genesis record, which a snapshot record follows at the same time.
+	if record.Kind != ledger.KindGenesis {
+		record.TimeBound = s.timeBound
+	}
 	if err := s.addFrame(record.AppendFrame(nil)); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -42,13 +41,14 @@ func (s *ledgerService) FindLastID(ctx context.Context, limit ledger.Timestamp) 
 	if err == nil && id.IsZero() {
 		id, err = history.FindLastID(source, genesis.GetFirstAvailableVersion(), min(firstLocal-1, lastVersion), limit)
 	}
-	switch start := genesis.GetFirstChunkHeader(); {
+	switch {
 	case err != nil || id.Version > ledger.GenesisID.Version:
 		return id, err
-	case start.GetPreviousID().IsZero() && genesis.GetCopiedParent() != nil, !start.GetPreviousID().IsZero() && limit < start.PreviousTime:
+	case genesis.GetFirstAvailableVersion() > ledger.GenesisID.Version || genesis.GetCopiedParent() != nil:
+		// The first chunk's header has the time of the record before it, but not the bound of that time.
 		return id, fmt.Errorf("%w: the restore that created this ledger had no records as early as %s", cluster.ErrHistoryUnavailable, limit.GetTime().Format(time.RFC3339Nano))
 	default:
-		return cmp.Or(start.GetPreviousID(), ledger.GenesisID), nil
+		return ledger.GenesisID, nil
 	}
 }
 

@@ -28,6 +28,8 @@ func init() {
 			replaceText("replication/replica/clock.go", "		return known\n", "		return applied\n")),
 		newMutation("clock/past-time-called-future", "./internal/server/node", "TestOnlyATimeAfterTheIntervalIsInTheFuture", "is_future",
 			replaceText("server/node/time_search.go", "clock.MajorityTime.Add(clock.TimeBound + maxStatusAge)", "clock.MajorityTime")),
+		newMutation("clock/restore-drops-bound", "./internal/admin/backup", "TestRestoreKeepsTheTimeBoundOfTheLastRecord", "within time_bound",
+			replaceText("admin/backup/data_directory.go", "record.TimeBound = s.timeBound", "record.TimeBound = 0")),
 		newSimulationMutation("clock/leader-clock-trusted", "TestMinorityOfClocksDoesNotMoveRecordTime", "ahead of the true time",
 			replaceText(clockFile, "return min(known.earliest+maxClockError, known.latest), known.latest", "return c.wallTime, known.latest")),
 		newSimulationMutation("clock/bound-not-widened", "TestRecordStatesTheBoundOfUndecidableClocks", "expected at most time_bound",

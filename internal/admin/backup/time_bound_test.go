@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestRestoreKeepsTheTimeBoundOfTheLastRecord(t *testing.T) {
+	genesis, _ := newTestGenesis(t, 1000)
+	record := ledger.Record{
+		Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: 2}, Time: genesis.CreatedAt + 1, TimeBound: 5 * time.Second,
+		Writes: []ledger.Write{{Key: []byte("key")}},
+	}
+	target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), Cluster: provision.ClusterOptions{
+		Insecure: true, Members: []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}},
+	}}
+	_, err := target.createLedger(t.Context(), genesis, func(parent *parentState, directory string) (err error) {
+		parent.store, err = openEmptyStore(filepath.Join(directory, scratchName, "parent"), genesis)
+		require.NoError(t, err)
+		parent.ledgerDirectories = []string{filepath.Join(t.TempDir(), "ledger")}
+		parent.chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
+		require.NoError(t, err)
+		require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
+		require.NoError(t, parent.applyPending())
+		parent.root, err = parent.syncRoot(record.ID)
+		return err
+	})
+	require.NoError(t, err)
+
+	restored := audit.Source{Directory: filepath.Join(config.GetNodeDirectory(target.OutputDirectory, 1), datadir.DefaultName, "ledger")}
+	child, err := config.LoadGenesis(target.OutputDirectory)
+	require.NoError(t, err)
+	restored.Signatures = &audit.SignatureOptions{Genesis: child}
+	_, err = restored.FindFirstVersion(t.Context(), record.Time.GetTime().Add(3*time.Second))
+	require.ErrorIs(t, err, ledger.ErrTimeUncertain, "a time within time_bound")
+	_, err = restored.FindFirstVersion(t.Context(), record.Time.GetTime().Add(record.TimeBound))
+	require.NoError(t, err)
+}
