@@ -14,7 +14,11 @@ from record_time_helpers import IS_CONTROL, start_cluster
 
 def check_behavior() -> tuple[bool, str]:
     cluster = start_cluster(3)
+    # Node 2 misses a write, so that only node 1 can win the next election. As leader, node 2 would give it a lower bound of the time.
+    cluster.link_delays[1, 2] = 1000
+    cluster.put_value("missed", "1")
     cluster.kill_nodes(1, 3)
+    cluster.link_delays.clear()
     time.sleep(7)
     # Node 2 is paused, so that no round of node 1 completes before its clock is set.
     cluster.processes[2].send_signal(signal.SIGSTOP)
