@@ -16,3 +16,5 @@ The new build also opened intact stores that 0.1.0 and 0.2.0-dev had left when k
 **Limit.** The checks are still no hash. Two files of similar key range and size can pass if one has no metadata row, or if they are in different tiers and a compaction has consumed that row from one. This follows from the code, and no case shows it. Only the verification of the state finds such a swap.
 
 **How it ended.** These checks and their tests are now in package [`migrate`](163-migration-of-old-stores.md). The case removes the hashes from a current store instead of running 0.2.0-dev.
+
+The limit above was then reproduced, and closed for keys and values by [a verification of the state digest](187-verifying-stores-without-hashes.md) before the first hash.

@@ -8,10 +8,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
-
-	"hubbard.example/ledgerkv/internal/base/codec"
 )
 
 const tableDigestBytes = 12
@@ -39,29 +35,4 @@ func replaceBlockDigest(content, oldDigest, newDigest []byte) {
 	}
 	copy(root[8:], computeTableDigest(directory))
 	binary.LittleEndian.PutUint32(root[rootBytes-4:], crc32.Checksum(root[:rootBytes-4], crc32.MakeTable(crc32.Castagnoli)))
-}
-
-// removeTablesHash returns the store's manifest as an earlier release writes it, without the hash of its tables.
-func removeTablesHash(manifest []byte) []byte {
-	const tierCount = 6
-	body := manifest[:len(manifest)-8]
-	decoder := codec.NewDecoder(body[1:])
-	skipRun := func() {
-		_, _, _ = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-		for range decoder.ReadUvarint() {
-			_, _, _ = decoder.ReadUvarint(), decoder.ReadBytes(), decoder.ReadBytes()
-		}
-	}
-	decoder.ReadUvarint()
-	for range tierCount {
-		decoder.ReadBytes()
-		skipRun()
-		for range decoder.ReadUvarint() {
-			skipRun()
-		}
-	}
-	prefix := body[:len(body)-decoder.GetRemainingBytes()]
-	decoder.ReadUvarint()
-	body = slices.Concat(prefix, []byte{0}, decoder.ReadRemainder())
-	return binary.LittleEndian.AppendUint64(body, xxhash.Sum64(body))
 }

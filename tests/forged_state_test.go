@@ -24,6 +24,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/oldmanifest"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -125,7 +126,7 @@ func forgeManifests(t *testing.T, node *localcluster.Node) {
 		paths, err := filepath.Glob(filepath.Join(node.GetSnapshotDirectory(), pattern))
 		require.NoError(t, err)
 		for _, path := range paths {
-			editFile(t, path, removeTablesHash)
+			editFile(t, path, oldmanifest.RemoveTablesHash)
 		}
 	}
 }

@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -40,6 +42,10 @@ func (c *storageCluster) restartWithChangedValue(addend byte) {
 		}
 	}
 	forgeManifests(t, c.target)
+	// The node would verify the digest of a store without a hash. The engine alone stores the hash of the altered tables.
+	rehashed, err := engine.Open(engine.Options{FS: vfs.Default, Deterministic: true}, filepath.Join(c.target.DataDirectory, datadir.StoreDirectoryName))
+	require.NoError(t, err)
+	require.NoError(t, rehashed.Close())
 	require.NoError(t, c.target.Start())
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 }
@@ -108,6 +114,23 @@ func TestDigestMismatchThatAMajoritySharesIsNoDamage(t *testing.T) {
 	c.waitForMetric(`scrub_passes_total{kind="store"}`)
 	requireDigestOffset(t, c.target)
 	c.requireRecovery()
+}
+
+func TestUnhashedStoresThatShareADigestMismatchServeWithoutARebuild(t *testing.T) {
+	t.Parallel()
+	c, id := startClusterWithWrongRecord(t)
+	require.NoError(t, c.Stop(c.ctx))
+	for _, node := range c.Nodes {
+		forgeManifests(t, node)
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, datadir.DigestOffsetsFileName)))
+	}
+	forEachNode(t, c.Nodes, (*localcluster.Node).Start)
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	require.Zero(t, c.getMetric(formatRepairSeries("store")))
+	for _, node := range c.Nodes {
+		requireDigestOffset(t, node)
+		c.requireCommittedID(node, id)
+	}
 }
 
 func TestBackupAndRecoveryKeepALedgerWithAWrongRecord(t *testing.T) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +20,9 @@ func newUpgradeMigrateCommand() *cobra.Command {
 version 1. Stop every node, run this command for each, and start them again. Once all
 members are connected, the cluster moves to version 2 by itself, and you can finalize.
 
-Afterwards release 0.1.0 refuses the directory. The command rewrites no table and no
-record, and may be repeated. It is refused while ca.crt holds a CA of clients.`,
+Afterwards release 0.1.0 refuses the directory. The command reads the whole store once,
+rewrites no table and no record, and may be repeated. It is refused while ca.crt
+holds a CA of clients.`,
 		Example: "  ledgerkv upgrade migrate --config cluster/node-1/config.toml --data-dir /var/lib/ledgerkv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -28,7 +30,8 @@ record, and may be repeated. It is refused while ca.crt holds a CA of clients.`,
 			if err != nil {
 				return err
 			}
-			wasAtVersion1, err := node.MigrateDataDirectory(nodeConfig, dataDirectory, memberAuthorities)
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			wasAtVersion1, err := node.MigrateDataDirectory(command.Context(), nodeConfig, dataDirectory, memberAuthorities, logger)
 			if err != nil {
 				return err
 			}

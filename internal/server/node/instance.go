@@ -66,6 +66,7 @@ func (n *Node) getStoreOptions() store.Options {
 		DataDirectory: n.options.DataDirectory,
 		Genesis:       n.config.Genesis,
 		CacheBytes:    n.config.GetCacheBytes(),
+		OpenThrottle:  n.openThrottle,
 		Logger:        n.logger,
 	}
 }
@@ -74,6 +75,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:])
 	storeOptions := n.getStoreOptions()
+	storeOptions.IsDigestMismatchRecorded = n.repairs.hasDigestMismatch()
 	storeOptions.SystemObserver = func(items []transaction.Item, version ledger.Version) {
 		n.security.applySystemItems(items, version)
 		n.applyDeclarations(items)

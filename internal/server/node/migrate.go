@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,7 +41,7 @@ func checkMigrated(dataDirectory string, identity *datadir.IdentityFile) error {
 
 // MigrateDataDirectory prepares the data directory of a stopped node for this release. It may be repeated, also after an interruption.
 // memberAuthorities are the subjects of the CAs in ca.crt that issued the certificates of other members only.
-func MigrateDataDirectory(nodeConfig *config.Config, directory string, memberAuthorities []string) (wasAtVersion1 bool, err error) {
+func MigrateDataDirectory(ctx context.Context, nodeConfig *config.Config, directory string, memberAuthorities []string, logger *slog.Logger) (wasAtVersion1 bool, err error) {
 	if _, err := os.Stat(directory); err != nil {
 		return false, fmt.Errorf("open the data directory: %w", err)
 	}
@@ -64,7 +65,9 @@ func MigrateDataDirectory(nodeConfig *config.Config, directory string, memberAut
 	if isPebble, err := migrate.IsPebbleDatabase(vfs.Default, filepath.Join(directory, datadir.StoreDirectoryName)); !isPebble {
 		return wasAtVersion1, err
 	}
-	converted, err := store.Open(store.Options{DataDirectory: directory, Genesis: nodeConfig.Genesis, OmitsRequestTable: true})
+	converted, err := store.Open(store.Options{
+		DataDirectory: directory, Genesis: nodeConfig.Genesis, OmitsRequestTable: true, Logger: logger, OpenThrottle: func(int) error { return ctx.Err() },
+	})
 	if errors.Is(err, store.ErrDamaged) {
 		return wasAtVersion1, fmt.Errorf("%w; migrate the other nodes and start all of them, and this node will rebuild its store", err)
 	} else if err != nil {

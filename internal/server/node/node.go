@@ -81,6 +81,8 @@ type Node struct {
 	declarations atomic.Pointer[declarations]
 	// ledgerClock belongs to the loop of the open replica. It keeps the time for the next one.
 	ledgerClock *ledgerclock.Clock
+	// openThrottle ends a long store.Open at shutdown. The supervisor sets it before it opens anything.
+	openThrottle pacing.Throttle
 
 	// instance is nil while no replica is open; unavailableReason then says why.
 	instance          atomic.Pointer[instance]

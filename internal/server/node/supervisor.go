@@ -38,6 +38,7 @@ type supervisor struct {
 // superviseReplica keeps a replica open until ctx ends, or until an error that
 // only a new process or an operator can correct.
 func (s *supervisor) superviseReplica(ctx context.Context) error {
+	s.openThrottle = func(int) error { return ctx.Err() }
 	s.repairs.scrubs.loadFile(s.getDataPath(datadir.ScrubFileName))
 	iofault.RemoveDuplicateLinks(s.options.DataDirectory)
 	divergence, err := s.loadMarkers(ctx)
@@ -66,6 +67,9 @@ func (s *supervisor) superviseReplica(ctx context.Context) error {
 			go s.observeLoadUntilOpen(ctx)
 			s.hasOpenedReplica.Store(false)
 			err = s.runReplica(ctx)
+		}
+		if ctx.Err() != nil && !s.hasOpenedReplica.Load() && errors.Is(err, ctx.Err()) {
+			break
 		}
 		if err != nil {
 			if err := s.handleFailure(ctx, err); err != nil {

@@ -52,6 +52,9 @@ type Options struct {
 	ShortLivedKeysEnd []byte
 	// Migrator, unless nil, lets Open and OpenView accept the directories of earlier releases.
 	Migrator Migrator
+	// VerifyUnhashedRows, unless nil, judges the rows of tables that the manifest lists without a hash. Open stores
+	// the hash only after it has succeeded, so an interrupted call is repeated. It does not release the view.
+	VerifyUnhashedRows func(*View) error
 	// Deterministic runs all work in the calling goroutine, without pacing.
 	Deterministic bool
 	Logger        *slog.Logger
@@ -100,7 +103,7 @@ func Open(options Options, directory string) (*Engine, error) {
 	err := e.recoverDirectory()
 	e.mutex.Unlock()
 	if err = cmp.Or(e.GetWriteFailure(), err); err != nil {
-		return nil, fmt.Errorf("open database %s: %w", directory, errors.Join(e.CheckError(ClassifyParseError(err)), e.Close()))
+		return nil, fmt.Errorf("open database %s: %w", directory, errors.Join(e.CheckError(err), e.Close()))
 	}
 	if !options.Deterministic {
 		e.workers.Go(e.resumeBacklog)
@@ -117,13 +120,39 @@ func (e *Engine) resumeBacklog() {
 }
 
 func (e *Engine) recoverDirectory() error {
+	isMigrated, err := e.loadLayout()
+	if err != nil {
+		return ClassifyParseError(err)
+	}
+	view := e.current.Load()
+	needsHash := len(view.tables) > 0 && !view.layout.hasTablesHash()
+	if needsHash && e.options.VerifyUnhashedRows != nil {
+		// This error may be a cancellation, which is no damage.
+		if err := e.options.VerifyUnhashedRows(view); err != nil {
+			return err
+		}
+	}
+	if isMigrated || needsHash {
+		// A store must open on a full disk to free space. Its old manifest stays valid, unlike a converted directory without one.
+		if err := writeManifest(e.options.FS, e.directory, view.layout, e.lastNumber); err != nil && (isMigrated || !durable.IsDiskFull(err)) {
+			return ClassifyParseError(err)
+		}
+	}
+	if err := e.removeUnlistedFiles(); err != nil {
+		return ClassifyParseError(err)
+	}
+	return nil
+}
+
+// loadLayout opens the stored tables and makes them the current view.
+func (e *Engine) loadLayout() (isMigrated bool, err error) {
 	fs := e.options.FS
 	if err := durable.CreateDirectory(fs, e.directory, directoryMode); err != nil {
-		return err
+		return false, err
 	}
 	names, err := fs.List(e.directory)
 	if err != nil {
-		return err
+		return false, err
 	}
 	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, TableSuffix) })
 	stored, lastNumber, isMigrated, err := e.readLayout()
@@ -141,19 +170,14 @@ func (e *Engine) recoverDirectory() error {
 		err = e.openTables(stored)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	if isMigrated {
 		stored.measureRuns()
 	}
 	e.lastNumber = lastNumber
 	e.publishLayout(stored)
-	if isMigrated {
-		if err := writeManifest(fs, e.directory, stored, lastNumber); err != nil {
-			return err
-		}
-	}
-	return e.removeUnlistedFiles()
+	return isMigrated, nil
 }
 
 // removeUnlistedFiles removes what a crash or a conversion has left. No step may be running.

@@ -2,7 +2,6 @@ package migrate_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,15 +10,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/migrate"
+	"hubbard.example/ledgerkv/internal/testkit/oldmanifest"
 )
 
 const storePath = "/store"
@@ -113,34 +111,8 @@ func writeUnhashedStore(t *testing.T, options engine.Options, usesPebble bool, d
 		require.NoError(t, opened.Ingest(writeDelta(t, options.FS, changes)))
 	}
 	require.NoError(t, opened.Close())
-	removeTablesHash(t, options.FS)
-}
-
-// removeTablesHash rewrites the manifest of a closed engine as release 0.2.0-dev writes it: the first size of the bottom run is 0.
-func removeTablesHash(t *testing.T, fs vfs.FS) {
-	path := fs.PathJoin(storePath, engine.ManifestName)
-	content := readFile(t, fs, path)
-	content = content[:len(content)-8]
-	decoder := codec.NewDecoder(content[1:])
-	skipRun := func() {
-		_, _, _ = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-		for range decoder.ReadUvarint() {
-			_, _, _ = decoder.ReadUvarint(), decoder.ReadBytes(), decoder.ReadBytes()
-		}
-	}
-	decoder.ReadUvarint()
-	for range len(engine.Inventory{}.Tiers) {
-		decoder.ReadBytes()
-		skipRun()
-		for range decoder.ReadUvarint() {
-			skipRun()
-		}
-	}
-	bottom := decoder.ReadRemainder()
-	hash, hashBytes := binary.Uvarint(bottom)
-	require.NotZero(t, hash)
-	content = slices.Concat(content[:len(content)-len(bottom)], []byte{0}, bottom[hashBytes:])
-	require.NoError(t, durable.ReplaceFile(fs, path, binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content))))
+	path := options.FS.PathJoin(storePath, engine.ManifestName)
+	require.NoError(t, durable.ReplaceFile(options.FS, path, oldmanifest.RemoveTablesHash(readFile(t, options.FS, path))))
 }
 
 func readFile(t *testing.T, fs vfs.FS, path string) []byte {

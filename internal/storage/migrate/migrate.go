@@ -3,6 +3,7 @@
 // At cluster version 1 those releases keep the store and each base as a Pebble database. Its tables are sstables,
 // which the engine reads like its own, so only the list of tables needs a conversion. Neither Pebble's manifest
 // nor that of 0.2.0-dev has a hash of the tables, so their files are checked against their positions instead.
+// The store also verifies its state digest, which covers the live keys but no request row, term or tombstone.
 //
 // Invariants:
 //  1. No function modifies a file. The engine commits a conversion by writing its own manifest, and removes Pebble's

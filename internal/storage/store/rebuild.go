@@ -83,6 +83,7 @@ func stageBase(options Options, basePath string) error {
 }
 
 func stageDeltas(options Options, source *snapshot.Directory, indexes []cluster.LogIndex) error {
+	options.hasVerifiedBase = true
 	staged, err := Open(options)
 	if err != nil {
 		return err

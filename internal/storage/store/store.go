@@ -64,6 +64,11 @@ type Options struct {
 	HasVerifiedDeltas bool
 	// CheckCancellation, if set, is called before each delta and while it waits for compactions. Its error ends the work.
 	CheckCancellation func() error
+	// OpenThrottle, if set, is called while Open verifies a store whose tables have no hash. Its error ends Open.
+	OpenThrottle pacing.Throttle
+	// IsDigestMismatchRecorded lets Open accept such a store although it would fail with a DigestMismatchError.
+	// The caller has recorded that error, and serves no row until the voters have confirmed the state.
+	IsDigestMismatchRecorded bool
 	// WorkerCount bounds the concurrent calls of RunTasks. Zero selects a count for a node that serves.
 	WorkerCount int
 	// Deterministic compacts within each flush, without goroutines or pacing, for the simulator.
@@ -79,6 +84,9 @@ type Options struct {
 	SystemObserver SystemObserver
 	// Shape, if set, lets a test or a benchmark give a small store the tiers of a large one.
 	Shape engine.Shape
+
+	// hasVerifiedBase is set while a rebuild opens its links to a base, which its caller has verified.
+	hasVerifiedBase bool
 }
 
 func (o Options) applyDefaults() Options {
@@ -214,6 +222,9 @@ func (s *Store) recoverFiles() (err error) {
 	engineOptions, recovered := s.options.getEngineOptions(), make(chan struct{})
 	defer close(recovered)
 	engineOptions.TailGate = recovered
+	if !s.options.hasVerifiedBase {
+		engineOptions.VerifyUnhashedRows = s.verifyUnhashedRows
+	}
 	if s.database, err = engine.Open(engineOptions, s.options.getPath(datadir.StoreDirectoryName)); err != nil {
 		return err
 	}
