@@ -27,13 +27,15 @@ The verdicts are **as strict**; **obsolete**, if the mechanism and the fault are
 | `outbox_openings_add_permanent_rows` | One row per opening instead of 32 in all | [The cluster must recognize each opening](bug-outbox_openings_add_permanent_rows.md) | Limit |
 | An image under another principal, whose entry a node before 0.2.0 executed | Only the stages with a node of 0.2.0 or later | That node left no claim | Limit |
 | `client_ca_certificate_at_member_address_is_accepted`, and two deleted cases with a CA for clients in `ca.crt` | The finalize step is refused until the CA is moved | The new case removes the trigger. With the CA left in place, the deleted case gets a record from this build, as from 0.2.0. The reader added the limit to docs/guarantees.md | Limit |
-| `TestRandomSchedulesKeepTheTimeRight`: 900 schedules, some with a limit of 350 ms on an early time. Its successor had 60, and any wide bound passed | 750 schedules in five sets of faults, three with that limit, and a mutation | None | Restored |
+| `pause_equal_to_clock_error_backdates_first_time`: at most 0.5 s early. It was changed after it failed with 0.59 s | Within the stored bound, then a bound of 250 ms. The reader added a limit of 0.5 s beyond the clock's error of 1.1 s | [Nothing decides between two clocks](bug-pause_equal_to_clock_error_backdates_first_time.md) before the third voter connects | Limit |
+| `TestRandomSchedulesKeepTheTimeRight`: 900 schedules, some with a limit of 350 ms on an early time. Its successor had 60, and any wide bound passed | 150 schedules for each set of faults, three sets with that limit, and a mutation | None | Restored |
 | Tests that a leader gets a first time despite jitter or a late loop | `TestSlowRoundsReachAFirstTime` | None | Restored |
 | `TestConformanceOfARetryWithRejectedHeaders`. Its mock now sends `part`, and CI did not check that field of a real server for a query, a large header or broken framing | `TestRejectionNamesThePartOfTheRequest`, and a mutation | None | Restored |
 | Eight cases of outbox images. They sent with no old client before the finalize step, and one result counted for all | Every client at both cluster versions, and a result for each entry | None | Restored |
 | The order of a backlog after a restore by 0.1.0. Its only defence, one stored entry per request, had no test | `TestConformanceOfTheOrderOfStoredEntries`, with a mock, and a mutation | None | Restored |
 | `stalled_previous_voter_blocks_catch_up` and `outdated_round_trip_delays_refusals`, which were deleted | The same cases beside 0.2.0 | None | Restored |
 | `TestParametersOfReleasedClusterVersionsNeverChange` ignored version 3 | It covers every version | None | Restored |
+| The three other cases that pause a restarted leader. They lost their limits of 0.5 s and 1 s, and two store a bound of an hour, so a record an hour early passed | The checks of the bound, and those limits again | None | Restored |
 | `TestProbeFindsAnyPathToAMember`, `TestMemberIsLostOnlyAfterContinuousUnreachableProbes` | Tests of one hop and of the timeout | The probe no longer follows two hops, and needs no majority. A member that counts as lost keeps its declared range, unless `--disk-lost` or `accept_loss_through` gives that up. No unit test checks that a reconnection restarts the timeout | Weaker |
 | Four tests of the order of first terms | Two restores get different terms | [Random terms](168-restore-terms.md) are distinct only with high probability. The `*lower_term` cases can fail by chance, about once in 4,000 runs each | Weaker |
 

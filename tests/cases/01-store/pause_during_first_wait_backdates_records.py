@@ -45,7 +45,8 @@ def run_trial(cluster, pause_delay_seconds, key):
 def check_behavior():
     cluster = start_cluster(3)
     delays = (0.2, 0.23, 0.26, 0.29, 0.32, 0.35)
-    return check_record_timings([run_trial(cluster, 1 if IS_CONTROL else delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate(delays)])
+    return check_record_timings([run_trial(cluster, 1 if IS_CONTROL else delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate(delays)],
+                                max_backdating_seconds=1)
 
 
 harness.run_case(check_behavior, "a pause of the leader backdates no record beyond its time bound")

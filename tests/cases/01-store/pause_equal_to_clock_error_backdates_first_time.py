@@ -48,7 +48,8 @@ def run_trial(cluster, pause_delay_seconds, key):
 
 def check_behavior():
     cluster = start_cluster(3)
-    return check_record_timings([run_trial(cluster, delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate((0.03, 0.06, 0.1, 0.15, 0.2))])
+    return check_record_timings([run_trial(cluster, delay_seconds, f"probe/{index}") for index, delay_seconds in enumerate((0.03, 0.06, 0.1, 0.15, 0.2))],
+                                max_backdating_seconds=0.5 - OFFSET_SECONDS)
 
 
 harness.run_case(check_behavior, "a pause of the leader backdates no record beyond its time bound")

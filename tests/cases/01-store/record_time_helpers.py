@@ -129,10 +129,13 @@ class DelayedCluster(harness.Cluster):
         return timings
 
 
-def check_record_timings(trials: list[tuple[list[RecordTiming], list[RecordTiming]]]) -> tuple[bool, str]:
-    """Each trial has the timings of the writes during its pauses, and those of write_until_bound_is_narrow after them."""
+def check_record_timings(trials: list[tuple[list[RecordTiming], list[RecordTiming]]], max_backdating_seconds: float) -> tuple[bool, str]:
+    """Each trial has the timings of the writes during its pauses, and those of write_until_bound_is_narrow after them.
+
+    max_backdating_seconds limits how far a record's time precedes its request, whatever its time bound is."""
     harness.require_setup(any(paused for paused, _ in trials), "a committed write during a pause", "none")
     is_passed = all(later and later[-1].bound_seconds == TOLERANCE_SECONDS and all(timing.is_within_bound() for timing in paused + later) for paused, later in trials)
+    is_passed = is_passed and all(timing.offset_seconds > -max_backdating_seconds for paused, later in trials for timing in paused + later)
     summary = [[[(round(timing.offset_seconds, 2), timing.bound_seconds) for timing in timings] for timings in trial] for trial in trials]
     return is_passed, f"the seconds from each request to its record's time, with its bound, during and after the pauses of each trial are {summary}"
 

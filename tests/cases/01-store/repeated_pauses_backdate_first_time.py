@@ -49,7 +49,8 @@ def run_trial(cluster, prefix):
 
 def check_behavior():
     cluster = start_cluster(3)
-    return check_record_timings([run_trial(cluster, f"probe/{index}") for index in range(3)])
+    return check_record_timings([run_trial(cluster, f"probe/{index}") for index in range(3)],
+                                max_backdating_seconds=0.5)
 
 
 harness.run_case(check_behavior, "pauses of the leader backdate no record beyond its time bound")
