@@ -148,3 +148,32 @@ func TestBackupAndRecoveryKeepALedgerWithAWrongRecord(t *testing.T) {
 		restored.requireCommittedID(restored.target, id)
 	}
 }
+
+// The voters compare the rows of their snapshot files, so their agreement must not excuse other rows in the tables.
+func TestDigestMismatchOnlyInTheTablesIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := startStorageCluster(t)
+	putForgeableKey(c.ctx, t, c.writer)
+	c.writeKeys(2 * storageSnapshotInterval)
+	c.waitUntilFlushed(c.Nodes...)
+	require.NoError(t, c.target.Terminate(c.ctx))
+	// A table may be a hard link to a delta, which must stay intact.
+	for _, path := range c.listFiles("store/*.sst") {
+		table, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.WriteFile(path, table, 0o600))
+	}
+	require.NoError(t, c.target.Start())
+	c.restartWithChangedValue(1)
+
+	waitUntil(c.ctx, t, "the scrub finds the mismatch", func() bool {
+		log, err := os.ReadFile(c.target.LogPath)
+		require.NoError(t, err)
+		return bytes.Contains(log, []byte("store must be rebuilt"))
+	})
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	item, err := newClient(t, c.target.Endpoint).Get(c.ctx, forgedKey)
+	require.NoError(t, err)
+	require.True(t, forgedKeyValue == string(item.Value), "the node serves the altered value again")
+}

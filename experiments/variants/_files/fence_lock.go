@@ -39,6 +39,13 @@ func (r fencedReader) GetOutcome(client []byte, number uint64) (transaction.Requ
 	return r.sequencer.options.Committed.GetOutcome(client, number)
 }
 
+func (r fencedReader) GetLastNumber(client []byte) (uint64, error) {
+	if r.isStale() {
+		return 0, nil
+	}
+	return r.sequencer.options.Committed.GetLastNumber(client)
+}
+
 func (r fencedReader) GetSmallEntry(key, likelyValue []byte) (transaction.Entry, int, error) {
 	if r.isStale() {
 		return transaction.Entry{}, 0, nil

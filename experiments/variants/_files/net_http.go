@@ -97,7 +97,7 @@ func (s *Server) executeTransaction(e *exchange, request *http.Request) (failure
 	}
 	e.body = slices.Grow(e.body, bodyBytes)[:bodyBytes]
 	if _, err := io.ReadFull(request.Body, e.body); err != nil {
-		return convertTransferError(err)
+		return e.convertTransferError(err)
 	}
 	decoded, failure := e.decoder.decodeTransaction(e.body)
 	if failure == nil {

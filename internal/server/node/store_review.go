@@ -89,7 +89,8 @@ func (s *supervisor) markStoreVerified() error {
 	return nil
 }
 
-// isMismatchShared reports whether a majority has the rows that differ from the digest.
+// isMismatchShared reports whether a majority has the rows that differ from the digest. The voters compare
+// their snapshot files, and accept the offset of those from the digest. Without one, only the tables differ.
 func (m *maintainer) isMismatchShared(ctx context.Context) bool {
 	if m.hashService == nil || !m.canReachMajority(m.config.NodeID) {
 		return false
@@ -100,7 +101,7 @@ func (m *maintainer) isMismatchShared(ctx context.Context) bool {
 		err = m.hashService.CompareState(ctx, request, own)
 	}
 	m.logger.Debug("compared the rows that differ from the state digest", "error", err)
-	return err == nil
+	return err == nil && m.current.replica.GetStore().HasDigestOffset()
 }
 
 // confirmCopiedStore stops the replica once the voters have confirmed or contradicted an unconfirmed copy.

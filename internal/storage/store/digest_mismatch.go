@@ -109,6 +109,11 @@ func (s *Store) AcceptDigestMismatch(mismatch *DigestMismatchError) error {
 	return AcceptDigestMismatch(s.options, mismatch)
 }
 
+// HasDigestOffset reports whether the store has accepted a difference between its rows and the state digest.
+func (s *Store) HasDigestOffset() bool {
+	return len(s.options.readDigestOffsets()) > 0
+}
+
 // ExportDigestOffset reads all flushed rows, and accepts their offset, if they have one, in dataDirectory.
 // The caller has built the store from a verified state and the committed records.
 func (s *Store) ExportDigestOffset(dataDirectory string) error {

@@ -9,6 +9,8 @@ func init() {
 		return mutation{name: "integrity/" + name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
 	}
 	registerMutations(
+		newMutation("agreement-excuses-altered-tables", "./tests", "TestDigestMismatchOnlyInTheTablesIsRebuilt", "serves the altered value again",
+			replaceText("server/node/store_review.go", " && m.current.replica.GetStore().HasDigestOffset()", "")),
 		newMutation("end-marker-is-ignored", wal, "TestErasedLastGroupIsReported", "Should be true",
 			replaceText("storage/wal/replay.go", " || r.endMarkers.isMarkerMissing(r.last.sequence)", "")),
 		newMutation("end-marker-is-not-announced", wal, "TestZerosFromThePaddingOfAnyGroupAreReported", "Should be true",
