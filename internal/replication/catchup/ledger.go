@@ -37,8 +37,8 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 		if err := s.deferOldChunks(ctx); err != nil {
 			return err
 		}
-		if s.DeclareFirstVersion != nil && !s.hasDeclared {
-			if err := s.DeclareFirstVersion(ctx, s.chunks.GetFirstLocalVersion()); err != nil {
+		if s.DeclareFiles != nil && !s.hasDeclared {
+			if err := s.DeclareFiles(ctx, s.chunks); err != nil {
 				return newPeerError("%v", err)
 			}
 			s.hasDeclared = true

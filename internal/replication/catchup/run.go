@@ -53,8 +53,10 @@ type Options struct {
 	// MinChunkHolderCount, unless 0, lets a new ledger without an archive leave its old
 	// chunks to CopyDeferredChunk, if that many peers have not deferred them.
 	MinChunkHolderCount int
-	// DeclareFirstVersion, unless nil, precedes the first copy of records, and receives the version at which the local files start.
-	DeclareFirstVersion func(ctx context.Context, first ledger.Version) error
+	// OnLedgerOpened, unless nil, precedes every other use of the ledger.
+	OnLedgerOpened func(chunks *chunkstore.Store)
+	// DeclareFiles, unless nil, precedes the first copy of records into chunks.
+	DeclareFiles func(ctx context.Context, chunks *chunkstore.Store) error
 	// StoreDamaged rebuilds the store and the snapshot files, even if they open.
 	StoreDamaged bool
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
@@ -115,6 +117,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.closeStore(), r.chunks.Close()) }()
+	if r.OnLedgerOpened != nil {
+		r.OnLedgerOpened(r.chunks)
+	}
 	if err := r.openStore(); err != nil {
 		return err
 	}

@@ -135,15 +135,15 @@ func TestReceiverDeclaresItsFirstVersionBeforeItCopies(t *testing.T) {
 	h, source, peer := newDeferringFixture(t)
 	node := h.newNode(t, 0)
 	options := node.getOptions(peer)
-	options.DeclareFirstVersion = func(context.Context, ledger.Version) error { return errors.New("no leader") }
+	options.DeclareFiles = func(context.Context, *chunkstore.Store) error { return errors.New("no leader") }
 	require.ErrorIs(t, Run(t.Context(), options), ErrNoSource, "the copy precedes its declaration")
 	node.openFiles()
 	require.True(t, node.chunks.IsNew(), "the copy precedes its declaration")
 	node.closeFiles()
 
 	var declared []ledger.Version
-	options.DeclareFirstVersion = func(_ context.Context, first ledger.Version) error {
-		declared = append(declared, first)
+	options.DeclareFiles = func(_ context.Context, chunks *chunkstore.Store) error {
+		declared = append(declared, chunks.GetFirstLocalVersion())
 		return nil
 	}
 	require.NoError(t, Run(t.Context(), options))

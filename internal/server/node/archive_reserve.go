@@ -9,7 +9,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -57,7 +56,7 @@ func (s *archiveService) reclaimSpace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	chunks, err := chunkstore.Open(n.fileSystem, n.getDataPath(datadir.LedgerDirectoryName), n.config.Genesis)
+	chunks, err := n.openLedger()
 	if err != nil {
 		return err
 	}

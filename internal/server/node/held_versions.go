@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -15,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -138,25 +140,75 @@ func (n *Node) serveDeclaration(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-// declareThroughPeer precedes a copy of the versions from first on. A voter copies even if no peer reaches
-// a leader, because the cluster may need that voter to elect one. maintainDeclaration then corrects its declaration.
-func (n *Node) declareThroughPeer(ctx context.Context, first ledger.Version) error {
-	for _, peer := range n.listPeers(0) {
+// requestDeclaration reports whether a peer has confirmed that this node's committed declaration is at most first.
+func (n *Node) requestDeclaration(ctx context.Context, first ledger.Version) bool {
+	return slices.ContainsFunc(n.listPeers(0), func(peer catchup.Peer) bool {
 		client, _ := peer.(catchup.Client)
 		status := n.queryPeer(ctx, client.PeerID, fmt.Sprintf("%s?node_id=%d&first=%d", heldVersionPath, n.config.NodeID, first), declarationTimeout)
 		// A peer of release 0.2.0 lacks the route, and shows that the cluster version is below 3.
-		if status == http.StatusOK || status == http.StatusNotFound {
-			return nil
-		}
-	}
-	if n.isVoter() {
+		return status == http.StatusOK || status == http.StatusNotFound
+	})
+}
+
+// declareThroughPeer precedes a copy of the versions from first on. A voter copies even if no peer reaches
+// a leader, because the cluster may need that voter to elect one. Its declaration is then pending.
+func (n *Node) declareThroughPeer(ctx context.Context, first ledger.Version) error {
+	if n.requestDeclaration(ctx, first) {
+		return nil
+	} else if n.isVoter() {
+		n.pendingDeclaration.lowerVersion(first)
 		return nil
 	}
 	return fmt.Errorf("no peer has committed the declaration that this learner holds the versions from %d", first)
 }
 
+// pendingDeclaration is the lowest version that this node holds, and that no peer has yet confirmed as declared.
+type pendingDeclaration struct {
+	// version is 0 if nothing is pending.
+	version atomic.Uint64
+}
+
+func (p *pendingDeclaration) lowerVersion(first ledger.Version) {
+	next := uint64(max(first, 1))
+	for {
+		if previous := p.version.Load(); previous != 0 && previous <= next || p.version.CompareAndSwap(previous, next) {
+			return
+		}
+	}
+}
+
+// commitVersion clears the pending version if request confirms it. A lower one that arrives meanwhile stays pending.
+func (p *pendingDeclaration) commitVersion(request func(first ledger.Version) bool) {
+	if first := p.version.Load(); first != 0 && request(ledger.Version(first)) {
+		p.version.CompareAndSwap(first, 0)
+	}
+}
+
+// commitPendingDeclarations runs as long as the process, because the replica may be closed, or far behind the log, for hours.
+func (n *Node) commitPendingDeclarations(ctx context.Context) {
+	for timing.SleepUntilTick(ctx, declarationInterval) {
+		n.pendingDeclaration.commitVersion(func(first ledger.Version) bool { return n.requestDeclaration(ctx, first) })
+	}
+}
+
+// noteHeldFiles follows each opening of the ledger, which may be that of an old disk.
+func (n *Node) noteHeldFiles(chunks *chunkstore.Store) {
+	if !chunks.IsNew() {
+		n.pendingDeclaration.lowerVersion(n.findFirstHeldVersion(chunks))
+	}
+}
+
+// openLedger is for the work on the ledger of a closed replica.
+func (n *Node) openLedger() (*chunkstore.Store, error) {
+	chunks, err := chunkstore.Open(n.fileSystem, n.getDataPath(datadir.LedgerDirectoryName), n.config.Genesis)
+	if err == nil {
+		n.noteHeldFiles(chunks)
+	}
+	return chunks, err
+}
+
 // maintainDeclaration raises this node's declaration after pruning. It lowers one that
-// omits a file, as after a start from an old disk, or a copy that needed no catch-up.
+// omits a file, as after a copy that needed no catch-up, or in a cluster without peers.
 func (m *maintainer) maintainDeclaration(ctx context.Context) {
 	chunks := m.current.replica.GetChunks()
 	// comparedVersion is the last declaration that was found to cover the detached files too.
@@ -171,16 +223,21 @@ func (m *maintainer) maintainDeclaration(ctx context.Context) {
 		if m.GetClusterVersion() < ledger.ClusterVersion3 || declared == comparedVersion && isSufficient(declared) {
 			continue
 		}
-		holding, err := chunks.VerifyHolding(chunkstore.VersionRange{}, false, nil)
-		if first = getFirstFileVersion(holding, m.getAcceptedLossVersion()); err == nil && isSufficient(declared) {
+		if first = m.findFirstHeldVersion(chunks); isSufficient(declared) {
 			comparedVersion = declared
-		} else if err == nil {
-			err = m.declareFirstVersion(ctx, m.config.NodeID, first, isSufficient)
-		}
-		if err != nil {
+		} else if err := m.declareFirstVersion(ctx, m.config.NodeID, first, isSufficient); err != nil {
 			m.logger.Debug("cannot declare the first held version", "error", err)
 		}
 	}
+}
+
+// findFirstHeldVersion is the only source of what this node declares for its files. Files that cannot be listed may have any version.
+func (n *Node) findFirstHeldVersion(chunks *chunkstore.Store) ledger.Version {
+	holding, err := chunks.VerifyHolding(chunkstore.VersionRange{}, false, nil)
+	if err != nil {
+		return n.config.Genesis.GetFirstAvailableVersion()
+	}
+	return getFirstFileVersion(holding, n.getAcceptedLossVersion())
 }
 
 // getFirstFileVersion includes the detached files, except those of an accepted loss, which stay permanently.

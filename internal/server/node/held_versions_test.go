@@ -10,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -49,4 +50,29 @@ func TestOnlyALostMemberGivesUpAnAcceptedLoss(t *testing.T) {
 	for id, expected := range map[ledger.NodeID]ledger.Version{1: 1, 2: 1, 3: 101} {
 		require.Equal(t, expected, n.newMember(current, id, current.isLost).GetFirstVersion(), "first version that the silent node %d may hold", id)
 	}
+}
+
+func TestPendingDeclarationStaysUntilAPeerConfirmsIt(t *testing.T) {
+	var pending pendingDeclaration
+	var requested []ledger.Version
+	commit := func(isConfirmed bool, concurrentVersion ledger.Version) {
+		pending.commitVersion(func(first ledger.Version) bool {
+			requested = append(requested, first)
+			pending.lowerVersion(concurrentVersion)
+			return isConfirmed
+		})
+	}
+	pending.lowerVersion(50)
+	commit(false, 90)
+	commit(true, 20)
+	commit(true, 90)
+	commit(true, 90)
+	require.Equal(t, []ledger.Version{50, 50, 20}, requested, "requested declarations")
+}
+
+func TestVoterThatCopiesWithoutALeaderKeepsItsDeclarationPending(t *testing.T) {
+	n := &Node{config: &config.Config{NodeID: 1, Genesis: &ledger.Genesis{}}, members: new(memberState)}
+	n.members.view.Store(&memberView{knownMembership: rejoin.KnownMembership{Current: &ledger.Membership{Nodes: []ledger.Node{{Member: ledger.Member{ID: 1}}}}}})
+	require.NoError(t, n.declareThroughPeer(t.Context(), 70))
+	require.Equal(t, uint64(70), n.pendingDeclaration.version.Load(), "pending version")
 }

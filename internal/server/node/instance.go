@@ -133,6 +133,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 			n.logger.Warn("could not link the files of ledger.damaged into ledger.detached, so the peers will not count their records", "error", err)
 		}
 	}
+	n.noteHeldFiles(current.replica.GetChunks())
 	if n.repairs.checkStore() != nil {
 		current.replica.DistrustStore()
 	}

@@ -76,9 +76,10 @@ type Node struct {
 	// rebuildBudget counts the bytes that this node reads for rebuilding peers.
 	rebuildBudget *pacing.Budget
 	// probes holds the rejoin probes that arrive while no replica is open.
-	probes       chan peerProbe
-	loggedAdmins loggedAdminCache
-	declarations atomic.Pointer[declarations]
+	probes             chan peerProbe
+	loggedAdmins       loggedAdminCache
+	declarations       atomic.Pointer[declarations]
+	pendingDeclaration pendingDeclaration
 	// ledgerClock belongs to the loop of the open replica. It keeps the time for the next one.
 	ledgerClock *ledgerclock.Clock
 	// openThrottle ends a long store.Open at shutdown. The supervisor sets it before it opens anything.
@@ -191,6 +192,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	defer n.security.maintainFiles(func() bool { return n.GetStatus().Ready })()
 	go n.security.followPeerPrincipals(replicaContext, n.transport, n.GetStatus)
 	go n.backups.pollCompletions(replicaContext)
+	go n.commitPendingDeclarations(replicaContext)
 	go func() { supervisorErrors <- (&supervisor{Node: n}).superviseReplica(replicaContext) }()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerAddress.String())
 

@@ -175,10 +175,13 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
 		HasArchive:          s.archive != nil,
 		Archive:             s.archive.getChunkSource(),
-		DeclareFirstVersion: s.declareThroughPeer,
-		StoreDamaged:        s.repairs.needsRebuild(),
-		Throttle:            newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
-		WaitForPeer:         newSourceWait(ctx),
+		OnLedgerOpened:      s.noteHeldFiles,
+		DeclareFiles: func(ctx context.Context, chunks *chunkstore.Store) error {
+			return s.declareThroughPeer(ctx, s.findFirstHeldVersion(chunks))
+		},
+		StoreDamaged: s.repairs.needsRebuild(),
+		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
+		WaitForPeer:  newSourceWait(ctx),
 		OnProgress: func(progress catchup.Progress) {
 			host.ObserveLoad(time.Now())
 			latestProgress.Store(&progress)

@@ -4,14 +4,13 @@ import (
 	"context"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 // discardAlteredRecords lets the next replica write those records again from its WAL. The next signed checkpoint judges the result.
 func (s *supervisor) discardAlteredRecords(ctx context.Context, altered *chunkstore.AlteredRecordError) error {
 	s.repairs.metrics.damageFound.WithLabelValues(kindChunk).Inc()
 	s.delayReopening(ctx, altered)
-	chunks, err := chunkstore.Open(s.fileSystem, s.getDataPath(datadir.LedgerDirectoryName), s.config.Genesis)
+	chunks, err := s.openLedger()
 	if err == nil {
 		err = chunks.DiscardRecords(altered.ID.Version)
 	}

@@ -11,7 +11,6 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/repair"
-	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -92,7 +91,7 @@ func (s *supervisor) readLogBounds() (store.ReplayBounds, error) {
 }
 
 func (s *supervisor) replaceStoreFromOwnFiles(ctx context.Context, bounds store.ReplayBounds) error {
-	chunks, err := chunkstore.Open(s.fileSystem, s.getDataPath(datadir.LedgerDirectoryName), s.config.Genesis)
+	chunks, err := s.openLedger()
 	if err != nil {
 		return err
 	}

@@ -38,8 +38,9 @@ type StoredChunk struct {
 	Name       ledger.ChunkName
 	ObjectName string
 	SizeBytes  int64
-	// ModifiedAt is set only in a listing.
+	// ModifiedAt and Revision are set only in a listing.
 	ModifiedAt time.Time
+	Revision   string
 }
 
 // EnableChunkRanges selects layout 2, with compression, for new objects. Release 0.1.0 cannot read
@@ -185,7 +186,8 @@ func (a *Archive) iterateRangedChunks(ctx context.Context, from ledger.Version) 
 func (a *Archive) iterateChunkObjects(ctx context.Context, directory, startAfter string) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
 		for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(directory), startAfter) {
-			if !yield(StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes, ModifiedAt: object.ModifiedAt}, err) {
+			stored := StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes, ModifiedAt: object.ModifiedAt, Revision: object.Revision}
+			if !yield(stored, err) {
 				return
 			}
 		}

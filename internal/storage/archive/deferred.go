@@ -22,16 +22,21 @@ func (a *Archiver) IsImpaired() bool {
 
 // VerifyVersions reads the archived chunks that hold versions, and authenticates them against the
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
-// It skips the chunks in earlier, which may be nil, and adds those that it reads.
+// It skips the unchanged objects in earlier, which may be nil, and adds those that it reads.
 func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
 	isTrusted := a.hasInspected.Load() && !a.IsImpaired()
 	if !isTrusted {
 		return errNotTrusted
 	}
+	listed, err := earlier.listObjects(ctx, a.archive, versions)
+	if err != nil {
+		return fmt.Errorf("list the archived chunks from version %d: %w", versions.First, err)
+	}
 	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
 	for next := versions.First; next <= versions.Last; {
-		if last, isVerified := earlier.getLastVersion(next); isVerified {
-			next = last + 1
+		stored, isListed := listed[next]
+		if isListed && earlier.hasObject(stored) {
+			next = stored.Name.LastVersion + 1
 			continue
 		}
 		last, err := reader.verifyArchivedChunk(objectstore.WithDurableReads(ctx), next, func(ledger.ChunkName) {})
@@ -41,7 +46,9 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 		if err != nil {
 			return fmt.Errorf("verify the archived version %d: %w", next, err)
 		}
-		earlier.addVersions(next, last)
+		if isListed && stored.Name.LastVersion == last {
+			earlier.addObject(stored)
+		}
 		next = last + 1
 	}
 	return nil

@@ -68,6 +68,8 @@ type Object struct {
 	SizeBytes int64
 	// ModifiedAt is on the clock of the storage.
 	ModifiedAt time.Time
+	// Revision distinguishes an object from a copy with other content that has the same size and ModifiedAt. A server may leave it empty.
+	Revision string
 	// IsDeleted is set only under WithCompleteListings. The object then has no size and no time.
 	IsDeleted bool
 }

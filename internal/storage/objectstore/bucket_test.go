@@ -189,7 +189,7 @@ func checkBucketContract(t *testing.T, bucket objectstore.Bucket) {
 			require.NoError(t, err)
 			for index := range actual {
 				require.NotZero(t, actual[index].ModifiedAt)
-				actual[index].ModifiedAt = time.Time{}
+				actual[index].ModifiedAt, actual[index].Revision = time.Time{}, ""
 			}
 			require.Equal(t, expected, actual, "start_after=%q limit=%d", startAfter, limit)
 		}

@@ -207,7 +207,7 @@ func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter
 			if subdirectory, isDirectory := strings.CutSuffix(name, "/"); isDirectory {
 				err = visitDirectory(subdirectory)
 			} else if info, err = os.Stat(filepath.Join(b.path, name)); err == nil {
-				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
+				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime(), Revision: getFileRevision(info)})
 			} else if iofault.IsCorruptionError(err) {
 				// The object has no size, and each read of it fails.
 				objects, err = append(objects, Object{Name: name}), nil

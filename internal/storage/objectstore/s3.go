@@ -155,7 +155,7 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string
 			return nil, fmt.Errorf("the server lists %.256q after %.256q, expected ascending order and support for start-after", info.Key, previousKey)
 		}
 		previousKey = info.Key
-		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, keyPrefix), SizeBytes: info.Size, ModifiedAt: info.LastModified}); len(objects) == limit {
+		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, keyPrefix), SizeBytes: info.Size, ModifiedAt: info.LastModified, Revision: info.ETag}); len(objects) == limit {
 			return objects, nil
 		}
 	}

@@ -31,6 +31,12 @@ func init() {
 		replaceText("server/node/removal_check.go", "!isMember || slices.Equal", "!isMember || !members.IsVoter(removedID) || slices.Equal"))
 	register("declaration-omits-detached-files", "./internal/server/node", "TestDeclarationCoversDetachedFiles", "first held version",
 		replaceText("server/node/held_versions.go", "first = min(first, detached.First)", "_ = detached"))
+	register("forget-an-uncommitted-declaration", "./internal/server/node", "TestVoterThatCopiesWithoutALeaderKeepsItsDeclarationPending", "pending version",
+		replaceText("server/node/held_versions.go", "n.pendingDeclaration.lowerVersion(first)", ""))
+	register("clear-an-unconfirmed-declaration", "./internal/server/node", "TestPendingDeclarationStaysUntilAPeerConfirmsIt", "requested declarations",
+		replaceText("server/node/held_versions.go", "&& request(ledger.Version(first)) {", "&& (request(ledger.Version(first)) || true) {"))
+	register("reuse-the-read-of-an-exchanged-object", archive, "TestEarlierReadCountsOnlyForAnUnchangedObject", "an exchanged object counts as verified",
+		replaceText("storage/archive/chunk_layout.go", ", Revision: object.Revision}", "}"))
 	register("declarations-survive-a-restore", "./internal/server/node", "TestDeclarationsFromBeforeARestoreAreIgnored", "declaration of another disk",
 		replaceText("server/node/held_versions.go", "held = nil", "_ = held"))
 	register("upgrade-beside-an-undeclared-learner", "./internal/replication/membership", "TestUpgradeWaitsForLearnersThatCouldNotDeclare", "counts as empty",
