@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,6 +40,21 @@ func TestRebuildsKeepTheChunkThatTheArchiveHasLost(t *testing.T) {
 			c.requireEveryRecord()
 		})
 	}
+}
+
+// A deferred copy may omit nothing during its first second. The link delay keeps it from reaching the damaged chunk in that time.
+func TestSlowRebuildKeepsTheChunkThatTheArchiveHasLost(t *testing.T) {
+	t.Parallel()
+	c := startCopyCluster(t, retainEverything)
+	path := c.listArchivedChunks()[2]
+	flipMiddleByte(t, path)
+	node := c.Nodes[0]
+	c.restartWithSetting(node, pruneEverything)
+	c.Network.GetBoundaryLinks(node.ID).SetDelay(40*time.Millisecond, 0)
+	c.wipeNode(node)
+	_, err := c.WaitUntilConverged(c.ctx)
+	require.NoError(t, err)
+	require.True(t, hasChunkFile(node, path), "node %d has skipped the damaged chunk", node.ID)
 }
 
 // Only the probes end the wait for a dead node, which may have chunks that the others have pruned.

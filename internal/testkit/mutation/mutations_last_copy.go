@@ -7,7 +7,7 @@ func init() {
 	register := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) {
 		registerMutations(mutation{name: "last-copy/" + name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure})
 	}
-	register("skip-without-reading-the-archive", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes_beyond_the_retention", "has skipped the damaged chunk",
+	register("skip-without-reading-the-archive", processes, "TestSlowRebuildKeepsTheChunkThatTheArchiveHasLost", "has skipped the damaged chunk",
 		replaceText("storage/archive/deferred.go", "next <= versions.Last;", "false;"),
 		replaceText("storage/archive/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
 	register("skip-what-a-peer-holds", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes", "has skipped the damaged chunk",
