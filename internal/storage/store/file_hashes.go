@@ -182,7 +182,8 @@ func (s *Store) updateFileHashes() error {
 	s.fileHashes, s.areFileHashesStored = hashes, false
 	content := hashes.encodeContent()
 	for _, name := range snapshot.FileHashesNames {
-		if err := durable.ReplaceFile(s.options.FS, s.snapshots.GetPath(name), content); err != nil {
+		// vfs.File.Write may modify its argument.
+		if err := durable.ReplaceFile(s.options.FS, s.snapshots.GetPath(name), slices.Clone(content)); err != nil {
 			return fmt.Errorf("store the hashes of the tables and deltas: %w", err)
 		}
 	}
