@@ -53,7 +53,7 @@ The first run at full load showed about twice the real disk's latencies, and thr
 | First | 0.17 / 1.20; 0.54 / 2.43 | 0.33 / 2.80; 1.26 / 5.44 | 103 µs |
 
 An emulated request wakes three threads where a real one wakes one, and a flush woke two more. The servers also mapped 350 MB/s of new memory, which this hypervisor supplies on demand. Since then, ext4 is mounted with `barrier=0`,
-and a disk's memory is mapped during the load. The two changes were not timed apart. [178](178-release-0.2.0-on-the-full-size-profile.md) has the error of each later run.
+and a disk's memory is mapped during the load. The two changes were not timed apart, and **the error remained**. [178](178-release-0.2.0-on-the-full-size-profile.md) has the error of each later run.
 
 ## Traps
 

@@ -22,6 +22,34 @@ At full size the leader hit 31 to 33% and read the device 1.4 times per handoff;
 
 Steal time also widens the emulation's error, since an emulated request wakes more threads. With 12%, the real disk's reads had a p50 / p99 of 0.27 / 10, and the emulated ones 0.6 / 21.
 
+## 8 million keys
+
+These runs of release 0.2.0 used a quieter host and `--keys 8000000 --duration 30s --settle-timeout 70s --drain-timeout 3s`. The generator's lag was within its limit in all of them.
+
+| Profile; real disk; fault | Offered | Verdict | Steal time | Lag p99 | p50 / p99 / p99.9 | Worst 10 s | Longest gap | CPU: all / leader | Bytes written | Busiest disk, reads/s | Resident, MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Full size; leader | 30,000 | Not settled | 1.6% | 1.32 | 6.6 / 23.0 / 48.1 | 27.3 | 15 | 507 / 209 | 2,693 | 47,098 | 1,598 |
+| Full size; leader | 20,000 | Not settled | 0.5% | 0.72 | 3.9 / 9.7 / 17.0 | 11.5 | 12 | 695 / 261 | 2,838 | 28,609 | 1,380 |
+| Full size; leader; 10 kills | 20,000 | The scan read 22,500 keys/s | 2.1% | 1.97 | 8.8 / 137 / 261 | 165 | 80 | 666 / 244 | 3,003 | 31,215 | 1,326 |
+| Full size; shared | 20,000 | Valid | 0.1% | 0.59 | 4.2 / 11.0 / 17.0 | 12.4 | 10 | 636 / 258 | 3,067 | 34,433 | 1,440 |
+| Production; shared | 30,000 | Valid | 2.2% | 0.95 | 7.4 / 272 / 500 | 385 | 26 | 506 / 201 | 2,541 | 33,512 | 1,600 |
+
+The timeout of 70 s was my mistake, made to save time: the default is three minutes, and other runs took up to 66 s to settle. No run with a disk per node is therefore valid, and the highest valid rate of that mode is unknown.
+The scan has one page in flight, so each kill delays it. Whether the node or that single reader is the limit was not examined.
+
+| Offered | Real disk: read; sync, p50 / p99 | Median emulated disk | Emulator's CPU |
+|---|---|---|---|
+| 30,000 | 0.19 / 1.66; 0.64 / 3.38 | 0.36 / 2.7; 1.36 / 6.1 | 83 |
+| 20,000 | 0.15 / 0.88; 0.49 / 1.74 | 0.27 / 1.6; 0.92 / 3.7 | 130 |
+| 20,000, with kills | 0.19 / 1.99; 0.57 / 3.42 | 0.45 / 3.4; 1.58 / 7.0 | 129 |
+
+**Wrong guess:** that the flushes and the new memory caused the emulation's error. Without them, an emulated disk still takes about twice as long as the real one, and the emulator still uses 2.5 cores.
+The overhead that is subtracted is measured on an idle machine, and is probably larger when the cores are busy. The next things to try are to measure it continuously on the archive's disk, and to give the kernel's loop threads and the servers cores of their own.
+
+## Not run
+
+A follower on the real disk, pauses, cuts and a rebuild have no timing. Neither have ten minutes, or the shared disk at full size and 30,000 a second on a quiet host. The report does not show steal time, which decided these results more than any option did.
+
 ## On a busy development machine
 
 Seven runs with 2 to 4 million keys at 8,000 to 24,000 handoffs a second only tested the modes, beside other work that kept the load average between 20 and 100. They covered leader kills, cuts and pauses, a wiped follower,
