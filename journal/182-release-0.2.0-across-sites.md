@@ -38,6 +38,18 @@ The host was oversubscribed, and all six runs were rightly invalid.
 
 The time ran out before a repeat of `calm` and a later loss of node 5. The outage of ten minutes was not tried.
 
+## Third attempt (generator 066bf7b3)
+
+The host figure was at most 4.3 s. The generator's send lag had a p99 of 0.80 to 1.11 ms. The three runs with faults still exceed the proxies' limit on a quiet host.
+
+| Case | Lag | Request p99 | Wait p99 | Gap | Elections | Refusals | Other |
+|---|---|---|---|---|---|---|---|
+| `calm` | **0.89** | 20 / 53 | 34 / 159 | 4 | 0 | 0 | Node 3 ends 272,000 versions behind |
+| `stalls` | 1.45 | 243 / 258 | 1,045 / 1,045 | 84 | 0 | 6,275 | Node 3 ends 383,000 behind |
+| `follower-lost`, 30 s, its outage | 3.17 | 7,864 / 7,897 | 19,137 / 21,365 | 7,082 | 1 | 0 | 12,297/s; 252,695 requests never sent |
+| `distant`, 12 s | **0.89** | 51 / 137 | 151 / 3,686 | 4 | 0 | 0 | Node 3 ends 168,000 behind |
+| `best-site`, 25 s | 5.73 | | | 2,898 | 1 | 3,869 | Current after 1.0 s, then 19,434/s; site a does not lead 17 s later; 58,988 requests never sent |
+
 ## On the shared development machine
 
 | Case | Load average | Lag | Request p99 | Wait p99 | Other |
