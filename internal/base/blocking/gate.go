@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// gracePeriod follows the end of a context. A call on a working disk ends within it, and so stays under its caller's limits.
-const gracePeriod = 200 * time.Millisecond
+// readGracePeriod follows the end of a context. A read of a working disk ends within it, and so stays under its caller's limits.
+const readGracePeriod = 200 * time.Millisecond
 
 // ErrAbandoned reports a call that did not end in time, or did not start. It may still be running.
 var ErrAbandoned = errors.New("the operation did not end in time")
@@ -19,7 +19,8 @@ var ErrAbandoned = errors.New("the operation did not end in time")
 // Gate runs each call on its own goroutine. Its capacity bounds the threads,
 // descriptors and buffers of the running calls, including the abandoned ones.
 type Gate struct {
-	slots chan struct{}
+	slots       chan struct{}
+	gracePeriod time.Duration
 
 	mutex       sync.Mutex
 	abandonedAt map[*Call]time.Time
@@ -27,7 +28,12 @@ type Gate struct {
 
 // NewGate returns a Gate for capacity calls.
 func NewGate(capacity int) *Gate {
-	return &Gate{slots: make(chan struct{}, capacity), abandonedAt: map[*Call]time.Time{}}
+	return NewGateWithGracePeriod(capacity, readGracePeriod)
+}
+
+// NewGateWithGracePeriod returns a Gate that abandons a call gracePeriod after the end of its context.
+func NewGateWithGracePeriod(capacity int, gracePeriod time.Duration) *Gate {
+	return &Gate{slots: make(chan struct{}, capacity), gracePeriod: gracePeriod, abandonedAt: map[*Call]time.Time{}}
 }
 
 // Call is one run of a Gate.
@@ -67,7 +73,7 @@ func (g *Gate) Run(ctx context.Context, work func(*Call) error, cleanUp func()) 
 	case <-ctx.Done():
 		select {
 		case <-call.done:
-		case <-time.After(gracePeriod):
+		case <-time.After(g.gracePeriod):
 			if g.abandonCall(call) {
 				return ErrAbandoned
 			}

@@ -25,7 +25,7 @@ func TestStalledCallKeepsOnlyItsOwnSlot(t *testing.T) {
 			lateErr = call.Deliver(func() error { return nil })
 			return nil
 		}), ErrAbandoned)
-		require.Equal(t, time.Second+gracePeriod, time.Since(startedAt))
+		require.Equal(t, time.Second+readGracePeriod, time.Since(startedAt))
 		require.Zero(t, cleanUpCount)
 
 		require.ErrorIs(t, runWithTimeout(func(*Call) error { return io.EOF }), ErrAbandoned, "the capacity is one call")

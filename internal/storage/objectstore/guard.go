@@ -7,10 +7,16 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/blocking"
 )
 
-// maxCallCount bounds the goroutines and threads that a hanging storage can hold.
+// maxCallCount bounds the goroutines and threads that a hanging storage can hold, for reads and for changes each.
 const maxCallCount = 64
+
+// changeGracePeriod is how long a canceled call that changes the bucket is awaited. A working disk ends it within
+// that time, so a caller that has stopped leaves no writer behind in a directory that is then removed or opened again.
+const changeGracePeriod = 2 * time.Second
 
 // maxListingStepCount steps of one listing count as progress, so that a server with endless pages stalls it.
 const maxListingStepCount = 10_000
@@ -21,11 +27,15 @@ type guardedBucket struct {
 	backend      Bucket
 	description  string
 	stallTimeout time.Duration
-	callSlots    chan struct{}
+	readGate     *blocking.Gate
+	changeGate   *blocking.Gate
 }
 
 func newGuardedBucket(backend Bucket, description string, stallTimeout time.Duration) *guardedBucket {
-	return &guardedBucket{backend: backend, description: description, stallTimeout: stallTimeout, callSlots: make(chan struct{}, maxCallCount)}
+	return &guardedBucket{
+		backend: backend, description: description, stallTimeout: stallTimeout,
+		readGate: blocking.NewGateWithGracePeriod(maxCallCount, 0), changeGate: blocking.NewGateWithGracePeriod(maxCallCount, changeGracePeriod),
+	}
 }
 
 // guardedCall is the state that one call shares with its goroutine.
@@ -83,55 +93,38 @@ func (s guardedStream) transferBytes(buffer []byte) (int, error) {
 	return count, err
 }
 
-func runGuarded[Result any](ctx context.Context, b *guardedBucket, action, name string, run func(context.Context, *guardedCall) (Result, error)) (Result, error) {
-	type outcome struct {
-		result Result
-		err    error
-	}
+func runGuarded[Result any](ctx context.Context, b *guardedBucket, gate *blocking.Gate, action, name string, run func(context.Context, *guardedCall) (Result, error)) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	call := &guardedCall{stallTimeout: b.stallTimeout}
 	call.stallTimer = time.AfterFunc(b.stallTimeout, func() { cancel(fmt.Errorf("no progress for %v", b.stallTimeout)) })
 	defer call.stallTimer.Stop()
 
-	outcomes := make(chan outcome, 1)
+	var result Result
+	err := ctx.Err()
 	if name != "" && !isValidName(name) {
-		outcomes <- outcome{err: errors.New("name is not a relative path")}
-	} else if ctx.Err() == nil {
-		select {
-		case b.callSlots <- struct{}{}:
-			go func() {
-				defer func() { <-b.callSlots }()
-				result, err := run(ctx, call)
-				outcomes <- outcome{result, err}
-			}()
-		case <-ctx.Done():
-		}
-	}
-	var completed outcome
-	select {
-	case completed = <-outcomes:
-	case <-ctx.Done():
-		completed.err = ctx.Err()
+		err = errors.New("name is not a relative path")
+	} else if err == nil {
+		result, err = blocking.GetResult(ctx, gate, func() (Result, error) { return run(ctx, call) })
 	}
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	call.hasReturned = true
 	switch {
-	case completed.err == nil:
-		return completed.result, nil
+	case err == nil:
+		return result, nil
 	case call.streamErr != nil:
-		completed.err = call.streamErr
+		err = call.streamErr
 	case ctx.Err() != nil:
-		completed.err = requestError{context.Cause(ctx)}
-	case !errors.Is(completed.err, ErrNotFound) && !errors.Is(completed.err, ErrExists) && !errors.Is(completed.err, ErrUnreadable):
-		completed.err = requestError{completed.err}
+		err = requestError{context.Cause(ctx)}
+	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExists) && !errors.Is(err, ErrUnreadable):
+		err = requestError{err}
 	}
-	return completed.result, fmt.Errorf("%s %.512q: %w", action, b.description+"/"+name, completed.err)
+	return result, fmt.Errorf("%s %.512q: %w", action, b.description+"/"+name, err)
 }
 
 func (b *guardedBucket) CreateObject(ctx context.Context, name string, content io.Reader, digest Digest) error {
-	_, err := runGuarded(ctx, b, "create", name, func(ctx context.Context, call *guardedCall) (struct{}, error) {
+	_, err := runGuarded(ctx, b, b.changeGate, "create", name, func(ctx context.Context, call *guardedCall) (struct{}, error) {
 		verified := verifyingReader{source: content, expected: digest, actual: NewDigestWriter()}
 		return struct{}{}, b.backend.CreateObject(ctx, name, guardedStream{call, verified.Read}, digest)
 	})
@@ -139,7 +132,7 @@ func (b *guardedBucket) CreateObject(ctx context.Context, name string, content i
 }
 
 func (b *guardedBucket) ReadObject(ctx context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
-	_, err := runGuarded(ctx, b, "read", name, func(ctx context.Context, call *guardedCall) (struct{}, error) {
+	_, err := runGuarded(ctx, b, b.readGate, "read", name, func(ctx context.Context, call *guardedCall) (struct{}, error) {
 		if offset < 0 || (lengthBytes <= 0 && lengthBytes != ToEnd) {
 			return struct{}{}, fmt.Errorf("offset %d or length %d is out of range", offset, lengthBytes)
 		}
@@ -149,26 +142,26 @@ func (b *guardedBucket) ReadObject(ctx context.Context, name string, offset, len
 }
 
 func (b *guardedBucket) GetObjectSize(ctx context.Context, name string) (int64, error) {
-	return runGuarded(ctx, b, "inspect", name, func(ctx context.Context, _ *guardedCall) (int64, error) {
+	return runGuarded(ctx, b, b.readGate, "inspect", name, func(ctx context.Context, _ *guardedCall) (int64, error) {
 		return b.backend.GetObjectSize(ctx, name)
 	})
 }
 
 func (b *guardedBucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) ([]Object, error) {
-	return runGuarded(ctx, b, "list", directory, func(ctx context.Context, call *guardedCall) ([]Object, error) {
+	return runGuarded(ctx, b, b.readGate, "list", directory, func(ctx context.Context, call *guardedCall) ([]Object, error) {
 		return b.backend.ListObjects(context.WithValue(ctx, listingCallKey{}, call), directory, startAfter, limit)
 	})
 }
 
 func (b *guardedBucket) MoveObject(ctx context.Context, name, newName string) error {
-	_, err := runGuarded(ctx, b, "move", name, func(ctx context.Context, _ *guardedCall) (struct{}, error) {
+	_, err := runGuarded(ctx, b, b.changeGate, "move", name, func(ctx context.Context, _ *guardedCall) (struct{}, error) {
 		return struct{}{}, b.backend.MoveObject(ctx, name, newName)
 	})
 	return err
 }
 
 func (b *guardedBucket) DeleteObject(ctx context.Context, name string) error {
-	_, err := runGuarded(ctx, b, "delete", name, func(ctx context.Context, _ *guardedCall) (struct{}, error) {
+	_, err := runGuarded(ctx, b, b.changeGate, "delete", name, func(ctx context.Context, _ *guardedCall) (struct{}, error) {
 		return struct{}{}, b.backend.DeleteObject(ctx, name)
 	})
 	return err
