@@ -12,4 +12,5 @@ The test is `backup/TestRestoreKeepsTheTimeBoundOfTheLastRecord`, with the mutat
 Reading the code showed a second path. After a restore without the early chunks, the server answered a time before the first kept record from the chunk's header, which has the previous record's time but not its bound.
 That is now `history_unavailable`, as the manual says and the audit does.
 
-**Remaining.** A restore to exactly the genesis record of an earlier restore takes the bound from the preceding chunk, and writes none if the new nodes do not receive that chunk. This is known only from reading the code.
+A third path was a restore to exactly the genesis record of an earlier restore. It read the bound from the preceding chunk, and wrote none if the new nodes did not receive that chunk, as under `--skip-history`.
+The replay always passes the record before a genesis record, so it now keeps that bound. The test is `backup/TestRestoreToAGenesisRecordKeepsTheTimeBoundWithoutThePrecedingChunk`, with the mutation `clock/restore-drops-bound-at-genesis`.

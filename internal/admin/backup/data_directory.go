@@ -67,21 +67,22 @@ func (s ledgerStarter) writeDataDirectory(directory string, changes []PrincipalC
 	return durable.SyncDirectory(vfs.Default, directory)
 }
 
-// readParentTimeBound skips the genesis record of an earlier restore, which has no bound.
+// readParentTimeBound returns the bound of the parent's last record. The genesis record of an earlier restore has none,
+// and the new nodes may lack the chunk before it. No snapshot is at such a record, so the replay has passed its predecessor.
 func (s ledgerStarter) readParentTimeBound() (time.Duration, error) {
-	for version := s.genesis.Parent.TransactionID.Version; ; version-- {
-		var record ledger.Record
-		frame, err := s.chunks.ReadFrames(version, 1)
-		if err == nil {
-			err = record.DecodePrefix(frame[ledger.FrameHeaderBytes:])
-		}
-		if err != nil {
-			return 0, fmt.Errorf("read the time bound of version %d: %w", version, err)
-		}
-		if record.Kind != ledger.KindGenesis || version <= s.chunks.GetFirstLocalVersion() {
-			return record.TimeBound, nil
-		}
+	var record ledger.Record
+	version := s.genesis.Parent.TransactionID.Version
+	frame, err := s.chunks.ReadFrames(version, 1)
+	if err == nil {
+		err = record.DecodePrefix(frame[ledger.FrameHeaderBytes:])
 	}
+	if err != nil {
+		return 0, fmt.Errorf("read the time bound of version %d: %w", version, err)
+	}
+	if record.Kind == ledger.KindGenesis {
+		return s.replayedTimeBound, nil
+	}
+	return record.TimeBound, nil
 }
 
 // writeFirstTerm ends with a checkpoint, so the output can be audited before any node starts.

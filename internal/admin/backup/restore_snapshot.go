@@ -25,6 +25,11 @@ func (p *parentState) warnOfUnsignedState(description string) {
 // restoreSnapshot opens the state at the snapshot record in frame, and returns its description.
 // A snapshot without a valid statement is unusable, so removing the statement gains nothing.
 func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) (stored archive.Snapshot, err error) {
+	var record ledger.Record
+	if err := record.DecodePrefix(frame[ledger.FrameHeaderBytes:]); err != nil {
+		return stored, err
+	}
+	r.parent.replayedTimeBound = record.TimeBound
 	if stored, err = r.source.ReadSnapshot(ctx, r.result.SnapshotVersion); err == nil {
 		err = checkManifest(stored.Manifest, frame, &r.records.tree)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,8 @@ type stateWriter struct {
 	// clusterVersion is that of batch.
 	clusterVersion ledger.ClusterVersion
 	record         ledger.Record
+	// replayedTimeBound is that of the base snapshot's record or of the last added one, apart from genesis records.
+	replayedTimeBound time.Duration
 	// flushes writes one flush at a time, while the next entries are applied.
 	flushes errgroup.Group
 }
@@ -41,6 +44,7 @@ func (w *stateWriter) addFrame(frame []byte) error {
 	if record.Kind == ledger.KindGenesis {
 		return w.startLedger(record, frame)
 	}
+	w.replayedTimeBound = record.TimeBound
 	// As in the log, no request shares the batch of an upgrade record, so each has the keys of one cluster version.
 	if record.ID.Term != w.batch.Term || record.Kind == ledger.KindUpgrade || len(w.batch.Frames) >= maxBatchBytes {
 		if err := w.applyPending(); err != nil {

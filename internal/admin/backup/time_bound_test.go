@@ -16,13 +16,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestRestoreKeepsTheTimeBoundOfTheLastRecord(t *testing.T) {
-	genesis, _ := newTestGenesis(t, 1000)
-	record := ledger.Record{
-		Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: 2}, Time: genesis.CreatedAt + 1, TimeBound: 5 * time.Second,
-		Writes: []ledger.Write{{Key: []byte("key")}},
-	}
-	target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), Cluster: provision.ClusterOptions{
+// restoreRecords starts a ledger from the genesis record of the oldest ancestor of genesis and records, and returns its output directory.
+func restoreRecords(t *testing.T, genesis *ledger.Genesis, skipsHistory bool, records ...ledger.Record) string {
+	target := Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), SkipHistory: skipsHistory, Cluster: provision.ClusterOptions{
 		Insecure: true, Members: []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}},
 	}}
 	_, err := target.createLedger(t.Context(), genesis, func(parent *parentState, directory string) (err error) {
@@ -31,19 +27,45 @@ func TestRestoreKeepsTheTimeBoundOfTheLastRecord(t *testing.T) {
 		parent.ledgerDirectories = []string{filepath.Join(t.TempDir(), "ledger")}
 		parent.chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
 		require.NoError(t, err)
-		require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
+		for _, record := range records {
+			require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
+		}
 		require.NoError(t, parent.applyPending())
-		parent.root, err = parent.syncRoot(record.ID)
+		parent.root, err = parent.syncRoot(records[len(records)-1].ID)
 		return err
 	})
 	require.NoError(t, err)
+	return target.OutputDirectory
+}
 
-	restored := audit.Source{Directory: filepath.Join(config.GetNodeDirectory(target.OutputDirectory, 1), datadir.DefaultName, "ledger")}
-	child, err := config.LoadGenesis(target.OutputDirectory)
+func newBoundedRecord(genesis *ledger.Genesis) ledger.Record {
+	return ledger.Record{
+		Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: 2}, Time: genesis.CreatedAt + 1, TimeBound: 5 * time.Second,
+		Writes: []ledger.Write{{Key: []byte("key")}},
+	}
+}
+
+func requireTimeBound(t *testing.T, outputDirectory string, record ledger.Record) {
+	restored := audit.Source{Directory: filepath.Join(config.GetNodeDirectory(outputDirectory, 1), datadir.DefaultName, "ledger")}
+	child, err := config.LoadGenesis(outputDirectory)
 	require.NoError(t, err)
 	restored.Signatures = &audit.SignatureOptions{Genesis: child}
 	_, err = restored.FindFirstVersion(t.Context(), record.Time.GetTime().Add(3*time.Second))
 	require.ErrorIs(t, err, ledger.ErrTimeUncertain, "a time within time_bound")
 	_, err = restored.FindFirstVersion(t.Context(), record.Time.GetTime().Add(record.TimeBound))
 	require.NoError(t, err)
+}
+
+func TestRestoreKeepsTheTimeBoundOfTheLastRecord(t *testing.T) {
+	genesis, _ := newTestGenesis(t, 1000)
+	record := newBoundedRecord(genesis)
+	requireTimeBound(t, restoreRecords(t, genesis, false, record), record)
+}
+
+func TestRestoreToAGenesisRecordKeepsTheTimeBoundWithoutThePrecedingChunk(t *testing.T) {
+	genesis, _ := newTestGenesis(t, 1000)
+	record := newBoundedRecord(genesis)
+	child, err := config.LoadGenesis(restoreRecords(t, genesis, false, record))
+	require.NoError(t, err)
+	requireTimeBound(t, restoreRecords(t, child, true, record, child.GetRecord()), record)
 }

@@ -30,6 +30,8 @@ func init() {
 			replaceText("server/node/time_search.go", "clock.MajorityTime.Add(clock.TimeBound + maxStatusAge)", "clock.MajorityTime")),
 		newMutation("clock/restore-drops-bound", "./internal/admin/backup", "TestRestoreKeepsTheTimeBoundOfTheLastRecord", "within time_bound",
 			replaceText("admin/backup/data_directory.go", "record.TimeBound = s.timeBound", "record.TimeBound = 0")),
+		newMutation("clock/restore-drops-bound-at-genesis", "./internal/admin/backup", "TestRestoreToAGenesisRecordKeepsTheTimeBoundWithoutThePrecedingChunk", "within time_bound",
+			replaceText("admin/backup/data_directory.go", "return s.replayedTimeBound, nil", "return 0, nil")),
 		newSimulationMutation("clock/leader-clock-trusted", "TestMinorityOfClocksDoesNotMoveRecordTime", "ahead of the true time",
 			replaceText(clockFile, "return min(known.earliest+maxClockError, known.latest), known.latest", "return c.wallTime, known.latest")),
 		newSimulationMutation("clock/bound-not-widened", "TestRecordStatesTheBoundOfUndecidableClocks", "expected at most time_bound",
