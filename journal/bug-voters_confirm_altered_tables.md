@@ -7,8 +7,11 @@ It then compared its state with the voters', who agreed, and it served the alter
 
 **Cause.** That comparison exists for a committed record with a wrong previous write, after which every replica's rows differ from the digest. It hashes the snapshot files, and not the tables.
 
-**Fix.** Agreement excuses the mismatch only if the store has accepted an offset from the digest, which the comparison does when the snapshot files have one. Otherwise the node rebuilds.
+**First fix.** Agreement excused the mismatch only if the store had accepted some offset from the digest. A store that already had an accepted offset, and whose tables differed by another, was still excused.
 
-**Limit.** A store that already has an accepted offset, and whose tables differ by another, is still excused. That needs both faults, and is known only from the code. The marker would have to hold the offset that the scrub found.
+**Fix.** After the voters have agreed, the node hashes its tables at the same flush point. It serves only if they have the confirmed state hash, and otherwise it rebuilds.
+This costs one more pass over the store, and only after a digest mismatch that a majority may share.
 
-**Test.** `tests/TestDigestMismatchOnlyInTheTablesIsRebuilt`, with the mutation `integrity/agreement-excuses-altered-tables`.
+**Rejected.** The damage marker could hold the offset that the scrub found. But a marker of release 0.2.0 has none, and a later mismatch of the snapshot files replaces the marker, so both would need a rule of their own.
+
+**Tests.** `tests/TestDigestMismatchOnlyInTheTablesIsRebuilt`, with the mutation `integrity/agreement-excuses-altered-tables`, and `tests/TestAcceptedDigestOffsetExcusesNoAlteredTable`, which failed after the first fix.

@@ -152,7 +152,23 @@ func TestBackupAndRecoveryKeepALedgerWithAWrongRecord(t *testing.T) {
 // The voters compare the rows of their snapshot files, so their agreement must not excuse other rows in the tables.
 func TestDigestMismatchOnlyInTheTablesIsRebuilt(t *testing.T) {
 	t.Parallel()
-	c := startStorageCluster(t)
+	startStorageCluster(t).requireRebuildOfAlteredTables()
+}
+
+func TestAcceptedDigestOffsetExcusesNoAlteredTable(t *testing.T) {
+	t.Parallel()
+	c, _ := startClusterWithWrongRecord(t)
+	require.NoError(t, c.Stop(c.ctx))
+	forEachNode(t, c.Nodes, (*localcluster.Node).Start)
+	c.waitForFirstScrubs()
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	requireDigestOffset(t, c.target)
+	c.requireRebuildOfAlteredTables()
+}
+
+// requireRebuildOfAlteredTables alters a row in the target's tables, and leaves its snapshot files intact.
+func (c *storageCluster) requireRebuildOfAlteredTables() {
+	t := c.t
 	putForgeableKey(c.ctx, t, c.writer)
 	c.writeKeys(2 * storageSnapshotInterval)
 	c.waitUntilFlushed(c.Nodes...)
@@ -164,14 +180,16 @@ func TestDigestMismatchOnlyInTheTablesIsRebuilt(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 		require.NoError(t, os.WriteFile(path, table, 0o600))
 	}
+	countMismatches := func() int {
+		log, err := os.ReadFile(c.target.LogPath)
+		require.NoError(t, err)
+		return bytes.Count(log, []byte("store must be rebuilt"))
+	}
+	earlierCount := countMismatches()
 	require.NoError(t, c.target.Start())
 	c.restartWithChangedValue(1)
 
-	waitUntil(c.ctx, t, "the scrub finds the mismatch", func() bool {
-		log, err := os.ReadFile(c.target.LogPath)
-		require.NoError(t, err)
-		return bytes.Contains(log, []byte("store must be rebuilt"))
-	})
+	waitUntil(c.ctx, t, "the scrub finds the mismatch", func() bool { return countMismatches() > earlierCount })
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	item, err := newClient(t, c.target.Endpoint).Get(c.ctx, forgedKey)
 	require.NoError(t, err)

@@ -89,19 +89,22 @@ func (s *supervisor) markStoreVerified() error {
 	return nil
 }
 
-// isMismatchShared reports whether a majority has the rows that differ from the digest. The voters compare
-// their snapshot files, and accept the offset of those from the digest. Without one, only the tables differ.
+// isMismatchShared reports whether a majority has the rows that differ from the digest.
 func (m *maintainer) isMismatchShared(ctx context.Context) bool {
 	if m.hashService == nil || !m.canReachMajority(m.config.NodeID) {
 		return false
 	}
-	request := cosign.Request{Index: m.current.replica.GetStore().GetDurableIndex(), Priority: cosign.PriorityRebuild}
-	own, err := m.hashService.HashOwnState(ctx, request)
-	if err == nil {
-		err = m.hashService.CompareState(ctx, request, own)
-	}
+	throttle := newThrottle(ctx, newLimiter(rebuildHashBytesPerSecond), m.repairs.metrics.scrubbedBytes.WithLabelValues(kindStateHash))
+	err := m.current.replica.GetStore().CompareTables(throttle, func(index cluster.LogIndex) (ledger.StateStatement, error) {
+		request := cosign.Request{Index: index, Priority: cosign.PriorityRebuild}
+		own, err := m.hashService.HashOwnState(ctx, request)
+		if err != nil {
+			return own, err
+		}
+		return own, m.hashService.CompareState(ctx, request, own)
+	})
 	m.logger.Debug("compared the rows that differ from the state digest", "error", err)
-	return err == nil && m.current.replica.GetStore().HasDigestOffset()
+	return err == nil
 }
 
 // confirmCopiedStore stops the replica once the voters have confirmed or contradicted an unconfirmed copy.

@@ -8,6 +8,8 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -109,9 +111,23 @@ func (s *Store) AcceptDigestMismatch(mismatch *DigestMismatchError) error {
 	return AcceptDigestMismatch(s.options, mismatch)
 }
 
-// HasDigestOffset reports whether the store has accepted a difference between its rows and the state digest.
-func (s *Store) HasDigestOffset() bool {
-	return len(s.options.readDigestOffsets()) > 0
+// CompareTables fails unless the tables hold the rows that confirm returns for their flush point. The
+// voters hash their snapshot files, so their agreement alone says nothing about the rows that the store serves.
+func (s *Store) CompareTables(throttle pacing.Throttle, confirm func(cluster.LogIndex) (ledger.StateStatement, error)) (err error) {
+	reader := &StateReader{options: s.options, view: s.database.AcquireView()}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	if reader.point, err = readMetadata(reader.view, s.options.Genesis); err != nil {
+		return err
+	}
+	expected, err := confirm(reader.point.Log.Index)
+	if err != nil {
+		return err
+	}
+	actual, _, err := CutDigestMismatch(reader.ComputeStatementInParallel(s.endAtClose(throttle)))
+	if err == nil && actual != expected {
+		return fmt.Errorf("%w: the tables at %s have state_hash=%s, expected state_hash=%s", ErrDamaged, actual.ID, actual.StateHash, expected.StateHash)
+	}
+	return err
 }
 
 // ExportDigestOffset reads all flushed rows, and accepts their offset, if they have one, in dataDirectory.

@@ -10,7 +10,7 @@ func init() {
 	}
 	registerMutations(
 		newMutation("agreement-excuses-altered-tables", "./tests", "TestDigestMismatchOnlyInTheTablesIsRebuilt", "serves the altered value again",
-			replaceText("server/node/store_review.go", " && m.current.replica.GetStore().HasDigestOffset()", "")),
+			replaceText("storage/store/digest_mismatch.go", "err == nil && actual != expected", "false")),
 		newMutation("end-marker-is-ignored", wal, "TestErasedLastGroupIsReported", "Should be true",
 			replaceText("storage/wal/replay.go", " || r.endMarkers.isMarkerMissing(r.last.sequence)", "")),
 		newMutation("end-marker-is-not-announced", wal, "TestZerosFromThePaddingOfAnyGroupAreReported", "Should be true",
