@@ -17,7 +17,7 @@ type preparedAddition struct {
 func (p *preparedRequest) loadAdditions(reader *entryReader) error {
 	for index := range p.Writes {
 		if write := &p.Writes[index]; write.Add != nil {
-			entry, _, err := reader.getSmallEntry(write.Key)
+			entry, _, err := reader.GetSmallEntry(write.Key)
 			if err != nil {
 				return err
 			}

@@ -120,15 +120,10 @@ func (s *Sequencer) startPrefetch(job *job) {
 		*task = prefetchTask{
 			requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
 			genesis: s.options.Genesis, clusterVersion: state.clusterVersion,
-			reader:     entryReader{committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, isFirstRequest: index == 0, window: task.reader.window},
-			completion: completion, arrays: task.arrays, announcements: task.announcements,
+			reader:     entryReader{Reader: task.reader.Reader, committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, isFirstRequest: index == 0},
+			completion: completion, arrays: task.arrays,
 		}
-		if lookups, canPoll := s.options.Scheduler.(stage.LookupScheduler); canPoll && job.priority == prioritySmall {
-			task.lookups = lookups
-			lookups.ScheduleLookup(task.startReads)
-		} else {
-			s.options.Scheduler.Schedule(stage.Prefetch, task.startReads)
-		}
+		task.reader.ScheduleTask(s.options.Scheduler, task.reader.committed, &task.reader, job.priority == prioritySmall, task.startReads)
 	}
 }
 
@@ -212,13 +207,13 @@ func applyRestoreRule(state transaction.RequestState, request *forward.Request, 
 func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {
 	for index := range p.Conditions {
 		p.conditionHashes[index] = newLayerKey(p.Conditions[index].Key).hash
-		if p.conditionHolds[index], err = reader.testCondition(&p.Conditions[index]); err != nil {
+		if p.conditionHolds[index], err = reader.TestCondition(&p.Conditions[index]); err != nil {
 			return err
 		}
 	}
 	for index, write := range p.Writes {
 		p.writeHashes[index] = newLayerKey(write.Key).hash
-		if p.recordWrites[index], err = reader.linkWrite(write); err != nil {
+		if p.recordWrites[index], err = reader.LinkWrite(&p.Writes[index]); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ type requestArrays struct {
 }
 
 // resetRequests gives each prepared request its key and its part of the arrays.
-func (a *requestArrays) resetRequests(requests []forward.Request, prepared []preparedRequest, version ledger.ClusterVersion) (operationCount int) {
+func (a *requestArrays) resetRequests(requests []forward.Request, prepared []preparedRequest, version ledger.ClusterVersion) {
 	var conditionCount, writeCount, keyBytes int
 	for index := range resizeBuffer(&a.sizes, len(requests)) {
 		size := transaction.MeasureContent(requests[index].Content)
@@ -70,7 +70,6 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 			recordWrites: cutPrefix(&recordWrites, size.WriteCount), writeHashes: cutPrefix(&hashes, size.WriteCount),
 		}
 	}
-	return conditionCount + writeCount
 }
 
 func cutPrefix[Element any](array *[]Element, length int) (prefix []Element) {

@@ -67,6 +67,6 @@ func TestSmallRequestsPollTheDiskBeforeTheyBlock(t *testing.T) {
 		}
 		l.requireDrained()
 		require.Len(t, l.results, requestCount)
-		require.Equal(t, requiredPollCount > maxPollCount, disk.blockingReadCount > 0)
+		require.Equal(t, requiredPollCount == math.MaxInt, disk.blockingReadCount > 0)
 	}
 }

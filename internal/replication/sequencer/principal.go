@@ -40,7 +40,7 @@ func (p *preparedRequest) loadPrincipal(request *forward.Request, systemVersion 
 		return nil
 	}
 	for _, key := range listAuthorizationKeys(request, clusterVersion) {
-		entry, _, err := reader.getSmallEntry(key)
+		entry, _, err := reader.GetSmallEntry(key)
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -81,12 +82,8 @@ type Fence struct {
 // CommittedState is the committed store. Its methods are called in parallel
 // and see at least every entry whose apply was reported to the sequencer.
 type CommittedState interface {
+	lookup.Store
 	GetEntry(key []byte) (transaction.Entry, error)
-	// GetSmallEntry omits a value above transaction.MaxSmallValueBytes, and returns its size.
-	// likelyValue may be nil. It affects only the cost, which is lower if it is the key's value.
-	GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
-	// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
-	GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
 	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
 	// GetLastNumber returns the highest decided request number of client. Only ordered requests need it.
 	GetLastNumber(client []byte) (uint64, error)

@@ -1,0 +1,42 @@
+// Package lookup reads the committed state that the conditions and writes of a request depend on.
+package lookup
+
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// TestCondition evaluates condition on the stored entry of its key. It reads a large value only to compare it with one of the same size.
+func (r *Reader) TestCondition(condition *transaction.Condition) (holds bool, err error) {
+	entry, omittedBytes, err := r.GetSmallEntry(condition.Key)
+	if err != nil || omittedBytes == 0 || condition.Kind != transaction.ValueEquals {
+		return condition.IsSatisfiedBy(entry), err
+	}
+	if omittedBytes != len(condition.Value) {
+		return false, nil
+	}
+	return useLargeEntry(r.job, condition.Key, condition.IsSatisfiedBy)
+}
+
+// LinkWrite relates write to the stored entry of its key.
+func (r *Reader) LinkWrite(write *transaction.Write) (ledger.Write, error) {
+	entry, omittedBytes, err := r.GetSmallEntry(write.Key)
+	if err != nil || omittedBytes == 0 {
+		return linkWrite(write, entry), err
+	}
+	return useLargeEntry(r.job, write.Key, func(entry transaction.Entry) ledger.Write { return linkWrite(write, entry) })
+}
+
+func linkWrite(write *transaction.Write, previous transaction.Entry) ledger.Write {
+	linked := ledger.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, PreviousVersion: previous.ID.Version}
+	if previous.HasValue() {
+		linked.Replaces, linked.ReplacedHash = true, ledger.HashEntry(write.Key, previous.ID.Version, previous.Value)
+	}
+	return linked
+}
+
+// useLargeEntry returns the result of use, whose entry may be newer than that of GetSmallEntry.
+func useLargeEntry[Result any](job Job, key []byte, use func(transaction.Entry) Result) (result Result, err error) {
+	err = job.UseLargeEntry(key, func(entry transaction.Entry) { result = use(entry) })
+	return result, err
+}
