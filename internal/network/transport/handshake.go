@@ -142,12 +142,16 @@ func requestActivation(connection net.Conn, peer *peerState) error {
 	if err := connection.SetDeadline(time.Now().Add(peer.getDialLimits().timeout)); err != nil {
 		return err
 	}
+	sentAt := time.Now()
 	if _, err := connection.Write([]byte{activationByte}); err != nil {
 		return err
 	}
 	if _, err := readAcknowledgement(connection); err != nil {
 		return err
 	}
+	peer.mutex.Lock()
+	peer.meter.RecordHandshake(sentAt, time.Now())
+	peer.mutex.Unlock()
 	return connection.SetDeadline(time.Time{})
 }
 

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -47,6 +50,9 @@ type peerState struct {
 	links      [cluster.StreamTypeCount]*link
 	receivers  [cluster.StreamTypeCount]*receiver
 	refusalLog rate.Sometimes
+	// mutex guards meter.
+	mutex sync.Mutex
+	meter linkmeter.Meter
 	// handshakeDuration is the time.Duration of the fastest first step of a handshake since the last measurement.
 	handshakeDuration atomic.Int64
 	isMeasuring       atomic.Bool
@@ -54,6 +60,17 @@ type peerState struct {
 
 func (t *Transport) getPeer(id ledger.NodeID) *peerState {
 	return t.peers.Load().states[id]
+}
+
+// GetLinkEstimate describes the link to a peer.
+func (t *Transport) GetLinkEstimate(id ledger.NodeID, now time.Time) linkmeter.Estimate {
+	peer := t.getPeer(id)
+	if peer == nil {
+		return linkmeter.Estimate{}
+	}
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.meter.GetEstimate(now)
 }
 
 func (t *Transport) isRetired(id ledger.NodeID) bool {

@@ -14,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
@@ -60,6 +61,10 @@ type testMember struct {
 }
 
 func (m *testMember) Schedule(_ stage.Stage, task stage.Task) { m.tasks = append(m.tasks, task) }
+
+func (m *testMember) GetLinkEstimate(ledger.NodeID, time.Time) linkmeter.Estimate {
+	return linkmeter.Estimate{}
+}
 
 func (m *testMember) Send(peerID ledger.NodeID, _ cluster.StreamType, payload []byte) bool {
 	m.cluster.messages = append(m.cluster.messages, testMessage{m.id, peerID, payload})
@@ -108,7 +113,8 @@ func (m *testMember) startProcess() {
 		HasJoined: m.hasJoined, OnJoined: func() error { m.hasJoined = true; return nil },
 		Applied: cluster.GenesisPosition, Clock: ledgerclock.New(m.id, 0),
 		Detector: detector.New(detector.Options{
-			NodeID: m.id, Send: m.Send, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+			GetLinkEstimate: m.GetLinkEstimate,
+			NodeID:          m.id, Send: m.Send, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
 			GetCPUTime: func() time.Duration { return 0 },
 		}, c.now),
 		Apply: func([]*raftpb.Entry) {

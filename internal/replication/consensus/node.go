@@ -20,6 +20,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
@@ -48,6 +49,7 @@ var (
 // duplicate them. Any goroutine may call it.
 type Network interface {
 	Send(peer ledger.NodeID, streamType cluster.StreamType, message []byte) bool
+	GetLinkEstimate(peer ledger.NodeID, now time.Time) linkmeter.Estimate
 }
 
 // Options configures a Node.

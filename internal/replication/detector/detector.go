@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -23,6 +24,8 @@ type Options struct {
 	Send func(peerID ledger.NodeID, streamType cluster.StreamType, message []byte) bool
 	// GetPeerBuild returns the zero Build for a peer that is not connected.
 	GetPeerBuild func(ledger.NodeID) cluster.Build
+	// GetLinkEstimate describes the link to a peer.
+	GetLinkEstimate func(peerID ledger.NodeID, now time.Time) linkmeter.Estimate
 	// GetCPUTime returns the CPU time that this process has used.
 	GetCPUTime func() time.Duration
 	// MaxContactInterval, unless 0, replaces the contact interval of an idle cluster. The simulator
@@ -159,6 +162,11 @@ func (d *Detector) isMajority(includesSelf bool, isSelected func(*peer) bool) bo
 		}
 	}
 	return voterCount >= d.majority
+}
+
+// GetLinkEstimate describes the link to a peer at the start of the current round.
+func (d *Detector) GetLinkEstimate(peerID ledger.NodeID) linkmeter.Estimate {
+	return d.options.GetLinkEstimate(peerID, d.round.now)
 }
 
 // StartRound starts a round of the loop, which was due delay before now.

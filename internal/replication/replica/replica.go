@@ -167,7 +167,8 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	}
 	r.walTruncation = walTruncationState{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.detector = detector.New(detector.Options{
-		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetCPUTime: options.GetCPUTime, MaxContactInterval: options.MaxContactInterval,
+		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetLinkEstimate: options.Network.GetLinkEstimate,
+		GetCPUTime: options.GetCPUTime, MaxContactInterval: options.MaxContactInterval,
 	}, now)
 	consensusOptions := options.getConsensusOptions(r.log, recovery)
 	consensusOptions.Detector, consensusOptions.Clock = r.detector, options.Clock

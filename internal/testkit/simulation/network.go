@@ -26,6 +26,8 @@ type Message struct {
 	payload []byte
 	// minVersion is the sender's minimum cluster version, which a handshake carries.
 	minVersion ledger.ClusterVersion
+	// acknowledge, unless nil, is called when the message reaches a running process.
+	acknowledge func()
 }
 
 func (m *Message) String() string {
@@ -173,6 +175,9 @@ func (n *network) scheduleInOrder(link streamKey, siteDelay time.Duration, deliv
 
 func (n *network) deliverMessage(message *Message) {
 	recipient := n.cluster.GetNode(message.To)
+	if recipient.IsRunning() && message.acknowledge != nil {
+		message.acknowledge()
+	}
 	if !recipient.IsRunning() || recipient.GetReplica() == nil && !replica.IsResponderMessage(message.payload) || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}
@@ -216,6 +221,7 @@ func (n *network) isReachable(from, to *Node) bool {
 func (n *network) reportConnect(from, to *Node) {
 	n.sendInOrder(streamKey{from.ID, to.ID, cluster.DataStream}, 0, func() {
 		if from.IsRunning() && to.IsRunning() && n.isReachable(from, to) && (!from.knowsAddress(to.ID) || !to.refusesPeer(from)) {
+			from.process.restartSession(to.ID)
 			from.postAction(func(open *replica.Replica) { open.HandleConnect(to.ID) })
 			to.postAction(func(open *replica.Replica) { open.HandleConnect(from.ID) })
 		}

@@ -58,6 +58,7 @@ type process struct {
 	tasks, completions [stage.Count]actionQueue
 	rounds             actionQueue
 	inbox              []stage.Event
+	links              map[ledger.NodeID]*meteredLink
 	// wakeAt is the time of the armed timer, or zero.
 	wakeAt time.Time
 
@@ -177,7 +178,9 @@ func (p *process) openReplica() {
 func (p *process) Send(peerID ledger.NodeID, streamType cluster.StreamType, payload []byte) bool {
 	if !p.ended && p.node.knowsAddress(peerID) {
 		p.cluster.GetNode(peerID).checkKindSupported(cluster.MessageKind(payload[0]))
-		p.cluster.network.sendMessage(&Message{From: p.node.ID, To: peerID, StreamType: streamType, payload: payload, minVersion: p.GetMinClusterVersion()})
+		message := &Message{From: p.node.ID, To: peerID, StreamType: streamType, payload: payload, minVersion: p.GetMinClusterVersion()}
+		p.meterMessage(message)
+		p.cluster.network.sendMessage(message)
 	}
 	return true
 }

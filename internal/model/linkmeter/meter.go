@@ -1,0 +1,225 @@
+// Package linkmeter estimates the round trip and the delivery rate of the link to one peer, from the
+// acknowledgements of its streams. Every window, timeout and rate between peers derives from that estimate.
+//
+// It has no clock and does no I/O, so the transport and the simulator share it. No result affects safety.
+package linkmeter
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+)
+
+// Estimate describes the link from this node to one peer. The zero value means that nothing is known.
+type Estimate struct {
+	// RoundTrip is the shorter of the last two round trips of a control message, so one stall does not raise it.
+	// It includes the queues that the network shares between all connections.
+	RoundTrip time.Duration
+	// MinRoundTrip is the recent round trip without any queue.
+	MinRoundTrip time.Duration
+	// BytesPerSecond is the highest recent delivery rate of data. Unless IsSaturated, the link may carry much more.
+	BytesPerSecond float64
+	// IsSaturated is set if data has waited for the link throughout the last two rate samples. BytesPerSecond is then this peer's share of it.
+	IsSaturated bool
+	// DeliveredBytes counts all data that the peer has acknowledged.
+	DeliveredBytes uint64
+	// PendingBytes counts the data that is queued or unacknowledged.
+	PendingBytes int
+	// QueueDelay is the time that further data is expected to wait behind PendingBytes.
+	QueueDelay time.Duration
+	// Silence is the time for which a control message has waited for an acknowledgement without any arriving, or 0.
+	Silence time.Duration
+}
+
+// Channel selects one of the two ordered byte streams to a peer.
+type Channel uint8
+
+// The channels.
+const (
+	// Control carries little, so its acknowledgements show the round trip.
+	Control Channel = iota
+	// Data has a window, and its acknowledgements show the delivery rate.
+	Data
+	ChannelCount
+)
+
+// SelectChannel returns the channel that carries streamType.
+func SelectChannel(streamType cluster.StreamType) Channel {
+	if streamType == cluster.ControlStream {
+		return Control
+	}
+	return Data
+}
+
+const (
+	// SampleInterval is the longest time between two requests for an acknowledgement on a channel that is in use.
+	SampleInterval = 200 * time.Millisecond
+
+	// The window holds one round trip of data, and a queue of minQueueDelay or of another MinRoundTrip, whichever is longer.
+	minQueueDelay = 20 * time.Millisecond
+	// The round trip counts for at most maxSharedQueueDelay above its minimum. The window thus competes with other traffic
+	// for an ordinary router queue, and does not fill a very long one, in which votes and heartbeats would wait too.
+	maxSharedQueueDelay = 100 * time.Millisecond
+	// The window is at least minWindowBytes while the link has recently been saturated, and defaultWindowBytes otherwise.
+	minWindowBytes, defaultWindowBytes = 4 << 10, 128 << 10
+	maxWindowBytes                     = 16 << 20
+	// acknowledgementsPerWindow keeps the window open while the link has spare bandwidth.
+	acknowledgementsPerWindow = 4
+)
+
+// Meter measures the link to one peer. Its zero value is ready for use. It is not safe for concurrent use.
+type Meter struct {
+	flows     [ChannelCount]flow
+	roundTrip roundTripFilter
+	rate      rateFilter
+}
+
+// flow counts the bytes of one channel since the Meter's start.
+type flow struct {
+	queuedOffset, sentOffset, acknowledgedOffset uint64
+	// requests holds the unanswered requests for an acknowledgement, oldest first.
+	requests    []request
+	lastRequest request
+	progressAt  time.Time
+}
+
+// request asks the peer to acknowledge at once when it has received offset bytes.
+type request struct {
+	offset uint64
+	sentAt time.Time
+	load   load
+}
+
+func (f *flow) getInFlightBytes() int {
+	return int(f.sentOffset - f.acknowledgedOffset)
+}
+
+func (f *flow) getSilence(now time.Time) time.Duration {
+	if len(f.requests) == 0 {
+		return 0
+	}
+	return max(min(now.Sub(f.requests[0].sentAt), now.Sub(f.progressAt)), 0)
+}
+
+// RecordQueued counts sizeBytes that wait for RecordSent.
+func (m *Meter) RecordQueued(channel Channel, sizeBytes int, now time.Time) {
+	f := &m.flows[channel]
+	wasIdle := f.queuedOffset == f.acknowledgedOffset
+	f.queuedOffset += uint64(sizeBytes)
+	if channel == Data && wasIdle {
+		m.rate.startSample(f, now)
+	}
+}
+
+// RecordSent counts sizeBytes of the queued bytes as sent. It reports whether a request for an acknowledgement must follow them.
+func (m *Meter) RecordSent(channel Channel, sizeBytes int, now time.Time) (requestsAcknowledgement bool) {
+	f := &m.flows[channel]
+	f.sentOffset += uint64(sizeBytes)
+	isDue := now.Sub(f.lastRequest.sentAt) >= SampleInterval
+	if channel == Data {
+		isDue = isDue || int(f.sentOffset-f.lastRequest.offset) >= m.GetWindowBytes(now)/acknowledgementsPerWindow
+	} else {
+		isDue = isDue || len(f.requests) == 0 && m.roundTrip.needsConfirmation()
+	}
+	if isDue {
+		f.lastRequest = request{offset: f.sentOffset, sentAt: now, load: m.getLoad(now)}
+		f.requests = append(f.requests, f.lastRequest)
+	}
+	return isDue
+}
+
+func (m *Meter) getLoad(now time.Time) load {
+	switch data := &m.flows[Data]; {
+	case data.getInFlightBytes() <= 2*minWindowBytes:
+		return negligibleLoad
+	case m.rate.lastSaturatedRate > 0 || m.rate.wasRecentlySaturated(now):
+		return saturatingLoad
+	}
+	return moderateLoad
+}
+
+// GetSentOffset returns the number of bytes that RecordSent has counted.
+func (m *Meter) GetSentOffset(channel Channel) uint64 {
+	return m.flows[channel].sentOffset
+}
+
+// RecordAcknowledgement notes that the peer has received the bytes before offset. isPrompt is unset if
+// the acknowledgement may have waited for a timer or a new connection, and so shows no round trip.
+func (m *Meter) RecordAcknowledgement(channel Channel, offset uint64, isPrompt bool, now time.Time) {
+	f := &m.flows[channel]
+	if offset = min(offset, f.sentOffset); offset <= f.acknowledgedOffset {
+		return
+	}
+	f.acknowledgedOffset, f.progressAt = offset, now
+	answeredCount := 0
+	for answeredCount < len(f.requests) && f.requests[answeredCount].offset <= offset {
+		answeredCount++
+	}
+	if channel == Data {
+		m.rate.advanceSample(f, m.roundTrip.getCurrent()+minQueueDelay, now)
+	} else if answeredCount > 0 && isPrompt {
+		m.roundTrip.addSample(f.requests[answeredCount-1], now)
+	}
+	f.requests = append(f.requests[:0], f.requests[answeredCount:]...)
+}
+
+// RecordHandshake takes a round trip of a new connection, which was measured from sentAt to now.
+func (m *Meter) RecordHandshake(sentAt, now time.Time) {
+	m.roundTrip.addSample(request{sentAt: sentAt, load: m.getLoad(now)}, now)
+}
+
+// DiscardPending forgets the bytes that are queued or unacknowledged. They count as sent, but not as delivered.
+func (m *Meter) DiscardPending(channel Channel) {
+	f := &m.flows[channel]
+	if channel == Data {
+		m.rate.discardedBytes += f.queuedOffset - f.acknowledgedOffset
+	}
+	*f = flow{queuedOffset: f.queuedOffset, sentOffset: f.queuedOffset, acknowledgedOffset: f.queuedOffset}
+}
+
+// getWindowDuration returns the time in which the link delivers one window.
+func (m *Meter) getWindowDuration() time.Duration {
+	minRoundTrip := m.roundTrip.getMinimum()
+	return min(m.roundTrip.getCurrent(), minRoundTrip+maxSharedQueueDelay) + max(minQueueDelay, minRoundTrip)
+}
+
+// GetWindowBytes returns how much data may be unacknowledged.
+func (m *Meter) GetWindowBytes(now time.Time) int {
+	floorBytes := defaultWindowBytes
+	if m.rate.wasRecentlySaturated(now) {
+		floorBytes = minWindowBytes
+	}
+	return max(int(min(m.rate.bytesPerSecond*m.getWindowDuration().Seconds(), maxWindowBytes)), floorBytes)
+}
+
+// GetInFlightBytes returns the bytes that are sent and not acknowledged.
+func (m *Meter) GetInFlightBytes(channel Channel) int {
+	return m.flows[channel].getInFlightBytes()
+}
+
+// GetMaxRoundTrip returns the longer of the last two round trips. It suits a timeout whose false alarm would add load.
+func (m *Meter) GetMaxRoundTrip() time.Duration {
+	return max(m.roundTrip.samples[0], m.roundTrip.samples[1])
+}
+
+// GetEstimate returns the state at now.
+func (m *Meter) GetEstimate(now time.Time) Estimate {
+	data := &m.flows[Data]
+	estimate := Estimate{
+		RoundTrip:      m.roundTrip.getCurrent(),
+		MinRoundTrip:   m.roundTrip.getMinimum(),
+		BytesPerSecond: m.rate.bytesPerSecond,
+		IsSaturated:    m.rate.isSaturated() && len(data.requests) > 0,
+		DeliveredBytes: data.acknowledgedOffset - m.rate.discardedBytes,
+		PendingBytes:   int(data.queuedOffset - data.acknowledgedOffset),
+		Silence:        m.flows[Control].getSilence(now),
+	}
+	bytesPerSecond := estimate.BytesPerSecond
+	if !estimate.IsSaturated {
+		// The rate may only show how little was sent. The link is assumed to deliver its window.
+		bytesPerSecond = max(bytesPerSecond, float64(m.GetWindowBytes(now))/m.getWindowDuration().Seconds())
+	}
+	drainTime := time.Duration(float64(estimate.PendingBytes) / bytesPerSecond * float64(time.Second))
+	estimate.QueueDelay = max(max(drainTime, data.getSilence(now))-estimate.RoundTrip, 0)
+	return estimate
+}

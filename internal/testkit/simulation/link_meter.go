@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// meteredLink gives a process's linkmeter.Meter the acknowledgements that the transport would receive.
+// The simulated streams have no window, so every message counts as sent at once.
+type meteredLink struct {
+	meter linkmeter.Meter
+	// A delivered message acknowledges the earlier ones of its stream, also if a fault has dropped them.
+	sentBytes, deliveredBytes [cluster.StreamTypeCount]uint64
+}
+
+func (p *process) getMeteredLink(peerID ledger.NodeID) *meteredLink {
+	if p.links[peerID] == nil {
+		if p.links == nil {
+			p.links = map[ledger.NodeID]*meteredLink{}
+		}
+		p.links[peerID] = &meteredLink{}
+	}
+	return p.links[peerID]
+}
+
+// GetLinkEstimate implements consensus.Network.
+func (p *process) GetLinkEstimate(peerID ledger.NodeID, now time.Time) linkmeter.Estimate {
+	c, meter := p.cluster, &p.getMeteredLink(peerID).meter
+	estimate := meter.GetEstimate(now)
+	if peer := c.GetNode(peerID); estimate.RoundTrip == 0 && peer.IsRunning() && c.network.isReachable(p.node, peer) && c.network.isReachable(peer, p.node) {
+		meter.RecordHandshake(now.Add(-c.network.getBaseDelay(p.node.ID, peerID)-c.network.getBaseDelay(peerID, p.node.ID)), now)
+		return meter.GetEstimate(now)
+	}
+	return estimate
+}
+
+// getBaseDelay returns the one-way delay without queues, jitter and losses.
+func (n *network) getBaseDelay(from, to ledger.NodeID) time.Duration {
+	delay := n.cluster.config.NetworkLatency
+	if containsID(n.distantNodes, from) || containsID(n.distantNodes, to) {
+		delay += n.linkDelay
+	}
+	for _, path := range n.getSiteRoute(from, to) {
+		delay += path.GetConditions().RoundTrip / 2
+	}
+	return delay
+}
+
+// meterMessage counts message as sent, and sets its acknowledge.
+func (p *process) meterMessage(message *Message) {
+	c, link, streamType := p.cluster, p.getMeteredLink(message.To), message.StreamType
+	channel, sizeBytes := linkmeter.SelectChannel(streamType), len(message.payload)
+	link.meter.RecordQueued(channel, sizeBytes, c.GetTime())
+	requestsAcknowledgement := link.meter.RecordSent(channel, sizeBytes, c.GetTime())
+	link.sentBytes[streamType] += uint64(sizeBytes)
+	if channel == linkmeter.Control && !requestsAcknowledgement {
+		return
+	}
+	endOffset := link.sentBytes[streamType]
+	message.acknowledge = func() {
+		if recipient := c.GetNode(message.To); !recipient.process.paused && c.network.isReachable(recipient, p.node) {
+			c.timeline.scheduleStep(c.network.getBaseDelay(message.To, message.From), func() { link.recordDelivery(streamType, endOffset, c.GetTime()) })
+		}
+	}
+}
+
+func (l *meteredLink) recordDelivery(streamType cluster.StreamType, endOffset uint64, now time.Time) {
+	l.deliveredBytes[streamType] = max(l.deliveredBytes[streamType], endOffset)
+	channel, channelOffset := linkmeter.SelectChannel(streamType), uint64(0)
+	for other, deliveredBytes := range l.deliveredBytes {
+		if linkmeter.SelectChannel(cluster.StreamType(other)) == channel {
+			channelOffset += deliveredBytes
+		}
+	}
+	l.meter.RecordAcknowledgement(channel, channelOffset, true, now)
+}
+
+// restartSession forgets the messages to peerID that have not been acknowledged.
+func (p *process) restartSession(peerID ledger.NodeID) {
+	link := p.getMeteredLink(peerID)
+	link.deliveredBytes = link.sentBytes
+	for channel := range linkmeter.ChannelCount {
+		link.meter.DiscardPending(channel)
+	}
+}
