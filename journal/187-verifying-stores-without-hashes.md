@@ -22,4 +22,6 @@ A local rebuild verifies the digest of its base, and each delta names its own in
 A swap that changes only those rows and passes the heuristics remains possible by the code; no test shows one. Comparing the state hash with that of the snapshot files at every first start would find it, but reads twice as much, and cannot tell which side is wrong.
 A swap that release 0.2.0 has already hashed is not verified at the start either; the scrub finds it.
 
+Both gaps were reproduced and closed in [195](195-comparing-old-stores-with-snapshots.md).
+
 **Seen in the code.** The second option's flaw also applies to a digest mismatch that the scrub finds in tables whose snapshot files are intact: `isMismatchShared` compares the snapshot files. It was [reproduced and fixed](bug-voters_confirm_altered_tables.md) afterwards.

@@ -52,9 +52,9 @@ type Options struct {
 	ShortLivedKeysEnd []byte
 	// Migrator, unless nil, lets Open and OpenView accept the directories of earlier releases.
 	Migrator Migrator
-	// VerifyUnhashedRows, unless nil, judges the rows of tables that the manifest lists without a hash. Open stores
+	// VerifyUnhashedRows, unless nil, judges the rows if the manifest has no hash or a table has no hash tree. Open stores
 	// the hash only after it has succeeded, so an interrupted call is repeated. It does not release the view.
-	VerifyUnhashedRows func(*View) error
+	VerifyUnhashedRows func(view *View, isManifestHashed bool) error
 	// Deterministic runs all work in the calling goroutine, without pacing.
 	Deterministic bool
 	Logger        *slog.Logger
@@ -126,9 +126,10 @@ func (e *Engine) recoverDirectory() error {
 	}
 	view := e.current.Load()
 	needsHash := len(view.tables) > 0 && !view.layout.hasTablesHash()
-	if needsHash && e.options.VerifyUnhashedRows != nil {
+	lacksHashTree := slices.ContainsFunc(view.tables, func(listed *table) bool { return listed.hashTree.root.BlockCount == 0 })
+	if (needsHash || lacksHashTree) && e.options.VerifyUnhashedRows != nil {
 		// This error may be a cancellation, which is no damage.
-		if err := e.options.VerifyUnhashedRows(view); err != nil {
+		if err := e.options.VerifyUnhashedRows(view, !needsHash); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/oldmanifest"
 	"hubbard.example/ledgerkv/ledger"
@@ -54,6 +55,11 @@ func formatValue(version ledger.Version) []byte { return fmt.Appendf(nil, "%0200
 
 // writeUnhashedStore flushes after each record. The record of wrongIndex names no previous writes, as after a wrong read on the leader.
 func writeUnhashedStore(t *testing.T, seed uint64, wrongIndex cluster.LogIndex) unhashedStore {
+	return writeUnhashedWrites(t, seed, wrongIndex, false)
+}
+
+// writeUnhashedWrites with isDeleting also deletes other keys, and overwrites all values at the end, so a swap can change only the IDs of deletes.
+func writeUnhashedWrites(t *testing.T, seed uint64, wrongIndex cluster.LogIndex, isDeleting bool) unhashedStore {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := unhashedStore{fs: vfs.NewCrashableMem(), lastIndex: cluster.LogIndex(12 + random.IntN(30)), versions: map[string]ledger.Version{}}
 	options := newUnhashedOptions(s.fs)
@@ -63,9 +69,14 @@ func writeUnhashedStore(t *testing.T, seed uint64, wrongIndex cluster.LogIndex) 
 		if digest := store.GetPosition().Digest; options.Genesis.IsSnapshotVersion(record.ID.Version) {
 			record.Kind, record.Payload = ledger.KindSnapshot, digest[:]
 		}
+		var deletes []ledger.Write
 		for keyIndex, key := range listAllKeys() {
 			// The first and the last key give all deltas similar key ranges.
-			if record.Kind == ledger.KindSnapshot || keyIndex%(testKeyCount-1) != 0 && random.IntN(3) != 0 {
+			isSelected := record.Kind != ledger.KindSnapshot && (keyIndex%(testKeyCount-1) == 0 || random.IntN(3) == 0)
+			if isSelected && isDeleting {
+				deletes = append(deletes, ledger.Write{Key: append([]byte("~"), key...), Delete: true})
+			}
+			if !isSelected && (!isDeleting || index < s.lastIndex || record.Kind == ledger.KindSnapshot) {
 				continue
 			}
 			write := ledger.Write{Key: key, Value: formatValue(record.ID.Version)}
@@ -74,6 +85,7 @@ func writeUnhashedStore(t *testing.T, seed uint64, wrongIndex cluster.LogIndex) 
 			}
 			record.Writes, s.versions[string(key)] = append(record.Writes, write), record.ID.Version
 		}
+		record.Writes = append(record.Writes, deletes...)
 		entry := testEntry{
 			position: cluster.LogPosition{Term: 2, Index: index},
 			header:   transaction.BatchHeader{Term: 2, FirstVersion: record.ID.Version, RecordCount: 1, Time: 2000},
@@ -182,4 +194,82 @@ func TestRecordedDigestMismatchExcusesNoSwap(t *testing.T) {
 	require.NoError(t, options.FS.RemoveAll(snapshotsPath))
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrDamaged, "without snapshot files")
+}
+
+func computeStoreStatement(t *testing.T, store *Store) ledger.StateStatement {
+	require.NoError(t, store.VerifyDigest(nil))
+	return store.scrubbed.Load().Statement
+}
+
+// requireRepairOfEachSwap returns the number of swaps that Open has refused with errDisputedState.
+func (s unhashedStore) requireRepairOfEachSwap(t *testing.T, prepare func(Options)) (disputeCount int) {
+	intact := openTestStore(t, newUnhashedOptions(s.fs.CrashClone(vfs.CrashCloneCfg{})))
+	expected := computeStoreStatement(t, intact)
+	require.NoError(t, intact.Close())
+	for index, firstPath := range s.tablePaths {
+		for _, secondPath := range s.tablePaths[:index] {
+			options := newUnhashedOptions(s.cloneWithSwap(t, firstPath, secondPath))
+			prepare(options)
+			store, err := Open(options)
+			if err != nil {
+				require.ErrorIs(t, err, ErrDamaged)
+				isDisputed := errors.Is(err, errDisputedState)
+				_, err = Open(options)
+				require.ErrorIs(t, err, ErrDamaged, "the second Open")
+				store, err = RebuildLocally(options, ReplayBounds{LogStartIndex: s.lastIndex, LogEndIndex: s.lastIndex}, nil)
+				if isDisputed {
+					disputeCount++
+				}
+				if isDisputed && errors.Is(err, ErrDamaged) {
+					continue // The deltas do not reach back to the genesis, so the node needs a peer.
+				}
+				require.NoError(t, err)
+			}
+			s.requireValues(t, store)
+			require.Equal(t, expected, computeStoreStatement(t, store), "the state after the swap of %s and %s", firstPath, secondPath)
+			require.NoError(t, store.Close())
+		}
+	}
+	return disputeCount
+}
+
+// With each seed, a swap passes the checks of key ranges, sizes and order, and keeps the state digest.
+func TestNoSwapOfUnhashedTablesServesAnOldDelete(t *testing.T) {
+	for _, seed := range []uint64{33, 37, 138} {
+		require.Positive(t, writeUnhashedWrites(t, seed, 0, true).requireRepairOfEachSwap(t, func(Options) {}))
+	}
+}
+
+// hashAsRelease020 stores the hash of the tables in the manifest without verifying their rows.
+func hashAsRelease020(options Options) {
+	// A swap that this Open refuses leaves the manifest without a hash.
+	if database, err := engine.Open(options.applyDefaults().getEngineOptions(), "/data/store"); err == nil {
+		_ = database.Close() // It never fails.
+	}
+}
+
+func (s unhashedStore) removeHashTrees(t *testing.T) {
+	for _, path := range s.tablePaths {
+		require.NoError(t, durable.ReplaceFile(s.fs, path, oldmanifest.RemoveHashTree(readFile(t, s.fs, path))))
+	}
+}
+
+func TestNoSwapThatRelease020HasHashedServesAnOldValue(t *testing.T) {
+	for _, seed := range []uint64{62, 257} {
+		s := writeUnhashedStore(t, seed, 0)
+		s.removeHashTrees(t)
+		s.requireRepairOfEachSwap(t, hashAsRelease020)
+	}
+}
+
+func TestOnlyTablesFromBeforeRelease020AreVerifiedAtTheUpgrade(t *testing.T) {
+	s := writeUnhashedStore(t, 62, 0)
+	hashAsRelease020(newUnhashedOptions(s.fs))
+	require.Zero(t, s.countVerifiedBytes(t, s.fs), "a store that release 0.2.0 wrote")
+
+	s = writeUnhashedStore(t, 62, 0)
+	s.removeHashTrees(t)
+	hashAsRelease020(newUnhashedOptions(s.fs))
+	require.Positive(t, s.countVerifiedBytes(t, s.fs), "the first Open of older tables")
+	require.Zero(t, s.countVerifiedBytes(t, s.fs), "the second Open")
 }

@@ -36,3 +36,11 @@ func RemoveTablesHash(manifest []byte) []byte {
 	content = slices.Concat(content[:len(content)-len(bottom)], []byte{0}, bottom[hashBytes:])
 	return binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content))
 }
+
+// RemoveHashTree returns a paged table of release 0.2.0 without its hash tree, as a build before that release writes it.
+func RemoveHashTree(table []byte) []byte {
+	const idBytes, footerBytes, topIndexFieldOffset, tagBytes = 13, 69 + len("LKVTABL2"), 16, 4
+	topIndex := table[len(table)-footerBytes+topIndexFieldOffset:]
+	treeOffset := binary.LittleEndian.Uint64(topIndex) + binary.LittleEndian.Uint64(topIndex[8:]) + tagBytes
+	return slices.Concat(table[:treeOffset], table[len(table)-footerBytes-idBytes:])
+}
