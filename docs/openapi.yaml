@@ -391,7 +391,7 @@ paths:
       operationId: getReceipt
       tags: [ledger]
       summary: Get the proof that a record is committed
-      description: Waits for the ID to commit and for a checkpoint that covers it. Needs `read` or `audit` on every key of the record.
+      description: Waits for the ID to commit and for a checkpoint that covers it. Needs `read` or `audit` on every key of the record. Its author needs neither on a key that it wrote for the first time.
       parameters:
         - $ref: "#/components/parameters/TransactionID"
         - $ref: "#/components/parameters/Timeout"

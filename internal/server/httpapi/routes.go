@@ -48,7 +48,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodPost, pattern: "/v1/reads", parameters: getParameters, maxBodyBytes: maxReadBodyBytes, operation: service.OperationRead, handle: (*Server).handleMultiGet},
 		{method: http.MethodPost, pattern: "/v1/transactions/stream", parameters: timeoutParameters, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleStream},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleTransactionStatus},
-		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, operation: service.OperationReadLedger, handle: (*Server).handleReceipt},
+		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, operation: service.OperationGetReceipt, handle: (*Server).handleReceipt},
 		{method: http.MethodGet, pattern: "/v1/history/{key}", parameters: historyParameters, operation: service.OperationReadLedger, handle: (*Server).handleHistory},
 		{method: http.MethodGet, pattern: "/v1/watch", parameters: []string{parameterPrefix, parameterAfter, parameterTimeout}, operation: service.OperationReadLedger, handle: (*Server).handleWatch},
 		{method: http.MethodGet, pattern: "/v1/checkpoint/consistency", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationInspectCluster, handle: (*Server).handleConsistencyProof},

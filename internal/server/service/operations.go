@@ -42,6 +42,7 @@ var (
 	OperationRead             = &Operation{Scope: ScopeKeys, Rights: access.Read}
 	OperationWrite            = &Operation{Scope: ScopeKeys, Rights: access.Write}
 	OperationReadLedger       = &Operation{Scope: ScopeKeys, Rights: ledgerReadRights}
+	OperationGetReceipt       = &Operation{Scope: ScopeKeys, Rights: access.AllRights}
 	OperationManagePrincipals = &Operation{Scope: ScopeAnyPrefix, Rights: access.Admin}
 	OperationChangeCluster    = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true}
 	OperationRejoin           = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true, worksWithoutLeader: true}

@@ -37,9 +37,18 @@ func (s *Service) GetReceipt(call *Call, id ledger.TransactionID) (*ledger.Recei
 // checkRecordRights authorizes the disclosure of a whole record. Its refusal
 // names no key, since the principal may not know them.
 func checkRecordRights(principal *access.Principal, record *ledger.Record) *Error {
-	isHidden := func(write ledger.Write) bool { return !principal.Allows(ledgerReadRights, write.Key) }
+	isAuthor := string(record.Principal) == principal.Name
+	isHidden := func(write ledger.Write) bool {
+		// The author knows what it wrote. It does not know the key's previous write, of
+		// which the record has the version, and a hash that confirms a guess of the value.
+		isKnown := isAuthor && !write.Replaces && write.PreviousVersion == 0
+		return !isKnown && !principal.Allows(ledgerReadRights, write.Key)
+	}
 	if principal.Allows(access.Audit, nil) || len(record.Writes) > 0 && !slices.ContainsFunc(record.Writes, isHidden) {
 		return nil
+	}
+	if isAuthor {
+		return NewError(CodePermissionDenied, "principal %q wrote record %s, but its receipt also describes the previous write of a key on which the principal lacks the right read or audit", principal.Name, record.ID)
 	}
 	return NewError(CodePermissionDenied, "principal %q lacks the right read or audit on a part of record %s, and a receipt discloses all of it", principal.Name, record.ID)
 }

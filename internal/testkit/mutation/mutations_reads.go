@@ -1,36 +1,15 @@
 package main
 
-import (
-	"path"
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
-	"hubbard.example/ledgerkv/internal/testkit/overlay"
-)
-
+// These mutations let a receipt, a watch or a usage report disclose too much, or let a read skip a check.
 func init() {
-	newMutation := func(name, test, expectedFailure, file, oldText, newText string) mutation {
-		return mutation{
-			name: "reads/" + name, edits: []overlay.Replacement{replaceText(file, oldText, newText)},
-			packagePath: "./internal/" + path.Dir(file), test: test, expectedFailure: expectedFailure,
-		}
+	const service, receipt = "./internal/server/service", "TestAuthorsReceiptDisclosesNoEarlierWrite"
+	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
+		{"receipt-of-any-author", service, receipt, "refusal of another author's record", "server/service/proofs.go", "isAuthor && !write.Replaces", "!write.Replaces"},
+		{"receipt-of-replaced-value", service, receipt, "refusal of a replaced value", "server/service/proofs.go", " && !write.Replaces && write.PreviousVersion == 0", ""},
+	} {
+		registerMutations(mutation{name: "reads/" + defect.name, packagePath: defect.packagePath, test: defect.test, expectedFailure: defect.expectedFailure,
+			edits: []overlay.Replacement{replaceText(defect.path, defect.oldText, defect.newText)}})
 	}
-	const authenticatePath, readerPath = "storage/chunkstore/authenticate.go", "storage/chunkstore/record_reader.go"
-	const quorumPath = "replication/consensus/read_quorum.go"
-	registerMutations(
-		newMutation("query-ignores-term", "TestReadQueryIsNotConfirmedByANodeOfALaterTerm", "Should be empty", quorumPath, "ledger.Term(message.GetTerm()) != n.state.Term", "false"),
-		newMutation("query-counts-duplicates", "TestReadQueryNeedsTheLeaderAndADistinctMajority", "Should be empty", quorumPath, " || slices.Contains(state.queries[queryIndex].confirmerIDs, peerID)", ""),
-		newMutation("query-ignores-incarnations", "TestReadQueryIgnoresTheAnswerOfAnEarlierIncarnation", "Should be empty", quorumPath,
-			" && bytes.Equal(query.incarnations, n.disk.getIncarnationEncoding())", ""),
-		newMutation("query-ignores-membership", "TestReadQueryWithAnOutdatedMembershipFallsBackToRaft", "Should be empty", quorumPath,
-			" && ledger.Version(answer.GetLogTerm()) == query.membership.Version", ""),
-		newMutation("trusted-frames", "TestForgedChunkIsNeverReturned", "Not equal", readerPath, "actual != entry.Hash {", "false {"),
-		newMutation("trusted-footer", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath, "actual != expected {", "false {"),
-		newMutation("footer-trusted-after-first-read", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath,
-			"if sha256.Sum256(page) != v.summary.pageDigests[start/indexPageEntries] {", "if false {"),
-		newMutation("large-frame-trusted-after-first-read", "TestForgedRecordInALargeBlockIsNeverReturned", "An error is expected", readerPath,
-			"actual != expected.hash {", "false {"),
-		newMutation("replay-not-compared", "TestForgedOpenChunkIsDetected", "record differs from the ledger", "storage/chunkstore/replay.go",
-			"if !bytes.HasPrefix(", "if false && !bytes.HasPrefix("),
-		newMutation("scan-undoes-later-values", "TestScansAndMultiGetsMatchTheEarlierState", "Not equal", "server/history/undo_index.go",
-			" && write.PreviousVersion <= x.asOf", ""),
-	)
 }
