@@ -62,6 +62,7 @@ type readBody struct {
 	HasMore        bool          `json:"has_more"`
 	ReadAt         TransactionID `json:"read_at"`
 	NextStartAfter *string       `json:"next_start_after"`
+	Count          *int          `json:"count"`
 }
 
 func (b *readBody) convertToPage() Page {

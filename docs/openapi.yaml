@@ -254,6 +254,22 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/StartAfter"
+        - name: end_before
+          in: query
+          description: The scan ends before it reaches this key.
+          schema: {type: string, maxLength: 1024}
+        - name: reverse
+          in: query
+          description: Selects descending order, in which `start_after` is the upper bound and `end_before` the lower one.
+          schema: {type: boolean, default: false}
+        - name: keys_only
+          in: query
+          description: Omits the value of each item.
+          schema: {type: boolean, default: false}
+        - name: count_only
+          in: query
+          description: Returns the `count` of the page's items in place of them. The default of `limit` is then 10,000. It excludes `keys_only`.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinTransactionID"
@@ -1228,7 +1244,7 @@ components:
 
     Item:
       type: object
-      description: Has `value` if the bytes are valid UTF-8, and otherwise `value_base64`. `transaction_id` is that of the last write.
+      description: Has `value` if the bytes are valid UTF-8, and otherwise `value_base64`; with `keys_only`, neither. `transaction_id` is that of the last write.
       required: [key, transaction_id]
       properties:
         key: {$ref: "#/components/schemas/Key"}
@@ -1252,10 +1268,11 @@ components:
       required: [items, has_more, read_at]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+        count: {type: integer, description: "With `count_only`, the number of keys in this page. `items` is then empty."}
         has_more: {type: boolean}
         next_start_after:
           type: string
-          description: The `start_after` of the next page. Present with `as_of` while `has_more` is true; such a page may be short or empty.
+          description: The `start_after` of the next page. Present with `as_of` or `count_only` while `has_more` is true. A page with `as_of` may be short or empty.
         read_at: {$ref: "#/components/schemas/TransactionID"}
 
     HistoryPage:

@@ -14,7 +14,7 @@ import (
 func TestConformanceOfAnAuthorsReceipt(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
-		startTerminal := func(name string, grants ...string) *clientDriver {
+		startTerminal := func(name string, grants ...string) *driverProcess {
 			return startDriver(ctx, t, program, conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, name, grants...)})
 		}
 		// The first has the grants of docs/security.md.
@@ -23,7 +23,7 @@ func TestConformanceOfAnAuthorsReceipt(t *testing.T) {
 		newReceiptCommand := func(write conformance.Message) conformance.Command {
 			return conformance.Command{Operation: conformance.GetReceipt, Position: write.TransactionID}
 		}
-		verifyReceipt := func(author *clientDriver, write conformance.Message) {
+		verifyReceipt := func(author *driverProcess, write conformance.Message) {
 			receipt := author.runCommand(newReceiptCommand(write))[0].Value
 			runWithInput(ctx, t, 0, bytes.NewReader(receipt), "receipt", "verify", "-", "--trust", cluster.TrustPath)
 		}

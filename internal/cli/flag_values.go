@@ -13,12 +13,12 @@ import (
 
 var (
 	// emptyValueFlagNames are the flags for which the empty string is a value like any other.
-	emptyValueFlagNames = []string{"if-value", "prefix", "key-prefix", "start-after"}
+	emptyValueFlagNames = []string{"if-value", "prefix", "key-prefix", "start-after", "end-before"}
 	// singleValueFlagNames state a condition, a selection or an input, so a user who gives two
 	// expects both to apply. For a setting, a later value overrides an earlier one.
 	singleValueFlagNames = []string{
 		"if-value", "if-transaction-id", "min", "max", "client-id", "request-number", "min-transaction-id", "as-of", "before", "after", "from", "to",
-		"prefix", "key-prefix", "start-after", "key-column", "value-column", "file", "checkpoint", "save-checkpoint", "child",
+		"prefix", "key-prefix", "start-after", "end-before", "partition", "key-column", "value-column", "file", "checkpoint", "save-checkpoint", "child",
 		"archive", "ledger-id", "ca-file", "common-name", "pin-cert", "client-ca",
 	}
 	integerFlagTypes = []string{"int", "int64", "uint", "uint64"}

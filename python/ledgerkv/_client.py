@@ -64,6 +64,11 @@ def _list_keys(keys: Sequence[str]) -> list[str]:
     return [_codec.check_key(key) for key in keys]
 
 
+def _format_flag(name: str, is_set: bool) -> str | None:
+    """Omits a flag that is not set, since a node of release 0.2.0 refuses its name."""
+    return "true" if _codec.check_type(name, is_set, bool) else None
+
+
 def _compute_next_page_limit(item_count: int, content_bytes: int) -> int:
     """Pages grow, so that a caller that stops early reads little, and one that continues needs few round trips."""
     return max(DEFAULT_PAGE_LIMIT, min(4 * item_count, TARGET_PAGE_BYTES // (content_bytes // max(item_count, 1) + ITEM_OVERHEAD_BYTES)))
@@ -200,27 +205,68 @@ class Client:
         return page
 
     def scan_page(
-        self, prefix: str = "", *, start_after: str = "", limit: int = DEFAULT_PAGE_LIMIT, consistency: Consistency = "linearizable", as_of: Position | None = None
+        self,
+        prefix: str = "",
+        *,
+        start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
+        keys_only: bool = False,
+        limit: int = DEFAULT_PAGE_LIMIT,
+        consistency: Consistency = "linearizable",
+        as_of: Position | None = None,
     ) -> Page:
-        prefix, start_after = _codec.check_string("prefix", prefix), _codec.check_string("start_after", start_after)
-        limit = _codec.check_integer("limit", limit, 1, MAX_PAGE_LIMIT)
-        query = {"prefix": prefix, "start_after": start_after or None, "limit": limit, "as_of": format_position(as_of), "timeout": self._format_page_timeout()}
-        page = self._read_json("/v1/kv", query, _codec.decode_page, consistency, is_bulk=True)
-        if page.items and page.items[0].key <= start_after:
+        """start_after and end_before are exclusive bounds in the order of the scan, which descends with reverse. keys_only leaves each value empty."""
+        query = self._build_scan_query(prefix, start_after, end_before, reverse, as_of)
+        query.update(limit=_codec.check_integer("limit", limit, 1, MAX_PAGE_LIMIT), keys_only=_format_flag("keys_only", keys_only))
+        page = self._read_json("/v1/kv", query, lambda body: _codec.decode_page(body, keys_only), consistency, is_bulk=True)
+        if page.items and start_after and (page.items[0].key >= start_after if reverse else page.items[0].key <= start_after):
             raise LedgerError("invalid_response", f"response has key {page.items[0].key!r:.64}, expected one after {start_after!r:.64}")
         self.advance_session_token(page.read_at)
         return page
 
-    def scan_items(self, prefix: str = "", *, start_after: str = "", consistency: Consistency = "linearizable", as_of: Position | None = None) -> Iterator[Item]:
-        """Yields the whole range in key order, at as_of or else at the version of the first page."""
+    def scan_items(
+        self,
+        prefix: str = "",
+        *,
+        start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
+        keys_only: bool = False,
+        consistency: Consistency = "linearizable",
+        as_of: Position | None = None,
+    ) -> Iterator[Item]:
+        """Yields the whole range of scan_page, at as_of or else at the version of the first page."""
         limit = DEFAULT_PAGE_LIMIT
         while True:
-            page = self.scan_page(prefix, start_after=start_after, limit=limit, consistency=consistency, as_of=as_of)
+            page = self.scan_page(prefix, start_after=start_after, end_before=end_before, reverse=reverse, keys_only=keys_only, limit=limit, consistency=consistency, as_of=as_of)
             yield from page.items
             if page.next_start_after is None:
                 return
             start_after, as_of = page.next_start_after, page.read_at
             limit = _compute_next_page_limit(len(page.items), sum(len(item.key) + len(item.value) for item in page.items))
+
+    def count_keys(self, prefix: str = "", *, start_after: str = "", end_before: str = "", consistency: Consistency = "linearizable", as_of: Position | None = None) -> int:
+        """Returns the number of items that scan_items would yield. It transfers none, but the nodes read every key."""
+        total_count = 0
+        while True:
+            query = self._build_scan_query(prefix, start_after, end_before, False, as_of) | {"count_only": "true"}
+            key_count, page = self._read_json("/v1/kv", query, lambda body: (int(body["count"]), _codec.decode_page(body)), consistency, is_bulk=True)
+            total_count += key_count
+            self.advance_session_token(page.read_at)
+            if page.next_start_after is None:
+                return total_count
+            start_after, as_of = page.next_start_after, page.read_at
+
+    def _build_scan_query(self, prefix: str, start_after: str, end_before: str, reverse: bool, as_of: Position | None) -> dict[str, object]:
+        return {
+            "prefix": _codec.check_string("prefix", prefix),
+            "start_after": _codec.check_string("start_after", start_after) or None,
+            "end_before": _codec.check_string("end_before", end_before) or None,
+            "reverse": _format_flag("reverse", reverse),
+            "as_of": format_position(as_of),
+            "timeout": self._format_page_timeout(),
+        }
 
     def iterate_history(self, key: str, *, before: Position | None = None, consistency: Consistency = "linearizable") -> Iterator[Event]:
         """Yields the writes of key, newest first. A history that a restore left incomplete ends with the code history_unavailable."""

@@ -213,9 +213,9 @@ def decode_item(body: JsonObject, read_at: TransactionId | None = None) -> Item:
     return Item(body["key"], _decode_value(body), decode_transaction_id(body), read_at or decode_read_at(body))
 
 
-def decode_page(body: JsonObject) -> Page:
+def decode_page(body: JsonObject, keys_only: bool = False) -> Page:
     read_at = decode_read_at(body)
-    items = [decode_item(item, read_at) for item in body["items"]]
+    items = [decode_item({**item, "value": ""} if keys_only else item, read_at) for item in body["items"]]
     if not body.get("has_more"):
         return Page(items, read_at)
     return Page(items, read_at, body["next_start_after"] if "next_start_after" in body else items[-1].key)

@@ -114,7 +114,9 @@ class Driver:
             case "get":
                 print_items([client.get_item(key, consistency="session" if command["session"] else "linearizable", as_of=position)])
             case "scan":
-                print_items(client.scan_items(key, as_of=position))
+                print_items(client.scan_items(key, as_of=position, **command["scan"]))
+            case "count_keys":
+                print_message(sequence=client.count_keys(key, as_of=position, start_after=command["scan"]["start_after"], end_before=command["scan"]["end_before"]))
             case "history":
                 print_events(client.iterate_history(key, before=position))
             case "watch":

@@ -1,9 +1,6 @@
 package transaction
 
 import (
-	"errors"
-	"time"
-
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -37,18 +34,3 @@ type Page struct {
 	// NextStartAfter continues a scan at an earlier version, whose page may end early or be empty.
 	NextStartAfter []byte
 }
-
-// ScanRange selects the keys that begin with Prefix and sort after StartAfter.
-// A page ends after Limit items, or with the item that reaches MaxBytes.
-type ScanRange struct {
-	Prefix     []byte
-	StartAfter []byte
-	Limit      int
-	MaxBytes   int
-	// Deleted rows count toward neither limit. A scan that skips them fails soon after MaxSkippedRows or Deadline, unless that is zero.
-	MaxSkippedRows int
-	Deadline       time.Time
-}
-
-// ErrTooManySkippedRows ends a scan that exceeds its MaxSkippedRows.
-var ErrTooManySkippedRows = errors.New("the scan skipped more than MaxSkippedRows rows")

@@ -41,7 +41,7 @@ func (b *pageBuilder) fillPage() error {
 		if later.HasMore {
 			lastKey = later.Items[len(later.Items)-1].Key
 		}
-		if isComplete, err := b.addItems(mergeItems(later, replaced, b.index.asOf)); err != nil || !isComplete {
+		if isComplete, err := b.addItems(b.mergeItems(later, replaced)); err != nil || !isComplete {
 			return err
 		}
 		if b.page.HasMore, b.page.NextStartAfter = later.HasMore, lastKey; !later.HasMore || b.shouldStop() {
@@ -62,7 +62,9 @@ func (b *pageBuilder) scanState(keyCount int) (transaction.Page, error) {
 	if b.replica.ScanState != nil {
 		scanState = b.replica.ScanState
 	}
-	return scanState(b.replica.State, transaction.ScanRange{Prefix: b.scan.Prefix, StartAfter: b.page.NextStartAfter, Limit: keyCount, MaxBytes: b.scan.MaxBytes})
+	remaining := b.scan
+	remaining.StartAfter, remaining.Limit = b.page.NextStartAfter, keyCount
+	return scanState(b.replica.State, remaining)
 }
 
 // extendIndex advances the index towards lastVersion, by at least one block.
@@ -82,11 +84,12 @@ func (b *pageBuilder) extendIndex(lastVersion ledger.Version) error {
 }
 
 // mergeItems returns the items of later that are not after asOf, and those of replaced
-// in the range of later, in key order. A key is in both if the index is ahead of later.
-func mergeItems(later transaction.Page, replaced []transaction.Item, asOf ledger.Version) []transaction.Item {
+// in the range of later, in the order of the scan. A key is in both if the index is ahead of later.
+func (b *pageBuilder) mergeItems(later transaction.Page, replaced []transaction.Item) []transaction.Item {
+	asOf := b.index.asOf
 	merged := make([]transaction.Item, 0, len(later.Items)+len(replaced))
 	for _, item := range later.Items {
-		for ; len(replaced) > 0 && bytes.Compare(replaced[0].Key, item.Key) <= 0; replaced = replaced[1:] {
+		for ; len(replaced) > 0 && b.scan.CompareKeys(replaced[0].Key, item.Key) <= 0; replaced = replaced[1:] {
 			if item.ID.Version > asOf || !bytes.Equal(replaced[0].Key, item.Key) {
 				merged = append(merged, replaced[0])
 			}

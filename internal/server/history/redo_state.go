@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/tidwall/btree"
@@ -17,8 +16,9 @@ var errRedoTooLarge = errors.New("the writes after the earlier state exceed thei
 type redoState struct {
 	earlier Snapshot
 	budget  *indexBudget
-	prefix  []byte
-	asOf    ledger.TransactionID
+	// keys is the range of the session, without a start.
+	keys transaction.ScanRange
+	asOf ledger.TransactionID
 	// indexedVersion is the last record that writes reflects. ScanItems requires that it is asOf.
 	indexedVersion ledger.Version
 	// writes holds the version of each key's last write, or 0 for a delete.
@@ -52,7 +52,7 @@ func (r *redoState) indexWrites(openSource SourceFactory, shouldStop func() bool
 func (r *redoState) addRecord(record *ledger.Record) {
 	for index := range record.Writes {
 		write, version := &record.Writes[index], record.ID.Version
-		if !isInScan(write.Key, r.prefix) {
+		if !r.keys.ContainsKey(write.Key) {
 			continue
 		}
 		if write.Delete {
@@ -89,8 +89,8 @@ func (r *redoState) ScanItems(scan transaction.ScanRange) (transaction.Page, err
 // applyWrites returns the items in the range of earlier. Only the first scan.Limit+1 are complete.
 func (r *redoState) applyWrites(earlier transaction.Page, scan transaction.ScanRange) []transaction.Item {
 	merged, remaining := make([]transaction.Item, 0, len(earlier.Items)), earlier.Items
-	r.writes.Ascend(string(scan.StartAfter)+"\x00", func(key string, version ledger.Version) bool {
-		for ; len(remaining) > 0 && string(remaining[0].Key) < key; remaining = remaining[1:] {
+	iterateVersions(&r.writes, scan)(func(key string, version ledger.Version) bool {
+		for ; len(remaining) > 0 && scan.CompareKeys(remaining[0].Key, []byte(key)) < 0; remaining = remaining[1:] {
 			merged = append(merged, remaining[0])
 		}
 		if len(remaining) == 0 && earlier.HasMore || len(merged) > scan.Limit {
@@ -114,11 +114,6 @@ func (r *redoState) Close() {
 	r.earlier.Close()
 }
 
-// isInScan excludes the system keys from the empty prefix, as the store does.
-func isInScan(key, prefix []byte) bool {
-	return bytes.HasPrefix(key, prefix) && (len(prefix) > 0 || !transaction.IsSystemKey(key))
-}
-
 // prepareRedoState gives a session without a Snapshot a redoState, if the replica has an earlier state.
 // It reports false if the session has one that needs more time.
 func (s *Scanner) prepareRedoState(current *session, replica Replica, asOf ledger.TransactionID, shouldStop func() bool) (isReady bool, _ error) {
@@ -127,7 +122,7 @@ func (s *Scanner) prepareRedoState(current *session, replica Replica, asOf ledge
 			s.adjustSnapshotCount(-1)
 		} else {
 			current.index.resetIndex(nil)
-			current.snapshot = &redoState{earlier: earlier, budget: &s.budget, prefix: current.index.prefix, asOf: asOf, indexedVersion: version}
+			current.snapshot = &redoState{earlier: earlier, budget: &s.budget, keys: current.index.keys, asOf: asOf, indexedVersion: version}
 		}
 	}
 	redo, isRedo := current.snapshot.(*redoState)

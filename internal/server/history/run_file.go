@@ -133,10 +133,10 @@ func (f *runFile) appendRun(callDisk diskCaller, entries iter.Seq2[string, ledge
 	return nil
 }
 
-// openRuns returns a reader of each run's entries after startAfter.
-func (f *runFile) openRuns(callDisk diskCaller, startAfter []byte) (readers []itemReader) {
+// openRuns returns a reader of each run's entries after keys.StartAfter. The runs have the order of keys.
+func (f *runFile) openRuns(callDisk diskCaller, keys *transaction.ScanRange) (readers []itemReader) {
 	for _, blocks := range f.runs {
-		blocks = blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].lastKey > string(startAfter) }):]
+		blocks = blocks[sort.Search(len(blocks), func(index int) bool { return keys.IsAfterStart([]byte(blocks[index].lastKey)) }):]
 		var unread []byte
 		readers = append(readers, func() (item transaction.Item, err error) {
 			for len(unread) > 0 || len(blocks) > 0 {
@@ -148,7 +148,7 @@ func (f *runFile) openRuns(callDisk diskCaller, startAfter []byte) (readers []it
 				}
 				decoder := codec.NewDecoder(unread)
 				key, version := decoder.ReadBytes(), ledger.Version(decoder.ReadUvarint())
-				if unread = decoder.ReadRemainder(); bytes.Compare(key, startAfter) > 0 {
+				if unread = decoder.ReadRemainder(); keys.IsAfterStart(key) {
 					return newUnloadedItem(bytes.Clone(key), version), nil
 				}
 			}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -71,7 +70,7 @@ type ScannerOptions struct {
 // Scanner lists the keys that existed at an earlier version. It scans a later
 // state, and undoes the writes in between, which it reads from the ledger. Given an earlier state, it redoes them instead.
 //
-// A session keeps the undo index of one version and prefix between pages, and if
+// A session keeps the undo index of one version, range and order between pages, and if
 // possible a Snapshot, with which that index stops growing. A session is only a
 // cache: a page is the same without it. No work is done between requests.
 type Scanner struct {
@@ -87,8 +86,9 @@ type Scanner struct {
 }
 
 type sessionKey struct {
-	asOf   ledger.Version
-	prefix string
+	asOf              ledger.Version
+	prefix, endBefore string
+	isReverse         bool
 }
 
 type session struct {
@@ -116,7 +116,7 @@ func NewScanner(options ScannerOptions) *Scanner {
 // ScanItems returns one page at asOf. Once pageEnd has passed and it has made some
 // progress, it ends the page, which may then be empty. The scan continues at NextStartAfter.
 func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transaction.ScanRange, asOf ledger.TransactionID, pageEnd time.Time) (page transaction.Page, err error) {
-	key := sessionKey{asOf.Version, string(scan.Prefix)}
+	key := sessionKey{asOf.Version, string(scan.Prefix), string(scan.EndBefore), scan.IsReverse}
 	current, err := s.acquireSession(key, scan.StartAfter, replica.Principal)
 	if err != nil {
 		return page, err
@@ -131,7 +131,7 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 	if current.index.callDisk = replica.CallDisk; replica.CallDisk == nil {
 		current.index.callDisk = func(call func() error) error { return call() }
 	}
-	if bytes.Compare(scan.StartAfter, current.index.startAfter) < 0 {
+	if !current.index.coversStart(scan.StartAfter) {
 		current.index.resetIndex(scan.StartAfter)
 	}
 	builder := pageBuilder{
@@ -182,7 +182,8 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte, principal st
 		if len(s.sessions) == s.budget.options.Limits.SessionCount && !s.evictSessionLocked() {
 			return nil, fmt.Errorf("%w: %d scans with as_of are in progress", cluster.ErrUnavailable, len(s.sessions))
 		}
-		current = &session{createdAt: time.Now(), lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, prefix: []byte(key.prefix), asOf: key.asOf}}
+		keys := transaction.ScanRange{Prefix: []byte(key.prefix), EndBefore: []byte(key.endBefore), IsReverse: key.isReverse}
+		current = &session{createdAt: time.Now(), lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, keys: keys, asOf: key.asOf}}
 		current.index.resetIndex(startAfter)
 		s.sessions[key] = current
 	}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -30,9 +29,13 @@ type modelState struct {
 
 func (s *modelState) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
 	page, pageBytes := transaction.Page{ReadAt: s.id}, 0
-	for _, key := range slices.Sorted(maps.Keys(s.entries)) {
+	keys := slices.Sorted(maps.Keys(s.entries))
+	if scan.IsReverse {
+		slices.Reverse(keys)
+	}
+	for _, key := range keys {
 		entry := s.entries[key]
-		if !entry.HasValue() || key <= string(scan.StartAfter) || !strings.HasPrefix(key, string(scan.Prefix)) || len(scan.Prefix) == 0 && transaction.IsSystemKey(key) {
+		if !entry.HasValue() || !scan.ContainsKey([]byte(key)) {
 			continue
 		}
 		if page.HasMore = len(page.Items) == scan.Limit || pageBytes >= scan.MaxBytes; page.HasMore {
@@ -166,10 +169,15 @@ func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
 		for range 3 {
 			scanners = append(scanners, r.newScanner(t, ScanLimits{SessionCount: 2, SnapshotCount: random.IntN(2), IndexMemoryBytes: 500 << random.IntN(8), IndexFileBytes: 1 << 20}))
 		}
-		for _, prefix := range []string{"", "a/", "b/1", transaction.SystemKeyPrefix, "c/", ""} {
+		for _, scan := range []transaction.ScanRange{
+			{}, {Prefix: []byte("a/")}, {Prefix: []byte("b/1")}, {Prefix: []byte(transaction.SystemKeyPrefix)}, {Prefix: []byte("c/")}, {},
+			{IsReverse: true}, {EndBefore: []byte("b/2")}, {IsReverse: true, Prefix: []byte("a/"), StartAfter: []byte("a/3"), EndBefore: []byte("a/1")}, {IsReverse: true},
+		} {
 			var actual []transaction.Item
-			expected := earlier.listItems(prefix)
-			for scan, hasMore := (transaction.ScanRange{Prefix: []byte(prefix)}), true; hasMore; {
+			scan.Limit, scan.MaxBytes = 1<<30, 1<<30
+			whole, _ := earlier.ScanItems(scan)
+			expected := whole.Items
+			for hasMore := true; hasMore; {
 				scan.Limit, scan.MaxBytes = 1+random.IntN(20), 1<<random.IntN(13)
 				scanner, pageTime := scanners[random.IntN(3)], time.Duration(random.IntN(2))*time.Hour
 				page, err := r.readPage(t.Context(), scanner, scan, earlier.id, pageTime)
@@ -186,7 +194,7 @@ func TestScansAndMultiGetsMatchTheEarlierState(t *testing.T) {
 					scanner.ExpireSessions(time.Now().Add(time.Hour))
 				}
 			}
-			require.Equal(t, expected, actual, "seed %d, prefix %q", seed, prefix)
+			require.Equal(t, expected, actual, "seed %d, scan %+v", seed, scan)
 		}
 		spillCount += len(r.files)
 

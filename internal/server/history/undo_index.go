@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"container/heap"
+	"iter"
 
 	"github.com/tidwall/btree"
 
@@ -17,9 +18,10 @@ const entryOverheadBytes = 48
 // since, each with the version of that value. A key's first write after asOf names
 // that version, so a key has one entry however often it is written.
 type undoIndex struct {
-	budget             *indexBudget
-	prefix, startAfter []byte
-	asOf               ledger.Version
+	budget *indexBudget
+	// keys is the range and the order of the entries.
+	keys transaction.ScanRange
+	asOf ledger.Version
 	// indexedVersion is the last record that the index reflects.
 	indexedVersion ledger.Version
 
@@ -45,7 +47,7 @@ func (x *undoIndex) indexNextBlock(source Source, lastVersion ledger.Version) er
 			return err
 		}
 		for index := range record.Writes {
-			if write := &record.Writes[index]; write.Replaces && write.PreviousVersion <= x.asOf && x.coversKey(write.Key) {
+			if write := &record.Writes[index]; write.Replaces && write.PreviousVersion <= x.asOf && x.keys.ContainsKey(write.Key) {
 				x.buffer.Set(string(write.Key), write.PreviousVersion)
 				x.resizeBuffer(x.bufferBytes + int64(len(write.Key)+entryOverheadBytes))
 			}
@@ -55,8 +57,23 @@ func (x *undoIndex) indexNextBlock(source Source, lastVersion ledger.Version) er
 	})
 }
 
-func (x *undoIndex) coversKey(key []byte) bool {
-	return isInScan(key, x.prefix) && bytes.Compare(key, x.startAfter) > 0
+// coversStart reports whether the index has every key that follows startAfter.
+func (x *undoIndex) coversStart(startAfter []byte) bool {
+	return bytes.Equal(startAfter, x.keys.StartAfter) || len(startAfter) > 0 && x.keys.IsAfterStart(startAfter)
+}
+
+// iterateVersions yields the entries that follow scan.StartAfter, in the order of scan.
+func iterateVersions(versions *btree.Map[string, ledger.Version], scan transaction.ScanRange) iter.Seq2[string, ledger.Version] {
+	return func(yield func(string, ledger.Version) bool) {
+		switch startAfter := string(scan.StartAfter); {
+		case !scan.IsReverse:
+			versions.Ascend(startAfter+"\x00", yield)
+		case startAfter == "":
+			versions.Reverse(yield)
+		default:
+			versions.Descend(startAfter, func(key string, version ledger.Version) bool { return key == startAfter || yield(key, version) })
+		}
+	}
 }
 
 func (x *undoIndex) resizeBuffer(sizeBytes int64) {
@@ -68,7 +85,7 @@ func (x *undoIndex) spillBuffer() error {
 	if x.spilled == nil {
 		x.spilled = &runFile{budget: x.budget}
 	}
-	if err := x.spilled.appendRun(x.callDisk, x.buffer.Scan); err != nil {
+	if err := x.spilled.appendRun(x.callDisk, iterateVersions(&x.buffer, x.keys)); err != nil {
 		return err
 	}
 	x.buffer.Clear()
@@ -81,46 +98,48 @@ func (x *undoIndex) resetIndex(startAfter []byte) {
 	if x.resizeBuffer(0); x.spilled != nil {
 		x.spilled.closeFile()
 	}
-	*x = undoIndex{budget: x.budget, prefix: x.prefix, startAfter: bytes.Clone(startAfter), asOf: x.asOf, indexedVersion: x.asOf, callDisk: x.callDisk}
+	*x = undoIndex{budget: x.budget, keys: x.keys, asOf: x.asOf, indexedVersion: x.asOf, callDisk: x.callDisk}
+	x.keys.StartAfter = bytes.Clone(startAfter)
 }
 
 // listItems returns the first limit entries after startAfter, as unloaded items.
 func (x *undoIndex) listItems(startAfter []byte, limit int) (items []transaction.Item, err error) {
-	buffered := x.buffer.Iter()
-	isValid := buffered.Seek(string(startAfter) + "\x00")
+	remaining := x.keys
+	remaining.StartAfter = startAfter
+	readBuffered, stop := iter.Pull2(iterateVersions(&x.buffer, remaining))
+	defer stop()
 	readers := []itemReader{func() (item transaction.Item, err error) {
-		if isValid {
-			item = newUnloadedItem([]byte(buffered.Key()), buffered.Value())
-			isValid = buffered.Next()
+		if key, version, found := readBuffered(); found {
+			item = newUnloadedItem([]byte(key), version)
 		}
 		return item, nil
 	}}
 	if x.spilled != nil {
-		readers = append(readers, x.spilled.openRuns(x.callDisk, startAfter)...)
+		readers = append(readers, x.spilled.openRuns(x.callDisk, &remaining)...)
 	}
-	var cursors cursorHeap
+	merged := cursorHeap{keys: &remaining}
 	for _, readNext := range readers {
 		if item, err := readNext(); err != nil {
 			return nil, err
 		} else if item.Key != nil {
-			cursors = append(cursors, &cursor{item, readNext})
+			merged.cursors = append(merged.cursors, &cursor{item, readNext})
 		}
 	}
-	for heap.Init(&cursors); len(cursors) > 0 && len(items) < limit; {
-		lowest := cursors[0]
+	for heap.Init(&merged); len(merged.cursors) > 0 && len(items) < limit; {
+		lowest := merged.cursors[0]
 		items = append(items, lowest.item)
 		if lowest.item, err = lowest.readNext(); err != nil {
 			return nil, err
 		} else if lowest.item.Key == nil {
-			heap.Pop(&cursors)
+			heap.Pop(&merged)
 		} else {
-			heap.Fix(&cursors, 0)
+			heap.Fix(&merged, 0)
 		}
 	}
 	return items, nil
 }
 
-// itemReader returns items in key order, and then the zero item.
+// itemReader returns items in the order of the scan, and then the zero item.
 type itemReader func() (transaction.Item, error)
 
 type cursor struct {
@@ -128,18 +147,21 @@ type cursor struct {
 	readNext itemReader
 }
 
-// cursorHeap implements heap.Interface, by key.
-type cursorHeap []*cursor
-
-func (h *cursorHeap) Len() int { return len(*h) }
-func (h *cursorHeap) Less(i, j int) bool {
-	return bytes.Compare((*h)[i].item.Key, (*h)[j].item.Key) < 0
+// cursorHeap implements heap.Interface, in the order of keys.
+type cursorHeap struct {
+	keys    *transaction.ScanRange
+	cursors []*cursor
 }
-func (h *cursorHeap) Swap(i, j int)  { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *cursorHeap) Push(added any) { *h = append(*h, added.(*cursor)) }
+
+func (h *cursorHeap) Len() int { return len(h.cursors) }
+func (h *cursorHeap) Less(i, j int) bool {
+	return h.keys.CompareKeys(h.cursors[i].item.Key, h.cursors[j].item.Key) < 0
+}
+func (h *cursorHeap) Swap(i, j int)  { h.cursors[i], h.cursors[j] = h.cursors[j], h.cursors[i] }
+func (h *cursorHeap) Push(added any) { h.cursors = append(h.cursors, added.(*cursor)) }
 
 func (h *cursorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
+	last := h.cursors[len(h.cursors)-1]
+	h.cursors = h.cursors[:len(h.cursors)-1]
 	return last
 }

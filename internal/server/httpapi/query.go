@@ -27,6 +27,10 @@ const (
 	parameterAfter       = "after"
 	parameterFrom        = "from"
 
+	parameterEndBefore    = "end_before"
+	parameterReverse      = "reverse"
+	parameterKeysOnly     = "keys_only"
+	parameterCountOnly    = "count_only"
 	parameterChangedAfter = "changed_after"
 	parameterDiskLost     = "disk_lost"
 )
@@ -40,7 +44,12 @@ type query struct {
 	hasMinID     bool
 	prefix       []byte
 	startAfter   []byte
+	endBefore    []byte
+	isReverse    bool
+	isKeysOnly   bool
+	isCountOnly  bool
 	limit        int
+	hasLimit     bool
 	changedAfter ledger.TransactionID
 	// boundID is as_of, before or after; no route accepts two of them.
 	boundID *ledger.TransactionID
@@ -116,6 +125,14 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		q.prefix, failure = value, service.CheckPrefix(value)
 	case parameterStartAfter:
 		q.startAfter, failure = value, service.CheckSize(value, transaction.MaxKeyBytes)
+	case parameterEndBefore:
+		q.endBefore, failure = value, service.CheckSize(value, transaction.MaxKeyBytes)
+	case parameterReverse:
+		q.isReverse, failure = parseChoice(value, "false", "true")
+	case parameterKeysOnly:
+		q.isKeysOnly, failure = parseChoice(value, "false", "true")
+	case parameterCountOnly:
+		q.isCountOnly, failure = parseChoice(value, "false", "true")
 	case parameterRootAt:
 		q.hasRootAt = true
 		q.rootVersion, failure = parseRootAt(value)
@@ -134,6 +151,7 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 	case parameterSeconds:
 		q.profileDuration, failure = parseProfileDuration(value)
 	case parameterLimit:
+		q.hasLimit = len(value) > 0
 		q.limit, failure = parseLimit(value)
 	}
 	return failure

@@ -58,28 +58,6 @@ func (s *Server) handleMultiGet(e *exchange) *service.Error {
 	return nil
 }
 
-func (s *Server) handleScan(e *exchange) *service.Error {
-	if failure := s.resolveTimes(e, e.query.prefix); failure != nil {
-		return failure
-	}
-	scan := transaction.ScanRange{Prefix: e.query.prefix, StartAfter: e.query.startAfter, Limit: e.query.limit}
-	page, failure := s.service.ScanItems(e.call, scan, e.query.consistency, e.query.boundID)
-	if failure != nil {
-		return failure
-	}
-	if failure := e.writeItems(page.Items); failure != nil {
-		return failure
-	}
-	e.output.RawStr(`,"has_more":`)
-	e.output.Bool(page.HasMore)
-	if page.HasMore && e.query.boundID != nil {
-		e.output.RawStr(`,"next_start_after":`)
-		e.output.ByteStr(page.NextStartAfter)
-	}
-	e.output.writeReadAt(page.ReadAt)
-	return nil
-}
-
 // writeItems starts a body with the field items.
 func (e *exchange) writeItems(items []transaction.Item) *service.Error {
 	const itemSyntaxBytes = 80

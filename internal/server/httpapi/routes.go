@@ -35,7 +35,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 	writeParameters := []string{parameterTimeout, parameterWait}
 	readParameters := []string{parameterTimeout, parameterConsistency, parameterMinID}
 	getParameters := append([]string{parameterAsOf}, readParameters...)
-	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterLimit}, getParameters...)
+	scanParameters := append([]string{parameterPrefix, parameterStartAfter, parameterEndBefore, parameterReverse, parameterKeysOnly, parameterCountOnly, parameterLimit}, getParameters...)
 	historyParameters := append([]string{parameterBefore, parameterLimit}, readParameters...)
 	timeoutParameters := []string{parameterTimeout}
 	routes := []*route{

@@ -33,7 +33,7 @@ type scanner struct {
 }
 
 // fieldSet holds the fields that an object contained, by index.
-type fieldSet uint8
+type fieldSet uint16
 
 func (s fieldSet) hasField(fieldIndex int) bool {
 	return s&(1<<fieldIndex) != 0

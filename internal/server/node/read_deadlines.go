@@ -159,7 +159,7 @@ func (n *Node) listStallAlarms(timeout time.Duration) (alarms []string) {
 }
 
 func cloneScanRange(scan transaction.ScanRange) transaction.ScanRange {
-	scan.Prefix, scan.StartAfter = bytes.Clone(scan.Prefix), bytes.Clone(scan.StartAfter)
+	scan.Prefix, scan.StartAfter, scan.EndBefore = bytes.Clone(scan.Prefix), bytes.Clone(scan.StartAfter), bytes.Clone(scan.EndBefore)
 	return scan
 }
 

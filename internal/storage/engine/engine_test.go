@@ -89,6 +89,7 @@ func readModel(t *testing.T, view *View, keys KeyRange) model {
 		}
 		return nil
 	}))
+	require.Equal(t, rows, readModelInReverse(t, view, keys), "rows in descending order")
 	return rows
 }
 

@@ -28,10 +28,15 @@ type runCursor struct {
 	iterator tableCursor
 	// isDeferred means that Key is only the start of spans[0], which a short scan may never have to read.
 	isDeferred bool
+	// isReverse selects descending order. iterator and isDeferred then refer to the last span, and to its end.
+	isReverse bool
 }
 
 // advanceRow moves to the next row, and reports whether there is one.
 func (c *runCursor) advanceRow(ctx context.Context) (found bool, err error) {
+	if c.isReverse {
+		return c.retreatRow(ctx)
+	}
 	for ; len(c.spans) > 0; c.spans = c.spans[1:] {
 		if c.iterator == nil && !c.keys.endsAfter(c.spans[0].Start) {
 			break
@@ -40,16 +45,16 @@ func (c *runCursor) advanceRow(ctx context.Context) (found bool, err error) {
 			c.Row = Row{Key: c.spans[0].Start}
 			return true, nil
 		}
-		if found, err = c.advanceInSpan(ctx); found || err != nil {
+		if found, err = c.advanceInSpan(ctx, &c.spans[0], tableReader.openCursor); found || err != nil {
 			return err == nil, c.spans[0].table.describeError(err)
 		}
 	}
 	return false, nil
 }
 
-func (c *runCursor) advanceInSpan(ctx context.Context) (found bool, err error) {
+func (c *runCursor) advanceInSpan(ctx context.Context, part *span, open func(tableReader, context.Context, KeyRange) (tableCursor, error)) (found bool, err error) {
 	if c.iterator == nil {
-		if c.iterator, err = c.spans[0].table.reader.openCursor(ctx, c.spans[0].intersectRange(c.keys)); err != nil {
+		if c.iterator, err = open(part.table.reader, ctx, part.intersectRange(c.keys)); err != nil {
 			return false, err
 		}
 	}
@@ -69,6 +74,9 @@ func (c *runCursor) closeIterator() error {
 
 func compareCursors(left, right *runCursor) int {
 	if order := bytes.Compare(left.Key, right.Key); order != 0 {
+		if left.isReverse {
+			return -order
+		}
 		return order
 	}
 	return left.age - right.age

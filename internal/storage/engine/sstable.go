@@ -146,9 +146,35 @@ func bindSeek[Flags ~uint8, Result any](seek func(sstable.Iterator, []byte, Flag
 }
 
 func (c *sstableCursor) readRow(row *Row) (found bool, err error) {
-	move := sstable.Iterator.Next
 	if !c.isStarted {
-		c.isStarted, move = true, bindSeek(sstable.Iterator.SeekGE, c.start)
+		c.isStarted = true
+		return c.readWrite(seekFirst, c.start, row)
+	}
+	return c.readWrite(moveNext, nil, row)
+}
+
+// sstableMove is a way to position an iterator.
+type sstableMove int
+
+const (
+	moveNext sstableMove = iota
+	movePrevious
+	// seekFirst finds the first write at or above a key, and seekLast the last one below it.
+	seekFirst
+	seekLast
+)
+
+// readWrite moves the iterator, and sets row to the write there.
+func (c *sstableCursor) readWrite(kind sstableMove, key []byte, row *Row) (found bool, err error) {
+	move := sstable.Iterator.Next
+	switch kind {
+	case moveNext:
+	case movePrevious:
+		move = sstable.Iterator.Prev
+	case seekFirst:
+		move = bindSeek(sstable.Iterator.SeekGE, key)
+	case seekLast:
+		move = bindSeek(sstable.Iterator.SeekLT, key)
 	}
 	stored := move(c.iterator)
 	if stored == nil {

@@ -44,6 +44,8 @@ type tableReader interface {
 	// findFilter returns the verified filter within tail, or nil.
 	findFilter(tail fileRegion) (bloomFilter, error)
 	openCursor(ctx context.Context, keys KeyRange) (tableCursor, error)
+	// openReverseCursor yields only the newest write of each key, in descending order. keys must be bounded.
+	openReverseCursor(ctx context.Context, keys KeyRange) (tableCursor, error)
 	// confirmRow returns the value of key if that has payload. It returns nil if not, or if only a data block can tell.
 	confirmRow(ctx context.Context, key, payload []byte) ([]byte, error)
 	estimateBytes(keys KeyRange) (uint64, error)

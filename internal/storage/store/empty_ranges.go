@@ -67,8 +67,8 @@ func (m *mergeIterator) getUnreadStart(end string) string {
 
 // recordEmptyRange records the range from start to the first key of the page that merged filled, or to where it was interrupted.
 func (s *Store) recordEmptyRange(merged *mergeIterator, start string, page transaction.Page) {
-	// If no key is left, none is below this one; with the empty prefix, the system keys begin here.
-	end := merged.prefix + transaction.SystemKeyPrefix
+	// If no key is left, none is below the end of the scan.
+	end := merged.end
 	switch {
 	case len(page.Items) > 0:
 		end = string(page.Items[0].Key)

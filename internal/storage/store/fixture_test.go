@@ -194,6 +194,7 @@ func (h history) requireState(t testing.TB, store *Store) {
 		require.NoError(t, err)
 		require.Equal(t, transaction.Page{Items: items[:min(scan.Limit, len(items))], HasMore: len(items) > scan.Limit, ReadAt: expected.position.LastID}, page)
 	}
+	expected.requireRandomScans(t, store)
 	for _, decision := range expected.decisions {
 		state, outcome, err := store.GetOutcome(decision.Client, decision.Number)
 		require.NoError(t, err)

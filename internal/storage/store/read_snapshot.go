@@ -48,12 +48,12 @@ func (r *ReadSnapshot) ScanItems(scan transaction.ScanRange) (page transaction.P
 	if err := r.store.checkUsable(); err != nil {
 		return page, err
 	}
-	merged := mergeIterator{prefix: string(scan.Prefix), view: r.view}
+	merged := mergeIterator{view: r.view}
 	for index, ordered := range r.indexes {
 		merged.memory = append(merged.memory, memtableCursor{MapIter: ordered.Iter(), writes: r.writes[index]})
 	}
 	page.ReadAt = r.readAt
-	merged.seekKey(getScanStart(scan))
+	merged.seekRange(&scan)
 	err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
 	return r.store.checkScanResult(scan, page, err)
 }

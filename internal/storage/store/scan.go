@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -20,7 +19,7 @@ import (
 // errWindowExhausted reports that deletes left too few keys in a scanWindow to fill the page.
 var errWindowExhausted = errors.New("scan window is exhausted")
 
-// ScanItems returns one page of existing keys, in key order and at one version.
+// ScanItems returns one page of existing keys, in the order of scan and at one version.
 // HasMore is set exactly if another key is in the range. The empty prefix
 // excludes the system keys.
 func (s *Store) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
@@ -34,22 +33,18 @@ func (s *Store) scanItems(scan transaction.ScanRange, minSkippedRows int) (trans
 	if err := s.checkUsable(); err != nil {
 		return transaction.Page{}, err
 	}
+	low, _ := scan.GetBounds()
 	// One key beyond the limit decides HasMore.
-	window := scanWindow{prefix: string(scan.Prefix), start: getScanStart(scan), keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
+	window := scanWindow{prefix: string(scan.Prefix), start: low, keyCount: min(max(scan.Limit, 0), math.MaxInt-1) + 1}
+	if scan.IsReverse {
+		window.keyCount = math.MaxInt
+	}
 	page, err := s.readPage(scan, window, minSkippedRows)
 	if errors.Is(err, errWindowExhausted) {
 		window.keyCount = math.MaxInt
 		page, err = s.readPage(scan, window, minSkippedRows)
 	}
 	return s.checkScanResult(scan, page, err)
-}
-
-// getScanStart returns the lowest key that can be in the range.
-func getScanStart(scan transaction.ScanRange) string {
-	if len(scan.StartAfter) == 0 {
-		return string(scan.Prefix)
-	}
-	return max(string(scan.Prefix), string(scan.StartAfter)+"\x00")
 }
 
 func (s *Store) checkScanResult(scan transaction.ScanRange, page transaction.Page, err error) (transaction.Page, error) {
@@ -63,10 +58,10 @@ func (s *Store) readPage(scan transaction.ScanRange, window scanWindow, minSkipp
 	merged, readAt := s.openMergeIterator(window)
 	page := transaction.Page{ReadAt: readAt}
 	defer merged.view.Release()
-	merged.seekKey(merged.start)
+	merged.seekRange(&scan)
 	err := merged.fillPage(&page, scan)
 	// Renewing a range that was used moves it to the active memtable. The retry of an interrupted scan starts at its end.
-	if (err == nil || merged.isInterrupted) && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
+	if (err == nil || merged.isInterrupted) && !scan.IsReverse && (merged.start != window.start || merged.countSkippedRows() >= minSkippedRows) {
 		s.recordEmptyRange(&merged, window.start, page)
 	}
 	return page, cmp.Or(err, merged.disk.Close())
@@ -79,7 +74,7 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 
 	state, view := s.acquireState()
 	memtables := state.memtables
-	merged, readAt = mergeIterator{prefix: window.prefix, active: memtables[0], view: view}, state.LastID
+	merged, readAt = mergeIterator{active: memtables[0], view: view}, state.LastID
 	for index := range memtables {
 		merged.memory = append(merged.memory, memtableCursor{writes: state.getWrites(index)})
 	}
@@ -97,32 +92,24 @@ func (s *Store) openMergeIterator(window scanWindow) (merged mergeIterator, read
 	return merged, readAt
 }
 
-// computePrefixEnd returns the lowest key above all keys with the prefix, which
-// it modifies. The keyspace byte is never 0xff.
-func computePrefixEnd(prefix []byte) []byte {
-	for prefix[len(prefix)-1] == 0xff {
-		prefix = prefix[:len(prefix)-1]
-	}
-	prefix[len(prefix)-1]++
-	return prefix
-}
-
 type memtableCursor struct {
 	btree.MapIter[string, uint32]
 	writes  *writeList
 	isValid bool
 }
 
-// mergeIterator yields the newest entry of each key that has the prefix.
+// mergeIterator yields the newest entry of each key from start up to end.
 type mergeIterator struct {
-	prefix string
 	// start is that of the scanWindow, or the end of an emptyRange from there.
 	start string
+	// end is exclusive, and no bound if it is empty.
+	end       string
+	isReverse bool
 	// lastKey, unless empty, is the highest key that every cursor covers.
 	lastKey string
 	memory  []memtableCursor // newest first
 	view    *engine.View
-	// disk is nil until seekKey. diskRowCount is the number of values that it has supplied.
+	// disk is nil until seekRange. diskRowCount is the number of values that it has supplied.
 	disk         *engine.Iterator
 	diskRowCount int
 	// active is the memtable of memory[0].
@@ -148,11 +135,41 @@ func (m *mergeIterator) checkSkipLimits(scan *transaction.ScanRange) (err error)
 	return err
 }
 
-func (m *mergeIterator) seekKey(key string) {
-	for index := range m.memory {
-		m.memory[index].isValid = m.memory[index].Seek(key)
+// seekRange moves to the first key of scan that is not below m.start.
+func (m *mergeIterator) seekRange(scan *transaction.ScanRange) {
+	low, high := scan.GetBounds()
+	m.start, m.end, m.isReverse = max(m.start, low), high, scan.IsReverse
+	keys := engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, m.start), End: appendRowKey(nil, keyspaceLive, m.end)}
+	if m.end == "" {
+		keys.End = (keyspaceLive + 1).encodeKey(nil)
 	}
-	m.disk = m.view.NewIterator(engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, key), End: computePrefixEnd(appendRowKey(nil, keyspaceLive, m.prefix))})
+	for index := range m.memory {
+		switch cursor := &m.memory[index]; {
+		case !m.isReverse:
+			cursor.isValid = cursor.Seek(m.start)
+		case m.end != "" && cursor.Seek(m.end):
+			cursor.isValid = cursor.Prev()
+		default:
+			cursor.isValid = cursor.Last()
+		}
+	}
+	if m.isReverse {
+		m.disk = m.view.NewReverseIterator(keys)
+	} else {
+		m.disk = m.view.NewIterator(keys)
+	}
+}
+
+func (m *mergeIterator) containsKey(key string) bool {
+	return m.start <= key && (m.end == "" || key < m.end)
+}
+
+// precedesKey reports whether left comes before right in the order of the scan.
+func (m *mergeIterator) precedesKey(left, right string) bool {
+	if m.isReverse {
+		return left > right
+	}
+	return left < right
 }
 
 // readNext returns the zero entry at the end. The results do not alias the disk iterator.
@@ -170,13 +187,13 @@ func (m *mergeIterator) readNext(scan *transaction.ScanRange) (key []byte, entry
 	var memoryKey string
 	for index := range m.memory {
 		cursor := &m.memory[index]
-		if cursor.isValid && strings.HasPrefix(cursor.Key(), m.prefix) && (entry.ID.IsZero() || cursor.Key() < memoryKey) {
+		if cursor.isValid && m.containsKey(cursor.Key()) && (entry.ID.IsZero() || m.precedesKey(cursor.Key(), memoryKey)) {
 			memoryKey, entry = cursor.Key(), cursor.writes.getEntry(cursor.Value())
 		}
 	}
 	if row != nil {
 		diskKey := row.Key[1:]
-		if entry.ID.IsZero() || string(diskKey) < memoryKey {
+		if entry.ID.IsZero() || m.precedesKey(aliasString(diskKey), memoryKey) {
 			key = m.copies.cloneBytes(diskKey)
 			entry, err = decodeEntry(m.copies.cloneBytes(row.Value))
 			m.diskRowCount++
@@ -189,7 +206,7 @@ func (m *mergeIterator) readNext(scan *transaction.ScanRange) (key []byte, entry
 	}
 	for index := range m.memory {
 		if cursor := &m.memory[index]; cursor.isValid && cursor.Key() == memoryKey {
-			cursor.isValid = cursor.Next()
+			cursor.isValid = m.isReverse && cursor.Prev() || !m.isReverse && cursor.Next()
 		}
 	}
 	return []byte(memoryKey), entry, nil
@@ -201,7 +218,7 @@ func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRa
 		if err == nil && m.lastKey != "" && (entry.ID.IsZero() || string(key) > m.lastKey) {
 			return errWindowExhausted
 		}
-		if err != nil || entry.ID.IsZero() || len(scan.Prefix) == 0 && transaction.IsSystemKey(key) {
+		if err != nil || entry.ID.IsZero() {
 			return err
 		}
 		if entry.Deleted {

@@ -28,7 +28,8 @@ const (
 	Update       Operation = "update"        // Key, to whose value Number concurrent read-modify-writes each append "x"
 	Resolve      Operation = "resolve"       // commits the transaction in the error of the last Update; its TransactionID
 	Get          Operation = "get"           // Key, Session, Position; an item if the key exists
-	Scan         Operation = "scan"          // Key as a prefix, Position; the items
+	Scan         Operation = "scan"          // Key as a prefix, Position, Scan; the items
+	CountKeys    Operation = "count_keys"    // Key as a prefix, Position, the bounds of Scan; the count as Sequence
 	History      Operation = "history"       // Key, Position; the writes before it, newest first
 	Watch        Operation = "watch"         // Key as a prefix, Position, Number of transactions; their writes
 	GetReceipt   Operation = "get_receipt"   // Position; the JSON as a Value
@@ -46,9 +47,18 @@ type Command struct {
 	Key       string    `json:"key"`
 	Session   bool      `json:"session"`
 	// Position is a transaction ID, an RFC 3339 time or empty.
-	Position string  `json:"position"`
-	Number   uint64  `json:"number"`
-	Entries  []Entry `json:"entries,omitempty"`
+	Position string      `json:"position"`
+	Number   uint64      `json:"number"`
+	Entries  []Entry     `json:"entries,omitempty"`
+	Scan     ScanOptions `json:"scan"`
+}
+
+// ScanOptions are the query parameters with the same names.
+type ScanOptions struct {
+	StartAfter string `json:"start_after"`
+	EndBefore  string `json:"end_before"`
+	Reverse    bool   `json:"reverse"`
+	KeysOnly   bool   `json:"keys_only"`
 }
 
 // Entry has a transaction in the JSON form of the HTTP API, without a request ID.

@@ -166,11 +166,17 @@ func (d *driver) executeRead(ctx context.Context, command conformance.Command) (
 			return err
 		}
 	}
+	scan := client.ScanOptions{Prefix: command.Key, AsOf: position, AsOfTime: instant,
+		StartAfter: command.Scan.StartAfter, EndBefore: command.Scan.EndBefore, Reverse: command.Scan.Reverse, KeysOnly: command.Scan.KeysOnly}
 	switch command.Operation {
+	case conformance.CountKeys:
+		keyCount, _, err := d.client.CountKeys(ctx, scan)
+		d.printMessage(conformance.Message{Sequence: uint64(keyCount)})
+		return err
 	case conformance.Get:
 		return d.printKey(ctx, command, position, instant)
 	case conformance.Scan:
-		for item, err := range d.client.ScanAll(ctx, client.ScanOptions{Prefix: command.Key, AsOf: position, AsOfTime: instant}) {
+		for item, err := range d.client.ScanAll(ctx, scan) {
 			if err != nil {
 				return err
 			}
