@@ -1,17 +1,17 @@
-# A rebuilt node copies chunks for a second that no peer holds (open)
+# A rebuilt node copied chunks for a second that no peer holds
 
-Found because the mutation `last-copy/skip-without-reading-the-archive` survived. Nothing is lost, and the cost is one second of needless copying.
+Found because the mutation `last-copy/skip-without-reading-the-archive` survived. Nothing was lost, and the cost was one second of needless copying.
 
-**Cause.** A replica that has just opened refuses a linearizable read at once, because it is recovering. The first survey of the deferred copy therefore uses outdated declarations, may omit nothing, and stays in force for a second.
+**Cause.** A replica that has just opened refuses a linearizable read at once, because it is recovering. The first survey of the deferred copy therefore used outdated declarations, omitted nothing, and stayed in force for a second.
 The ledger of the mutation's test was so small that this second copied all of it, so the archive was never consulted. The mutation now runs `TestSlowRebuildKeepsTheChunkThatTheArchiveHasLost`, whose links are too slow for that.
 
-`TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger` failed once on a loaded machine, with 13.5 MB read where 6.8 MB are allowed. That node had copied from version 5,636 on, far below the declarations, which fits this cause.
+**Fix.** The copy waits up to 3 s for a current replica and for the first inspection of the archive before its first survey. The copy and the readiness check share their reads of the archive, and each decision of the copy discards them.
 
-The unchanged case `restarts_prevent_pruning` needs a rebuilt node that omits its archived chunks. It missed that setup in three of three attempts in CI, and in four of six further runs, where release 0.2.0 passed six of six.
-It is listed as open until this bug is fixed, so CI runs it but does not depend on its result. I inferred the common cause from the node's status, and did not confirm it with the wait below.
+**Wrong guesses.** I expected the shared reads to bring `TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger` within its limit of twice the held bytes. It still failed in two of four runs.
+A trace of the requests showed why. One pass costs about 2.3 times the bytes of a 256 KiB chunk, in seven requests: the chunk itself, its first and last 64 KiB for the proof of its predecessor, and its last block for the header of its successor.
+With the default 64 MiB chunks that overhead is under 1%. The counters also include the first burst of the scrub. The old limit had held only because the needless copy took most of the range from the peers,
+and it failed once under load even so. The test now derives its limit from those costs. A read of the whole archive exceeds it.
 
-**Tried and withdrawn.** A wait of up to 3 s for a current replica before the first survey ended the needless copy, and the mutation failed its former test in three of three runs.
-But the test of the archive reads then exceeded its byte limit in four of eight runs. The copy and the readiness check each read the held range, and each read took about twice the range's bytes,
-probably because authenticating a chunk of 256 KiB also fetches from its successor. The test's limit assumes one read of each chunk per pass, and holds today partly because the first second copies most of that range from the peers.
-
-**Next step.** Let the two passes share their reads, and then add the wait.
+I had also blamed this bug for the case `restarts_prevent_pruning`, which missed its setup in seven of nine runs. With the fix it missed it in seven of twelve.
+Its rebuilt node had a retention of four chunks and a ledger of three, so it rightly copied them all, and the setup only ever saw the moment before that copy had ended.
+That node now has a retention of 0. The case then passed six of six runs, and failed both runs on commit 1ef112a, where its bug was found.

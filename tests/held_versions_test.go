@@ -93,6 +93,8 @@ func (c *copyCluster) measureCopy(node *localcluster.Node) archiveReads {
 func TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger(t *testing.T) {
 	t.Parallel()
 	const maxHeldChunkCount, pollsPerSecond = 45, 20
+	// proofAndScrubChunkCount covers the chunks on the path of a proof, and the first burst of the scrub.
+	const proofAndScrubChunkCount = 8
 	for _, age := range []ledger.Version{2000, 9000} {
 		t.Run(fmt.Sprint(age), func(t *testing.T) {
 			t.Parallel()
@@ -116,11 +118,14 @@ func TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger(t *testing.T) {
 			replacement := c.measureCopy(added)
 			runCommand(c.ctx, t, "member", "list", "--wait", "2m", "--timeout", "1m", "--endpoints", rebuilt.Endpoint)
 			t.Logf("archived_chunks=%d held_chunks=%v held_bytes=%v rebuild=%+v replacement=%+v", len(c.listArchivedChunks()), heldCount, heldBytes, rebuild, replacement)
-			// The readiness check and the copy each read the held chunks. The other requests poll the archive for new objects.
 			require.Less(t, heldCount, float64(maxHeldChunkCount), "the declarations trail the pruning")
+			// A pass fetches each held chunk. To authenticate a chunk this small, it also fetches most of it in parts, for its two neighbours.
+			// The copy and the readiness check share a pass, unless a survey is repeated. The other requests poll the archive for new objects.
+			const passCount, readsPerByte, requestsPerChunk = 2, 2.3, 7
+			chunkCount := passCount*heldCount + proofAndScrubChunkCount
 			for _, reads := range []archiveReads{rebuild, replacement} {
-				require.Less(t, reads.byteCount, 2*heldBytes+(1<<20), "bytes read from the archive")
-				require.Less(t, reads.requestCount, 8*heldCount+pollsPerSecond*reads.duration.Seconds()+50, "requests to the archive")
+				require.Less(t, reads.byteCount, readsPerByte*chunkCount*heldBytes/heldCount, "bytes read from the archive")
+				require.Less(t, reads.requestCount, requestsPerChunk*chunkCount+pollsPerSecond*reads.duration.Seconds()+50, "requests to the archive")
 			}
 		})
 	}

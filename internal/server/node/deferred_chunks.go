@@ -21,6 +21,8 @@ import (
 // minChunkCopyBytesPerSecond is the rate of a copy of chunks while the node serves and its disk has no spare bandwidth.
 const minChunkCopyBytesPerSecond = 64 << 20
 
+const firstSurveyTimeout = 3 * time.Second
+
 func (n *Node) newChunkCopyThrottle(ctx context.Context) pacing.Throttle {
 	limiter := n.governor.NewLimiter(catchUpBytesPerSecond, func(float64) float64 { return minChunkCopyBytesPerSecond })
 	return newThrottle(ctx, limiter, n.repairs.metrics.receivedBytes)
@@ -56,6 +58,17 @@ func (n *Node) attachChunkReader(ctx context.Context, current *instance) {
 	}
 }
 
+// getSurveyReads returns the archive reads that the readiness check and the copy share. Each decision of the copy
+// discards them, so that the next one rests on new reads.
+func (i *instance) getSurveyReads() *archive.VerifiedChunks {
+	for {
+		if verified := i.surveyReads.Load(); verified != nil {
+			return verified
+		}
+		i.surveyReads.CompareAndSwap(nil, new(archive.VerifiedChunks))
+	}
+}
+
 // surveyPeers requires a majority, so that the deferred chunks survive the loss of any minority of disks.
 func (m *maintainer) surveyPeers(ctx context.Context, verified *archive.VerifiedChunks) *catchup.Survey {
 	members := m.members.list()
@@ -84,7 +97,7 @@ func (m *maintainer) confirmDeferredCopies(ctx context.Context) {
 			continue
 		}
 		startedAt := time.Now()
-		err := m.surveyPeers(ctx, nil).CheckRebuild(ctx, chunks.GetLastDeferredVersion())
+		err := m.surveyPeers(ctx, m.current.getSurveyReads()).CheckRebuild(ctx, chunks.GetLastDeferredVersion())
 		if m.current.hasConfirmedCopies.Store(err == nil); err == nil {
 			return
 		} else if errors.Is(err, catchup.ErrSurveyObsolete) {
@@ -129,6 +142,7 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 	m.logger.Info("copying old chunks while serving", "last_version", chunks.GetLastDeferredVersion())
 	if m.archive != nil {
 		m.archive.archiver.RestartAttestations()
+		m.waitForFirstSurvey(ctx)
 	}
 	copier := deferredCopier{maintainer: m, declaredVersion: membership.NoHeldVersion}
 	var retries backoff
@@ -160,6 +174,18 @@ func (m *maintainer) copyDeferredChunks(ctx context.Context) {
 		}
 	}
 	m.logger.Info("copied the old chunks", "first_version", chunks.GetFirstLocalVersion())
+}
+
+// waitForFirstSurvey waits until the replica, which has just opened, knows the present declarations, and the archive is inspected.
+// A survey before that omits nothing. The copy starts anyway after firstSurveyTimeout, since it needs neither a leader nor the archive.
+func (m *maintainer) waitForFirstSurvey(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstSurveyTimeout)
+	defer cancel()
+	for {
+		if _, err := m.waitForMembers(ctx); err == nil && m.archive.archiver.HasInspected() || !timing.SleepContext(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 // copyDeferredChunk passes the chunks that every node has lost. With an archive, mayOmitRest decides that instead.
@@ -200,7 +226,8 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 		return false
 	}
 	members, membersErr := c.waitForMembers(ctx)
-	startedAt, verified := time.Now(), new(archive.VerifiedChunks)
+	startedAt, verified := time.Now(), c.current.getSurveyReads()
+	defer c.current.surveyReads.Store(nil)
 	survey := c.surveyPeers(ctx, verified)
 	c.firstHeldVersion = survey.GetFirstHeldVersion()
 	isRetained := chunks.CountSealedChunks() < c.archive.archiver.GetRetainedChunkCount()

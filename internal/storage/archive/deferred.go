@@ -20,11 +20,16 @@ func (a *Archiver) IsImpaired() bool {
 	return a.lacksRecordsLocked() || !a.unreachableSince.IsZero()
 }
 
+// HasInspected reports whether the first inspection of the archive has ended. VerifyVersions fails until then.
+func (a *Archiver) HasInspected() bool {
+	return a.hasInspected.Load()
+}
+
 // VerifyVersions reads the archived chunks that hold versions, and authenticates them against the
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
 // It skips the unchanged objects in earlier, which may be nil, and adds those that it reads.
 func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
-	isTrusted := a.hasInspected.Load() && !a.IsImpaired()
+	isTrusted := a.HasInspected() && !a.IsImpaired()
 	if !isTrusted {
 		return errNotTrusted
 	}
@@ -34,20 +39,20 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 	}
 	reader := &scrubber{session: &session{Archiver: a, Replica: replica}, throttle: a.options.NewThrottle(ctx, TransferPrune)}
 	for next := versions.First; next <= versions.Last; {
-		stored, isListed := listed[next]
-		if isListed && earlier.hasObject(stored) {
-			next = stored.Name.LastVersion + 1
-			continue
+		verify := func() (ledger.Version, error) {
+			return reader.verifyArchivedChunk(objectstore.WithDurableReads(ctx), next, func(ledger.ChunkName) {})
 		}
-		last, err := reader.verifyArchivedChunk(objectstore.WithDurableReads(ctx), next, func(ledger.ChunkName) {})
+		var last ledger.Version
+		if stored, isListed := listed[next]; isListed {
+			last, err = earlier.verifyOnce(ctx, stored, verify)
+		} else {
+			last, err = verify()
+		}
 		if isAlarmCause(err) && last >= a.getFirstRequiredVersion() && last < replica.Chunks.GetFirstLocalVersion() && !errors.Is(err, errProofDamaged) {
 			_ = a.updateAlarm(alarmKey{alarmPruned, last}, err)
 		}
 		if err != nil {
 			return fmt.Errorf("verify the archived version %d: %w", next, err)
-		}
-		if isListed && stored.Name.LastVersion == last {
-			earlier.addObject(stored)
 		}
 		next = last + 1
 	}

@@ -8,12 +8,14 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// VerifiedChunks lets VerifyVersions resume after a timeout. It is safe for concurrent use, and a nil one records nothing.
+// VerifiedChunks lets VerifyVersions resume after a timeout, and concurrent calls share their reads. It is safe for concurrent use, and a nil one records nothing.
 //
 // Invariant: a read counts only for the object that was listed before it, so never for an exchanged or rewritten one.
 type VerifiedChunks struct {
 	// objects has StoredChunk keys.
 	objects sync.Map
+	// reads has the key of each object that is being read, with a channel that is closed afterwards.
+	reads sync.Map
 }
 
 // listObjects returns the present objects of the chunks that start within versions, by first version.
@@ -32,12 +34,29 @@ func (v *VerifiedChunks) listObjects(ctx context.Context, archive *Archive, vers
 	return listed, nil
 }
 
-// hasObject and addObject take an element of listObjects.
-func (v *VerifiedChunks) hasObject(stored StoredChunk) bool {
-	_, isVerified := v.objects.Load(stored)
-	return isVerified
-}
-
-func (v *VerifiedChunks) addObject(stored StoredChunk) {
-	v.objects.Store(stored, nil)
+// verifyOnce calls verify unless an earlier or a concurrent call has succeeded for stored, which is an element of listObjects.
+// verify and verifyOnce return the last version of the chunk that was read.
+func (v *VerifiedChunks) verifyOnce(ctx context.Context, stored StoredChunk, verify func() (ledger.Version, error)) (ledger.Version, error) {
+	done := make(chan struct{})
+	for {
+		other, isRunning := v.reads.LoadOrStore(stored, done)
+		if !isRunning {
+			break
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+	defer close(done)
+	defer v.reads.Delete(stored)
+	if _, isVerified := v.objects.Load(stored); isVerified {
+		return stored.Name.LastVersion, nil
+	}
+	last, err := verify()
+	if err == nil && last == stored.Name.LastVersion {
+		v.objects.Store(stored, nil)
+	}
+	return last, err
 }

@@ -27,6 +27,8 @@ func init() {
 	register("copy-old-chunks-before-declaring", processes, "TestNewMemberDeclaresTheOldChunksThatItCopies", "the declaration omits its files",
 		replaceText("server/node/deferred_chunks.go", ", !copier.declareNextChunk(ctx):", ":"),
 		replaceText("server/node/maintainer.go", " maintenance.maintainDeclaration,", ""))
+	register("silent-member-holds-everything", processes, "TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger/9000", "bytes read from the archive",
+		replaceText("server/node/removal_check.go", "first := n.getFirstHeldVersion(current.getStatus().Membership, id)", "first := ledger.Version(1)"))
 	register("remove-a-learner-unchecked", processes, "TestRemovalOfAStoppedLearnerKeepsItsLastCopy", "the holder of the last copy is removed",
 		replaceText("server/node/removal_check.go", "!isMember || slices.Equal", "!isMember || !members.IsVoter(removedID) || slices.Equal"))
 	register("declaration-omits-detached-files", "./internal/server/node", "TestDeclarationCoversDetachedFiles", "first held version",
