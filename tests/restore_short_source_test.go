@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -47,7 +48,7 @@ func TestRestoreRefusesASourceThatEndsBeforeItsGenesis(t *testing.T) {
 	restore := listDryRunArguments(t, child, "restore", location)
 	require.Contains(t, runFailingCommand(ctx, t, 1, restore...), "its parent "+link.LedgerID)
 	earlier := runJSONCommand[backup.RestoreResult](ctx, t, append(restore, "--to", fmt.Sprint(early))...)
-	require.True(t, slices.ContainsFunc(earlier.LaterPrincipals, func(change backup.PrincipalChange) bool { return change.IsRevoked }))
+	require.True(t, slices.ContainsFunc(earlier.LaterPrincipals, func(change continuation.PrincipalChange) bool { return change.IsRevoked }))
 
 	require.NoError(t, child.Stop(ctx))
 	data := child.Nodes[0].DataDirectory

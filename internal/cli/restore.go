@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -107,7 +108,7 @@ func printKeptState(stdout io.Writer, created *backup.NewLedger) {
 	fmt.Fprintf(stdout, "Keeps ledger %s through %s of %s: %d keys.\n", parent.LedgerID, parent.TransactionID, created.ParentTime.Format(time.RFC3339Nano), parent.KeyCount)
 }
 
-func describePrincipalChange(change backup.PrincipalChange) string {
+func describePrincipalChange(change continuation.PrincipalChange) string {
 	switch {
 	case change.IsRevoked:
 		return "it stays revoked"

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -66,7 +67,7 @@ type Result struct {
 
 type copier struct {
 	options     Options
-	source      *clusterSource
+	source      *transfer.Cluster
 	plan        *archive.BackupPlan
 	verifier    *ledger.Verifier
 	destination archive.Destination
@@ -89,8 +90,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	defer connection.Close()
 	c := &copier{options: options, source: newClusterSource(options), verifiedFiles: map[snapshotFileKey]bool{}}
-	defer c.source.httpClient.CloseIdleConnections()
-	c.source.sortEndpoints(ctx, connection, 0)
+	defer c.source.HTTPClient.CloseIdleConnections()
+	sortEndpoints(ctx, c.source, connection, 0)
 	if err := c.requestPlan(ctx); err != nil {
 		return nil, err
 	}
@@ -124,7 +125,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("the location holds version %d, but cannot be restored to it: %w", c.result.SignedVersion, err)
 	}
 	c.reportCompletion(ctx)
-	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.receivedBytes.Load(), c.plan.Snapshot.GetVersion()
+	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.ReceivedBytes.Load(), c.plan.Snapshot.GetVersion()
 	return &c.result, nil
 }
 
@@ -136,10 +137,10 @@ func (c *copier) selectPreviousNode(ctx context.Context, connection *client.Clie
 		if id == c.previous.NodeID || isOffered[id] {
 			break
 		}
-		if isOffered[id] = true; len(c.source.endpoints) > 1 {
-			c.source.sortEndpoints(ctx, connection, c.previous.NodeID)
+		if isOffered[id] = true; len(c.source.Endpoints) > 1 {
+			sortEndpoints(ctx, c.source, connection, c.previous.NodeID)
 		}
-		c.source.httpClient.CloseIdleConnections()
+		c.source.HTTPClient.CloseIdleConnections()
 		if err := c.requestPlan(ctx); err != nil {
 			return err
 		}
@@ -152,7 +153,7 @@ func (c *copier) selectOldestSnapshot(ctx context.Context) error {
 	if !c.plan.NeedsSnapshot() || c.plan.Genesis.GetContinuedGenesis() == nil || c.options.SkipHistory || c.listing.lastRun.Number != 0 {
 		return nil
 	}
-	c.source.snapshotSelection = archive.SelectOldest
+	selectSnapshot(c.source, archive.SelectOldest)
 	return c.requestPlan(ctx)
 }
 
@@ -230,12 +231,12 @@ func (c *copier) hasRecord(version ledger.Version) bool {
 // reportCompletion sets the cluster's backup age. The backup is valid without that.
 func (c *copier) reportCompletion(ctx context.Context) {
 	var err error
-	for range max(len(c.source.endpoints), minCompletionAttempts) {
-		if _, err = c.source.sendRequest(ctx, http.MethodPut, fmt.Sprintf("/v1/backup/completions/%d", c.result.SignedVersion)); err == nil {
+	for range max(len(c.source.Endpoints), minCompletionAttempts) {
+		if _, err = c.source.SendRequest(ctx, http.MethodPut, fmt.Sprintf("/v1/backup/completions/%d", c.result.SignedVersion)); err == nil {
 			return
 		}
-		c.source.selectNextNode()
-		timing.SleepContext(ctx, retryDelay)
+		c.source.SelectNextNode()
+		timing.SleepContext(ctx, transfer.RetryDelay)
 	}
 	c.options.Report(fmt.Sprintf("the backup is complete, but the cluster did not record its time: %v", err))
 }
@@ -246,14 +247,14 @@ func (c *copier) reportRepair(description string) {
 }
 
 func (c *copier) requestPlan(ctx context.Context) error {
-	err := c.source.tryNodes(ctx, func() error {
-		content, err := c.source.readPage(ctx, fmt.Sprintf("/v1/backup?timeout=%v", requestTimeout))
+	err := c.source.TryNodes(ctx, func() error {
+		content, err := c.source.ReadPage(ctx, fmt.Sprintf("/v1/backup?timeout=%v", transfer.RequestTimeout))
 		if err == nil {
 			c.plan, err = archive.ParseBackupPlan(content)
 		}
 		if err == nil && c.plan.ClusterVersion < ledger.MinServedClusterVersion {
 			// Release 0.1.0 could no longer restore a location with this build's objects.
-			err = fmt.Errorf("%w: it is at cluster version 1; back it up with the binary that its nodes run", errRefused)
+			err = fmt.Errorf("%w: it is at cluster version 1; back it up with the binary that its nodes run", transfer.ErrRefused)
 		}
 		if err == nil && c.plan.NeedsSnapshot() && c.plan.Snapshot.GetVersion() == 0 {
 			err = errors.New("the node has no signed snapshot of this restored ledger")
@@ -269,8 +270,8 @@ func (c *copier) requestPlan(ctx context.Context) error {
 	if c.options.Genesis == nil {
 		c.options.Genesis = c.plan.Genesis
 	}
-	c.source.ledgerID = c.options.Genesis.LedgerID
-	return checkSameGenesis(c.source.endpoints[0], c.plan.Genesis, c.options.Genesis)
+	c.source.LedgerID = c.options.Genesis.LedgerID
+	return checkSameGenesis(c.source.Endpoints[0], c.plan.Genesis, c.options.Genesis)
 }
 
 func checkSameGenesis(holder string, actual, expected *ledger.Genesis) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -137,7 +138,7 @@ func (c *chunkCheck) verifyChunk(ctx context.Context, stored chunkCopy) (ledger.
 	if c.getNextHeader != nil {
 		var expected ledger.ChunkHeader
 		if expected, err = c.getNextHeader(); err == nil && expected.Tree != builder.GetNextHeader().Tree {
-			err = fmt.Errorf("%w: %s does not lead to the header at version %d", errNotAuthentic, stored.location, c.next)
+			err = fmt.Errorf("%w: %s does not lead to the header at version %d", transfer.ErrNotAuthentic, stored.location, c.next)
 		} else if err == nil && expected != *builder.GetNextHeader() {
 			// No root covers the term and the time in the next header.
 			_, err = c.copyRecords(ctx, builder.GetNextHeader(), c.next)
@@ -179,7 +180,7 @@ func (c *chunkCheck) copyPrecedingChunks(ctx context.Context) error {
 		}
 		for _, header := range headers {
 			err := c.copyFrom(ctx, &header)
-			if rejectedCount++; !errors.Is(err, errNotAuthentic) || rejectedCount == maxRejectedHeaders {
+			if rejectedCount++; !errors.Is(err, transfer.ErrNotAuthentic) || rejectedCount == maxRejectedHeaders {
 				return err
 			}
 		}

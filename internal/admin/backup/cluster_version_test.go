@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -13,7 +14,7 @@ func TestBackupOfAClusterAtVersion1IsRefusedBeforeAnyWrite(t *testing.T) {
 	source, directory := newTestLedger(t), t.TempDir()
 	source.genesis.FormatVersion = int(ledger.ClusterVersion1)
 	_, err := source.runBackup(openTestBucket(t, directory))
-	require.ErrorIs(t, err, errRefused)
+	require.ErrorIs(t, err, transfer.ErrRefused)
 	require.ErrorContains(t, err, "cluster version 1")
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)

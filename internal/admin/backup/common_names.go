@@ -10,7 +10,7 @@ import (
 
 // warnOfCommonNames reports the principals whose credentials depend on a CA, which no ledger holds.
 func (p *parentState) warnOfCommonNames() error {
-	page, err := p.store.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.PrincipalKeyPrefix), Limit: math.MaxInt, MaxBytes: math.MaxInt})
+	page, err := p.Store.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.PrincipalKeyPrefix), Limit: math.MaxInt, MaxBytes: math.MaxInt})
 	var names []string
 	for _, item := range page.Items {
 		record, err := access.DecodeRecord(item.Value)

@@ -3,11 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
-	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -29,14 +28,14 @@ func (c *copier) getLastStart() ledger.Version {
 // names. It builds them from frames, which any node can supply from any version.
 func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, last ledger.Version) (_ map[ledger.ChunkName]bool, err error) {
 	plan := c.plan
-	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis, maxPendingCount: c.source.concurrency, isWritten: map[ledger.ChunkName]bool{}}
+	writer := &chunkWriter{destination: c.destination, genesis: plan.Genesis, maxPendingCount: c.source.Concurrency, isWritten: map[ledger.ChunkName]bool{}}
 	writer.startChunk(start)
 	defer func() { err = cmp.Or(writer.waitForWrites(), err) }()
 	isStored := func() bool { return writer.builder.GetHeader().GetFirstVersion() > last }
-	records := &authenticator{verifier: c.verifier, maxUnsignedBytes: unsignedBufferBytes, tree: start.Tree}
-	records.visit = func(frame []byte) error {
-		if records.tree.GetSize() == plan.Snapshot.GetVersion() {
-			if err := c.completeSnapshot(ctx, frame, &records.tree); err != nil {
+	records := &transfer.Authenticator{Verifier: c.verifier, MaxUnsignedBytes: transfer.UnsignedBufferBytes, Tree: start.Tree}
+	records.Visit = func(frame []byte) error {
+		if records.Tree.GetSize() == plan.Snapshot.GetVersion() {
+			if err := c.completeSnapshot(ctx, frame, &records.Tree); err != nil {
 				return err
 			}
 		}
@@ -45,31 +44,31 @@ func (c *copier) copyRecords(ctx context.Context, start *ledger.ChunkHeader, las
 		}
 		return writer.addFrame(ctx, frame)
 	}
-	for frames, err := range c.source.iterateRecordPages(ctx, start.GetFirstVersion(), last, plan.LastVersion) {
-		first := records.getLastVersion() + 1
+	for frames, err := range c.source.IterateRecordPages(ctx, start.GetFirstVersion(), last, plan.LastVersion) {
+		first := records.GetLastVersion() + 1
 		for index := 0; index < len(frames) && err == nil; index++ {
-			err = records.addFrame(frames[index])
+			err = records.AddFrame(frames[index])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("records from version %d: %w", first, err)
 		}
-		if isStored() && records.signedVersion >= writer.builder.GetLastID().Version {
+		if isStored() && records.SignedVersion >= writer.builder.GetLastID().Version {
 			return writer.isWritten, nil
 		}
 	}
-	if records.signedVersion < c.getSignedVersion() {
-		return nil, fmt.Errorf("%w: a checkpoint covers version %d, expected %d", errNotAuthentic, records.signedVersion, c.getSignedVersion())
+	if records.SignedVersion < c.getSignedVersion() {
+		return nil, fmt.Errorf("%w: a checkpoint covers version %d, expected %d", transfer.ErrNotAuthentic, records.SignedVersion, c.getSignedVersion())
 	}
-	if err := cmp.Or(records.releaseTail(), writer.waitForWrites()); err != nil || isStored() {
+	if err := cmp.Or(records.ReleaseTail(), writer.waitForWrites()); err != nil || isStored() {
 		return writer.isWritten, err
 	}
-	c.result.FirstVersion, c.result.LastID, c.result.SignedVersion = start.GetFirstVersion(), writer.builder.GetLastID(), records.signedVersion
+	c.result.FirstVersion, c.result.LastID, c.result.SignedVersion = start.GetFirstVersion(), writer.builder.GetLastID(), records.SignedVersion
 	return writer.isWritten, c.destination.WriteTail(ctx, writer.builder.GetHeader().GetFirstVersion(), plan.LastVersion, writer.content)
 }
 
 // completeSnapshot stores the description before the chunk of frame, which a restore cannot use without it after a gap.
 func (c *copier) completeSnapshot(ctx context.Context, frame []byte, tree *ledger.Tree) error {
-	if err := checkManifest(c.plan.Snapshot.Manifest, frame, tree); err != nil || !c.isSnapshotNew {
+	if err := transfer.CheckManifest(c.plan.Snapshot.Manifest, frame, tree); err != nil || !c.isSnapshotNew {
 		return err
 	}
 	if err := c.destination.WriteSnapshot(ctx, c.plan.Snapshot); err != nil {
@@ -95,14 +94,14 @@ func (c chunkCopy) verifyContent(genesis *ledger.Genesis, verifier *ledger.Verif
 		return nil, err
 	}
 	builder := reader.GetBuilder()
-	records := authenticator{verifier: verifier, maxUnsignedBytes: unsignedBufferBytes, tree: builder.GetHeader().Tree, visit: func([]byte) error { return nil }}
+	records := transfer.Authenticator{Verifier: verifier, MaxUnsignedBytes: transfer.UnsignedBufferBytes, Tree: builder.GetHeader().Tree, Visit: func([]byte) error { return nil }}
 	for {
 		frame, err := reader.ReadFrame()
 		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
 			break
 		}
 		if err == nil {
-			err = records.addFrame(frame)
+			err = records.AddFrame(frame)
 		}
 		if err != nil {
 			return nil, err
@@ -112,23 +111,4 @@ func (c chunkCopy) verifyContent(genesis *ledger.Genesis, verifier *ledger.Verif
 		return nil, fmt.Errorf("%w: the content ends after version %d", ledger.ErrTruncated, last)
 	}
 	return builder, nil
-}
-
-var errWrongSnapshot = errors.New("the snapshot is not that of the ledger")
-
-// checkManifest compares an unsigned manifest with the record in frame, the last leaf of tree. Only a snapshot record has a state digest.
-func checkManifest(manifest snapshot.Manifest, frame []byte, tree *ledger.Tree) error {
-	var record ledger.Record
-	if err := record.DecodeBody(frame[ledger.FrameHeaderBytes:]); err != nil {
-		return err
-	}
-	digest, root := fmt.Sprintf("%.32x", record.Payload), tree.GetRootHash().String()
-	if record.Kind != ledger.KindSnapshot {
-		digest = manifest.StateDigest
-	}
-	if record.ID != manifest.TransactionID || digest != manifest.StateDigest || root != manifest.TreeRoot {
-		return fmt.Errorf("%w: its manifest has transaction %s, state digest %.64q and root %.64q, expected %s, %q and %q",
-			errWrongSnapshot, manifest.TransactionID, manifest.StateDigest, manifest.TreeRoot, record.ID, digest, root)
-	}
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 )
 
 const (
@@ -40,14 +41,14 @@ func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 			c.previous.Files = nil
 		}
 		err = fmt.Errorf("copy the snapshot of version %d from node %d: %w", c.plan.Snapshot.GetVersion(), c.plan.Snapshot.NodeID, err)
-		if attempt == maxSnapshotAttempts || errors.Is(err, errRefused) || ctx.Err() != nil {
+		if attempt == maxSnapshotAttempts || errors.Is(err, transfer.ErrRefused) || ctx.Err() != nil {
 			return err
 		}
 		c.options.Report(fmt.Sprintf("continuing on another node: %v", err))
-		c.source.selectNextNode()
+		c.source.SelectNextNode()
 		// Under load, the voters may drop the oldest snapshot before they are asked for it.
-		if c.source.snapshotSelection == archive.SelectOldest && attempt == maxSnapshotAttempts/2 {
-			c.source.snapshotSelection = archive.SelectNewest
+		if c.source.Header.Get(headerSnapshot) == string(archive.SelectOldest) && attempt == maxSnapshotAttempts/2 {
+			selectSnapshot(c.source, archive.SelectNewest)
 		}
 		if err := c.requestPlan(ctx); err != nil {
 			return err
@@ -62,11 +63,11 @@ func (c *copier) copySnapshot(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	upload, downloader := c.destination.NewSnapshotUpload(c.previous, c.plan.Snapshot.NodeID), newFileDownloader(c.source)
+	upload, downloader := c.destination.NewSnapshotUpload(c.previous, c.plan.Snapshot.NodeID), transfer.NewFileDownloader(c.source)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var copies errgroup.Group
-	copies.SetLimit(min(c.source.concurrency+1, maxTemporaryFileCount))
+	copies.SetLimit(min(c.source.Concurrency+1, maxTemporaryFileCount))
 	c.result.ReusedFileCount = 0
 	for index := 0; index < len(c.plan.Snapshot.Files) && ctx.Err() == nil; index++ {
 		file, id := &c.plan.Snapshot.Files[index], c.plan.GetFileID(index)
@@ -76,7 +77,7 @@ func (c *copier) copySnapshot(ctx context.Context) (err error) {
 			cancel(err)
 		} else if !isReused {
 			copies.Go(func() error {
-				err := downloader.downloadFile(ctx, id, file.SizeBytes, filePath)
+				err := downloader.DownloadFile(ctx, id, file.SizeBytes, filePath)
 				if err == nil {
 					err = errors.Join(upload.UploadFile(ctx, file, vfs.Default, filePath, nil), os.Remove(filePath))
 				}

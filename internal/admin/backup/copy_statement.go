@@ -7,24 +7,25 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // copySignedSnapshot copies the files of the plan's snapshot while the voters hash its state.
 func (c *copier) copySignedSnapshot(ctx context.Context) error {
-	source := c.source.cloneSource()
+	source := c.source.CloneSource()
 	described := archive.Snapshot{Manifest: c.plan.Snapshot.Manifest, NodeID: c.plan.Snapshot.NodeID}
 	return c.plan.Snapshot.CopyWhileSigning(ctx, c.copySnapshot, func(ctx context.Context) (string, error) {
-		return source.requestStatement(ctx, described, c.verifier)
+		return requestStatement(ctx, source, described, c.verifier)
 	})
 }
 
 // requestStatement returns the verified statement of described. Any node can continue another's request.
-func (s *clusterSource) requestStatement(ctx context.Context, described archive.Snapshot, verifier *ledger.Verifier) (string, error) {
-	target := fmt.Sprintf("/v1/backup/statements/%d.%d?timeout=%v", described.NodeID, described.Manifest.LogIndex, requestTimeout)
+func requestStatement(ctx context.Context, source *transfer.Cluster, described archive.Snapshot, verifier *ledger.Verifier) (string, error) {
+	target := fmt.Sprintf("/v1/backup/statements/%d.%d?timeout=%v", described.NodeID, described.Manifest.LogIndex, transfer.RequestTimeout)
 	for failureCount := 0; ; {
 		var response archive.StatementResponse
-		page, err := s.readPage(ctx, target)
+		page, err := source.ReadPage(ctx, target)
 		if err == nil {
 			err = json.Unmarshal(page, &response)
 		}
@@ -35,12 +36,12 @@ func (s *clusterSource) requestStatement(ctx context.Context, described archive.
 		}
 		if err == nil {
 			failureCount = 0
-		} else if failureCount++; failureCount >= max(len(s.endpoints), maxFileAttempts) {
+		} else if failureCount++; failureCount >= max(len(source.Endpoints), transfer.MaxPageAttempts) {
 			return "", err
 		} else {
-			s.selectNextNode()
+			source.SelectNextNode()
 		}
-		if !timing.SleepContext(ctx, retryDelay) {
+		if !timing.SleepContext(ctx, transfer.RetryDelay) {
 			return "", ctx.Err()
 		}
 	}

@@ -134,8 +134,8 @@ func (c *copier) compareRoot(ctx context.Context, stored ledger.Checkpoint) erro
 		return err
 	}
 	var status cluster.Status
-	if err := c.source.tryNodes(ctx, func() error {
-		page, err := c.source.readPage(ctx, fmt.Sprintf("/v1/status?root_at=%d", stored.Version))
+	if err := c.source.TryNodes(ctx, func() error {
+		page, err := c.source.ReadPage(ctx, fmt.Sprintf("/v1/status?root_at=%d", stored.Version))
 		if err == nil {
 			err = json.Unmarshal(page, &status)
 		}

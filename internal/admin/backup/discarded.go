@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -29,14 +28,14 @@ func (p *parentState) observeDiscarded(frames []byte) (err error) {
 			return err
 		}
 		for _, write := range record.Writes {
-			p.principals.addWrite(record.ID, write.Key, write.Value)
+			p.principals.AddWrite(record.ID, write.Key, write.Value)
 		}
 	}
 	return nil
 }
 
 func (r *replay) examineDiscarded(frame []byte) error {
-	if getRecordKind(frame) == ledger.KindTransaction {
+	if transfer.GetFrameKind(frame) == ledger.KindTransaction {
 		r.result.DiscardedCount++
 	}
 	return r.parent.observeDiscarded(frame)
@@ -44,7 +43,7 @@ func (r *replay) examineDiscarded(frame []byte) error {
 
 // markUnread records a gap from the next version through at least version last.
 func (r *replay) markUnread(last ledger.Version) {
-	first := r.records.getLastVersion() + 1
+	first := r.records.GetLastVersion() + 1
 	r.firstUnreadVersion, r.lastUnreadVersion = cmp.Or(r.firstUnreadVersion, first), max(first, last)
 }
 
@@ -74,22 +73,20 @@ func (r *replay) examineLaterSnapshot(ctx context.Context, versions []ledger.Ver
 }
 
 func (r *replay) examineSnapshot(ctx context.Context, version ledger.Version, directory string) error {
-	files := filepath.Join(directory, "download")
 	stored, err := r.source.ReadSnapshot(ctx, version)
-	if err == nil {
-		err = r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil)
-	}
 	if err != nil {
 		return err
 	}
-	later, err := store.Rebuild(getStoreOptions(directory, r.Genesis), files)
+	later, err := transfer.UseSnapshotFiles(ctx, r.source, stored, directory, func(files string) (*store.Store, error) {
+		return store.Rebuild(statewriter.GetStoreOptions(directory, r.Genesis), files)
+	})
 	if err != nil {
 		return err
 	}
 	page, err := later.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.PrincipalKeyPrefix), Limit: access.MaxPrincipalCount, MaxBytes: math.MaxInt})
 	for _, item := range page.Items {
 		if item.ID.Version > r.keptVersion {
-			r.parent.principals.addWrite(item.ID, item.Key, item.Value)
+			r.parent.principals.AddWrite(item.ID, item.Key, item.Value)
 		}
 	}
 	return errors.Join(err, later.Close())

@@ -7,6 +7,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -19,7 +20,7 @@ func isOutage(err error) bool {
 
 // isDamage reports whether err is a verdict on bytes that were read, or on a missing object.
 func isDamage(err error) bool {
-	return isVerdict(err, archive.ErrDamaged, objectstore.ErrNotFound, ledger.ErrCorrupt, ledger.ErrTruncated, ledger.ErrForeignLedger, errNotAuthentic)
+	return isVerdict(err, archive.ErrDamaged, objectstore.ErrNotFound, ledger.ErrCorrupt, ledger.ErrTruncated, ledger.ErrForeignLedger, transfer.ErrNotAuthentic)
 }
 
 // isChunkLost reports whether err describes the stored chunk, and not a failure that another attempt may not have.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -80,7 +81,7 @@ func (r *historyReader) readPreviousChunk(ctx context.Context) (*sealedChunk, er
 // acceptChunk moves the reader to the start of chunk, if that has the expected end.
 func (r *historyReader) acceptChunk(chunk *sealedChunk) error {
 	if root := chunk.GetNextHeader().Tree.GetRootHash(); root != r.end.Root {
-		return fmt.Errorf("chunk %s: %w: its root is %s, expected %s", chunk.getName(), errNotAuthentic, root, r.end.Root)
+		return fmt.Errorf("chunk %s: %w: its root is %s, expected %s", chunk.getName(), transfer.ErrNotAuthentic, root, r.end.Root)
 	}
 	if r.nextFrameBytes > 0 && chunk.HasCapacity(r.nextFrameBytes) {
 		return fmt.Errorf("chunk %s: %w: it ends before its boundary", chunk.getName(), ledger.ErrCorrupt)

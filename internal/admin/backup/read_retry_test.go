@@ -16,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 )
 
 func TestOnlyAPersistentReadErrorIsDamageOfALog(t *testing.T) {
@@ -55,7 +56,7 @@ func injectTransientFault(kind errorfs.OpKind) vfs.FS {
 
 func TestTransientReadErrorHidesNoFlushedRecord(t *testing.T) {
 	source, survivor := newTestLedger(t), &Survivor{Directory: t.TempDir()}
-	state, err := openEmptyStore(survivor.Directory, source.genesis)
+	state, err := statewriter.OpenEmptyStore(survivor.Directory, source.genesis)
 	require.NoError(t, err)
 	header := transaction.BatchHeader{Term: 2, FirstVersion: 2, Time: state.GetPosition().Time, RequestsFlush: true}
 	flush, err := state.ApplyEntry(cluster.LogPosition{Term: 2, Index: 2}, &transaction.Batch{BatchHeader: header})

@@ -303,7 +303,7 @@ func (r *recovery) loadNewestState(ctx context.Context, directory string) error 
 		loss = fmt.Errorf("%w; the survivors reached %s", cmp.Or(loss, newGapError(merged.lastID.Version+1)), expectedID)
 	}
 	kept := r.parent.kept
-	if err := cmp.Or(kept.checkReached(merged.lastID.Version), kept.checkChain(r.parent.store.GetPosition().Chain)); err != nil {
+	if err := cmp.Or(kept.checkReached(merged.lastID.Version), kept.checkChain(r.parent.Store.GetPosition().Chain)); err != nil {
 		return err
 	}
 	if err := kept.checkRecords(ctx, r.copies, merged.getEnd()); err != nil {

@@ -86,7 +86,7 @@ func (r *recovery) checkUnmarkedLogs(voterSets [][]ledger.NodeID) error {
 		return nil
 	}
 	err := fmt.Errorf("%w: %q", errUnmarkedLog, directories)
-	lastID := r.parent.store.GetPosition().LastID
+	lastID := r.parent.Store.GetPosition().LastID
 	if !r.AcceptUnmarkedLog && !r.AcceptLoss {
 		return fmt.Errorf("%w\nthe last record is %s; if no client has a later transaction ID, or you accept its loss, add --accept-unmarked-log", err, lastID)
 	}
@@ -98,7 +98,7 @@ func (r *recovery) checkUnmarkedLogs(voterSets [][]ledger.NodeID) error {
 // listVoterSets returns each set of voters whose majority may have committed the last writes. A node uses the
 // previous voters until it learns that the handover is committed, so they count until the new ones have signed a checkpoint.
 func (r *recovery) listVoterSets() ([][]ledger.NodeID, error) {
-	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
+	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.Store.GetPosition().Chain...)
 	if err != nil {
 		return nil, err
 	}
@@ -158,11 +158,11 @@ func (r *recovery) checkConflictsDecided() error {
 
 func (r *recovery) findConflict(survivor *Survivor) error {
 	isKept := func(id ledger.TransactionID) (bool, error) {
-		status, err := r.parent.store.GetTransactionStatus(id)
+		status, err := r.parent.Store.GetTransactionStatus(id)
 		return id.IsZero() || status == transaction.StatusCommitted, err
 	}
 	isLossReported := func(id ledger.TransactionID) bool {
-		return r.isTruncated && id.Version > r.parent.store.GetPosition().LastID.Version
+		return r.isTruncated && id.Version > r.parent.Store.GetPosition().LastID.Version
 	}
 	if kept, err := isKept(survivor.CommittedID); err != nil {
 		return err

@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"math"
 
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // errSourcesDiverge reports sources with different records at one version. Their transaction IDs may be equal.
 var errSourcesDiverge = errors.New("the sources hold different histories, as after force-rejoin or a second deployment of one init; give only the sources of one")
 
-// errRootMismatch is the errNotAuthentic of records that do not lead to an expected root.
-var errRootMismatch = fmt.Errorf("%w", errNotAuthentic)
+// errRootMismatch is the transfer.ErrNotAuthentic of records that do not lead to an expected root.
+var errRootMismatch = fmt.Errorf("%w", transfer.ErrNotAuthentic)
 
 // contradictsCheckpoint reports whether err describes records that differ from those of a checkpoint.
 func contradictsCheckpoint(err error) bool {
@@ -22,7 +23,7 @@ func contradictsCheckpoint(err error) bool {
 
 // checkSourceCheckpoints fails if a survivor or a location has a signed checkpoint that contradicts merged.
 func (r *recovery) checkSourceCheckpoints(ctx context.Context, merged *mergedLedger) error {
-	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
+	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.Store.GetPosition().Chain...)
 	if err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (l *ledgerCopies) findLastCheckpoint(ctx context.Context, verifier *ledger.
 		header, err := l.findHeader(ctx, first)
 		if err == nil {
 			_, err = l.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error {
-				if getRecordKind(frame) == ledger.KindCheckpoint && record.DecodeBody(frame[ledger.FrameHeaderBytes:]) == nil {
+				if transfer.GetFrameKind(frame) == ledger.KindCheckpoint && record.DecodeBody(frame[ledger.FrameHeaderBytes:]) == nil {
 					if checkpoint, err := verifier.OpenNote(record.Payload); err == nil && checkpoint.Version <= last {
 						found = checkpoint
 					}

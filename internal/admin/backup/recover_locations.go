@@ -95,9 +95,9 @@ func (r *recovery) findOverlap(ctx context.Context, stored *storedLedger, commit
 // confirmsKeptRecords reports whether a location with record id has the kept records from version first through id.
 // Records of one term have one history. After damage, the merge may have appended id to a log of another term.
 func (r *recovery) confirmsKeptRecords(id ledger.TransactionID, first ledger.Version) (bool, error) {
-	status, err := r.parent.store.GetTransactionStatus(id)
+	status, err := r.parent.Store.GetTransactionStatus(id)
 	if status == transaction.StatusCommitted && id.Term > r.candidates[0].LastID.Term {
-		status, err = r.parent.store.GetTransactionStatus(ledger.TransactionID{Term: id.Term, Version: first})
+		status, err = r.parent.Store.GetTransactionStatus(ledger.TransactionID{Term: id.Term, Version: first})
 	}
 	return status == transaction.StatusCommitted, err
 }

@@ -11,7 +11,9 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -25,7 +27,7 @@ type baseState struct {
 
 // listBaseStates returns the signed states, newest first, and then the survivors' stores.
 func (r *recovery) listBaseStates(ctx context.Context, merged *mergedLedger, directory string) (bases []baseState) {
-	options := getStoreOptions(directory, r.Genesis)
+	options := statewriter.GetStoreOptions(directory, r.Genesis)
 	for _, stored := range r.stored {
 		for _, version := range slices.Backward(stored.snapshotVersions) {
 			if version <= merged.lastID.Version {
@@ -35,7 +37,7 @@ func (r *recovery) listBaseStates(ctx context.Context, merged *mergedLedger, dir
 	}
 	// A ledger that release 0.1.0 restored starts with request outcomes that its records lack.
 	if r.Genesis.GetCopiedParent() == nil && r.Genesis.GetFirstAvailableVersion() == ledger.GenesisID.Version {
-		bases = append(bases, baseState{"the genesis record", func() (*store.Store, error) { return openEmptyStore(directory, r.Genesis) }, true})
+		bases = append(bases, baseState{"the genesis record", func() (*store.Store, error) { return statewriter.OpenEmptyStore(directory, r.Genesis) }, true})
 	}
 	for _, survivor := range r.candidates {
 		bases = append(bases, baseState{"the store in " + survivor.Directory, func() (*store.Store, error) { return survivor.rebuildStore(options, merged.lastID.Version) }, false})
@@ -47,19 +49,19 @@ func (r *recovery) openStoredSnapshot(ctx context.Context, stored *storedLedger,
 	attempt := &replay{RestoreOptions: RestoreOptions{Target: r.Target, Genesis: r.Genesis}, source: stored.archive, parent: r.parent, directory: directory}
 	attempt.result.SnapshotVersion = version
 	var err error
-	if attempt.records.verifier, err = stored.archive.LoadVerifier(ctx, r.Genesis); isOutage(err) {
+	if attempt.records.Verifier, err = stored.archive.LoadVerifier(ctx, r.Genesis); isOutage(err) {
 		return nil, err
 	} else if err != nil {
-		if attempt.records.verifier, err = stored.rebuildVerifier(ctx); err != nil {
+		if attempt.records.Verifier, err = stored.rebuildVerifier(ctx); err != nil {
 			return nil, err
 		}
 	}
 	err = r.copies.readRange(ctx, version, version, func(frame []byte, state *ledger.ChunkHeader) (err error) {
-		attempt.records.tree = state.Tree
+		attempt.records.Tree = state.Tree
 		r.baseSnapshot, err = attempt.restoreSnapshot(ctx, frame)
 		return err
 	})
-	return r.parent.store, err
+	return r.parent.Store, err
 }
 
 // loadState builds the state at the end of merged from the first base that leads there.
@@ -83,8 +85,8 @@ func (r *recovery) loadState(ctx context.Context, merged *mergedLedger, director
 
 func (r *recovery) discardState(directory string) error {
 	// Closing a damaged store only repeats the failure that the caller has.
-	_ = r.parent.close()
-	r.parent.stateWriter = stateWriter{}
+	_ = r.parent.Close()
+	r.parent.Writer = statewriter.Writer{}
 	return os.RemoveAll(directory)
 }
 
@@ -92,13 +94,13 @@ func (r *recovery) loadStateFrom(ctx context.Context, merged *mergedLedger, base
 	if r.baseSnapshot = (archive.Snapshot{}); !base.isSigned && !r.AcceptUnsignedState {
 		return fmt.Errorf("no signature covers a survivor's store: %w", errUnsignedState)
 	}
-	if r.parent.store, err = base.open(); err != nil {
+	if r.parent.Store, err = base.open(); err != nil {
 		return err
 	}
 	if r.parent.root, err = r.replayRecords(ctx, merged); err != nil {
 		return err
 	}
-	position := r.parent.store.GetPosition()
+	position := r.parent.Store.GetPosition()
 	if position.LastID != merged.lastID || r.parent.root != merged.root {
 		return fmt.Errorf("the replayed records lead to root %s at %s, expected %s at %s", r.parent.root, position.LastID, merged.root, merged.lastID)
 	}
@@ -117,7 +119,7 @@ func (r *recovery) loadStateFrom(ctx context.Context, merged *mergedLedger, base
 // replayRecords applies the records after the store's position, and returns their root.
 // It prefers the log of the most up-to-date survivor, which also has the refusals.
 func (r *recovery) replayRecords(ctx context.Context, merged *mergedLedger) (ledger.Hash, error) {
-	source, base := r.candidates[0], r.parent.store.GetPosition()
+	source, base := r.candidates[0], r.parent.Store.GetPosition()
 	logged, usesLog := source.findFirstBatch(base, merged.lastID)
 	last := merged.lastID.Version
 	if usesLog {
@@ -130,21 +132,21 @@ func (r *recovery) replayRecords(ctx context.Context, merged *mergedLedger) (led
 			tree = state.Tree
 		}
 		if id.Version > base.LastID.Version {
-			return r.parent.addFrame(frame)
+			return r.parent.AddFrame(frame)
 		} else if id != base.LastID {
 			return fmt.Errorf("the state is at %s, and the ledger has record %s", base.LastID, id)
 		}
 		return nil
 	})
 	if err == nil {
-		err = r.parent.applyPending()
+		err = r.parent.ApplyPending()
 	}
 	if err == nil && usesLog {
 		err = visitEntries(source.selectEntries(logged.position.Index), func(position cluster.LogPosition, batch *transaction.Batch) error {
 			for _, frame := range splitFrames(batch) {
 				tree.AppendLeaf(frame[ledger.FrameHeaderBytes:])
 			}
-			return errors.Join(ctx.Err(), r.parent.applyEntry(position.Term, batch))
+			return errors.Join(ctx.Err(), r.parent.ApplyEntry(position.Term, batch))
 		})
 	}
 	return tree.GetRootHash(), err
@@ -157,7 +159,7 @@ func (m *mergedLedger) verifyCheckpoint(ctx context.Context, position store.Posi
 	}
 	checkpoint, err := (&ledger.SignedCheckpoint{Note: string(position.CheckpointNote), Chain: position.Chain}).Open(m.genesis)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNotAuthentic, err)
+		return fmt.Errorf("%w: %w", transfer.ErrNotAuthentic, err)
 	}
 	return m.verifyRoots(ctx, checkpoint, m.getEnd())
 }

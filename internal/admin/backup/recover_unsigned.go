@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -36,7 +37,7 @@ func (r *recovery) loadConfirmedState(ctx context.Context, directory string) (*m
 		return nil, err
 	}
 	// A state without a checkpoint has signed version 0.
-	signed, _ := r.Genesis.ParseNote(r.parent.store.GetPosition().CheckpointNote)
+	signed, _ := r.Genesis.ParseNote(r.parent.Store.GetPosition().CheckpointNote)
 	r.signedVersion = signed.Version
 	found, err := r.findUnconfirmedRecords(ctx, merged)
 	if err != nil || found.firstVersion == 0 {
@@ -80,7 +81,7 @@ func (r *recovery) findUnconfirmedRecords(ctx context.Context, merged *mergedLed
 	if len(r.stored) == 0 || first >= merged.lastID.Version {
 		return found, nil
 	}
-	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.store.GetPosition().Chain...)
+	verifier, err := ledger.NewVerifier(r.Genesis, r.parent.Store.GetPosition().Chain...)
 	if err != nil {
 		return found, err
 	}
@@ -102,7 +103,7 @@ func (r *recovery) findUnconfirmedRecords(ctx context.Context, merged *mergedLed
 		isConflicting := r.candidates[0].hasOtherContinuation(previousTerm, record.ID)
 		previousTime, previousTerm = record.Time, record.ID.Term
 		if version == merged.lastID.Version && state.Tree.GetRootHash() != merged.root {
-			return fmt.Errorf("%w: the root of version %d changed from %s to %s between two reads", errNotAuthentic, version, merged.root, state.Tree.GetRootHash())
+			return fmt.Errorf("%w: the root of version %d changed from %s to %s between two reads", transfer.ErrNotAuthentic, version, merged.root, state.Tree.GetRootHash())
 		} else if version == first || version != storedVersion {
 			return nil
 		}

@@ -12,6 +12,8 @@ import (
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -115,7 +117,7 @@ func restoreNewestState(ctx context.Context, options RestoreOptions, stored *sto
 		hasUnusableSnapshot := false
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
 			attempt := &replay{RestoreOptions: options, source: stored.archive, stored: stored, parent: parent, directory: getStateDirectory(directory)}
-			attempt.result.SnapshotVersion, attempt.records.verifier, result = version, verifier, &attempt.result
+			attempt.result.SnapshotVersion, attempt.records.Verifier, result = version, verifier, &attempt.result
 			attempt.completedVerifier, attempt.hasUnusableSnapshot = completedVerifier, hasUnusableSnapshot
 			switch err := attempt.loadState(ctx); {
 			case errors.Is(err, errUnusableSnapshot) && ctx.Err() == nil:
@@ -130,10 +132,10 @@ func restoreNewestState(ctx context.Context, options RestoreOptions, stored *sto
 			default:
 				return attempt.examineLaterSnapshot(ctx, stored.snapshotVersions)
 			}
-			if err := errors.Join(parent.close(), os.RemoveAll(attempt.directory)); err != nil {
+			if err := errors.Join(parent.Close(), os.RemoveAll(attempt.directory)); err != nil {
 				return err
 			}
-			parent.stateWriter = stateWriter{}
+			parent.Writer = statewriter.Writer{}
 		}
 		return errors.New("no checkpoint in the source covers the genesis record")
 	})
@@ -158,7 +160,7 @@ type replay struct {
 	hasUnusableSnapshot bool
 
 	baseSnapshot archive.Snapshot
-	records      authenticator
+	records      transfer.Authenticator
 	keptVersion  ledger.Version
 	keptTree     ledger.Tree
 	// discardsTail is set while the frames that no checkpoint covers are only examined.
@@ -169,14 +171,14 @@ type replay struct {
 }
 
 func (r *replay) loadState(ctx context.Context) (err error) {
-	r.records.maxUnsignedBytes = unsignedBufferBytes
-	r.records.visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
+	r.records.MaxUnsignedBytes = transfer.UnsignedBufferBytes
+	r.records.Visit = func(frame []byte) error { return r.visitFrame(ctx, frame) }
 	if err := r.readChunks(ctx); err != nil {
 		return err
 	}
-	r.result.SignedVersion, r.result.LastVersion = r.records.signedVersion, r.records.getLastVersion()
+	r.result.SignedVersion, r.result.LastVersion = r.records.SignedVersion, r.records.GetLastVersion()
 	r.discardsTail = !r.IncludeUnsigned
-	if err := r.records.releaseTail(); err != nil {
+	if err := r.records.ReleaseTail(); err != nil {
 		return err
 	}
 	switch signed, last := r.result.SignedVersion, r.result.LastVersion; {
@@ -185,7 +187,7 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 	case max(r.Version, r.keptVersion) > signed && !r.IncludeUnsigned:
 		return fmt.Errorf("cannot restore version %d: the checkpoints in the source cover version %d; --include-unsigned accepts the later records",
 			max(r.Version, r.keptVersion), signed)
-	case r.parent.store == nil:
+	case r.parent.Store == nil:
 		return errSnapshotUnsigned
 	case r.keptVersion > signed:
 		r.parent.addWarning("versions %d to %d were restored with their checksums, but without a signature", signed+1, r.keptVersion)
@@ -198,10 +200,10 @@ func (r *replay) loadState(ctx context.Context) (err error) {
 		r.parent.addWarning("without a snapshot, the request IDs and transaction IDs of ledger %s are forgotten", copied.LedgerID)
 	}
 	if r.completedVerifier != nil {
-		if err := r.parent.applyPending(); err != nil {
+		if err := r.parent.ApplyPending(); err != nil {
 			return err
 		}
-		if err := r.checkSigners(r.baseSnapshot, r.Genesis, r.parent.store.GetPosition().Chain); err != nil {
+		if err := r.checkSigners(r.baseSnapshot, r.Genesis, r.parent.Store.GetPosition().Chain); err != nil {
 			return err
 		}
 	}
@@ -215,7 +217,7 @@ func (r *replay) compareKeptCheckpoint(ctx context.Context) error {
 	if r.Version != 0 {
 		last = r.result.LastVersion
 	}
-	if err := cmp.Or(kept.checkReached(last), kept.checkChain(r.records.verifier.GetChain(math.MaxUint64))); err != nil {
+	if err := cmp.Or(kept.checkReached(last), kept.checkChain(r.records.Verifier.GetChain(math.MaxUint64))); err != nil {
 		return err
 	}
 	return kept.checkRecords(ctx, &r.stored.ledgerCopies, ledger.Checkpoint{Version: r.keptVersion, Root: r.parent.root})
@@ -233,14 +235,14 @@ func (r *replay) visitFrame(ctx context.Context, frame []byte) (err error) {
 	case r.discardsTail || r.Version != 0 && id.Version > r.Version:
 		return r.examineDiscarded(frame)
 	case id.Version > first:
-		err = r.parent.addFrame(frame)
+		err = r.parent.AddFrame(frame)
 	case r.result.SnapshotVersion == 0:
-		r.parent.store, err = openEmptyStore(r.directory, r.Genesis)
+		r.parent.Store, err = statewriter.OpenEmptyStore(r.directory, r.Genesis)
 	default:
 		if r.baseSnapshot, err = r.restoreSnapshot(ctx, frame); err != nil && !isOutage(err) {
 			err = fmt.Errorf("%w of version %d: %w", errUnusableSnapshot, id.Version, err)
 		}
 	}
-	r.keptVersion, r.keptTree = id.Version, r.records.tree
+	r.keptVersion, r.keptTree = id.Version, r.records.Tree
 	return err
 }

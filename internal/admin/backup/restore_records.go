@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,18 +23,18 @@ func (r *replay) readChunks(ctx context.Context) error {
 		if damage == nil && hasGap {
 			break
 		}
-		if !errors.Is(damage, errRecordsUnreadable) && !errors.Is(damage, errNotAuthentic) || errors.Is(damage, errUnusableSnapshot) {
+		if !errors.Is(damage, errRecordsUnreadable) && !errors.Is(damage, transfer.ErrNotAuthentic) || errors.Is(damage, errUnusableSnapshot) {
 			return damage
 		}
-		signed, last := r.records.signedVersion, r.records.getLastVersion()
+		signed, last := r.records.SignedVersion, r.records.GetLastVersion()
 		unexamined := max(start, signed+1)
-		if errors.Is(damage, errNotAuthentic) {
-			r.records.discardTail()
+		if errors.Is(damage, transfer.ErrNotAuthentic) {
+			r.records.DiscardTail()
 		}
 		switch {
 		case r.Version != 0 && signed >= r.Version:
 			start = r.stored.findNextStart(max(start, last+1))
-		case r.Version != 0 && r.IncludeUnsigned && last >= r.Version && !errors.Is(damage, errNotAuthentic):
+		case r.Version != 0 && r.IncludeUnsigned && last >= r.Version && !errors.Is(damage, transfer.ErrNotAuthentic):
 			// A checkpoint after the damage would pass for a signature of the restored records.
 			start = 0
 		case signed != 0:
@@ -43,7 +44,7 @@ func (r *replay) readChunks(ctx context.Context) error {
 		}
 		r.parent.addWarning("the source is damaged after the restored version: %v", damage)
 		r.markUnread(cmp.Or(start, math.MaxUint64) - 1)
-		if err := r.records.releaseTail(); err != nil {
+		if err := r.records.ReleaseTail(); err != nil {
 			return err
 		}
 		if err := r.parent.examineDamagedChunks(ctx, &r.stored.ledgerCopies, r.Version, unexamined, cmp.Or(start, math.MaxUint64)-1); err != nil {
@@ -62,9 +63,9 @@ func (r *replay) readConsecutiveChunks(ctx context.Context, start ledger.Version
 	if err != nil {
 		return err
 	}
-	r.records.tree = header.Tree
+	r.records.Tree = header.Tree
 	for isSealed := true; isSealed; {
-		end, err := r.stored.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.records.addFrame(frame) })
+		end, err := r.stored.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) error { return r.records.AddFrame(frame) })
 		if err = cmp.Or(err, end.damage); err != nil {
 			return err
 		}
@@ -78,10 +79,10 @@ func (r *replay) readConsecutiveChunks(ctx context.Context, start ledger.Version
 	} else if r.stored.tailDamage != nil {
 		return fmt.Errorf("%w: %w", errRecordsUnreadable, r.stored.tailDamage)
 	}
-	if r.records.signedVersion < r.result.SnapshotVersion {
+	if r.records.SignedVersion < r.result.SnapshotVersion {
 		return nil // An attempt from an older state follows.
 	}
-	return checkFirstTermSigned(r.Genesis, r.records.signedVersion)
+	return checkFirstTermSigned(r.Genesis, r.records.SignedVersion)
 }
 
 // isInterruptedRun reports whether the chunks from version next on, after a gap at version last, are from runs with
@@ -103,7 +104,7 @@ func checkFirstTermSigned(genesis *ledger.Genesis, signedVersion ledger.Version)
 
 // examineAncestors keeps the revocations in the ancestors' parts of the location, if the ledger's own part ends before its genesis record.
 func (r *replay) examineAncestors(ctx context.Context) error {
-	for child := r.Genesis; checkFirstTermSigned(child, r.records.signedVersion) != nil; child = child.GetContinuedGenesis() {
+	for child := r.Genesis; checkFirstTermSigned(child, r.records.SignedVersion) != nil; child = child.GetContinuedGenesis() {
 		stored, err := listStoredLedger(ctx, r.Bucket, child.GetContinuedGenesis())
 		if err == nil {
 			err = r.parent.examineDamagedChunks(ctx, &stored.ledgerCopies, r.Version, r.Version+1, math.MaxUint64)

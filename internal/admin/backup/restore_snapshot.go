@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -29,11 +27,11 @@ func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) (stored arch
 	if err := record.DecodePrefix(frame[ledger.FrameHeaderBytes:]); err != nil {
 		return stored, err
 	}
-	r.parent.replayedTimeBound = record.TimeBound
+	r.parent.ReplayedTimeBound = record.TimeBound
 	if stored, err = r.source.ReadSnapshot(ctx, r.result.SnapshotVersion); err == nil {
-		err = checkManifest(stored.Manifest, frame, &r.records.tree)
+		err = transfer.CheckManifest(stored.Manifest, frame, &r.records.Tree)
 	}
-	verifier := cmp.Or(r.completedVerifier, r.records.verifier)
+	verifier := cmp.Or(r.completedVerifier, r.records.Verifier)
 	if err == nil {
 		stored, err = r.source.SelectStatement(ctx, stored, verifier)
 	}
@@ -44,26 +42,24 @@ func (r *replay) restoreSnapshot(ctx context.Context, frame []byte) (stored arch
 	if statementErr != nil && !r.AcceptUnsignedState {
 		return stored, fmt.Errorf("%w: %w", statementErr, errUnsignedState)
 	}
-	files, options := filepath.Join(r.directory, "download"), getStoreOptions(r.directory, r.Genesis)
-	if err := r.source.DownloadSnapshot(ctx, stored, vfs.Default, files, nil); err != nil {
-		return stored, err
+	options := statewriter.GetStoreOptions(r.directory, r.Genesis)
+	if statementErr != nil {
+		return stored, r.restoreUnsignedSnapshot(ctx, stored, options)
 	}
-	if statementErr == nil {
-		r.parent.store, err = store.RestoreSignedSnapshot(options, files, statement)
-	} else {
-		err = r.restoreUnsignedSnapshot(stored, options, files)
-	}
-	return stored, errors.Join(err, os.RemoveAll(files))
+	r.parent.Store, err = transfer.RestoreSnapshot(ctx, r.source, stored, statement, options)
+	return stored, err
 }
 
-func (r *replay) restoreUnsignedSnapshot(stored archive.Snapshot, options store.Options, files string) (err error) {
-	if r.parent.store, err = store.RestoreSnapshot(options, files, stored.GetVersion()); err != nil {
+func (r *replay) restoreUnsignedSnapshot(ctx context.Context, stored archive.Snapshot, options store.Options) (err error) {
+	if r.parent.Store, err = transfer.UseSnapshotFiles(ctx, r.source, stored, r.directory, func(files string) (*store.Store, error) {
+		return store.RestoreSnapshot(options, files, stored.GetVersion())
+	}); err != nil {
 		return err
 	}
 	// The store compared its keys with the downloaded manifest, which need not be the checked one.
-	if position := r.parent.store.GetPosition(); position.LastID != stored.Manifest.TransactionID || position.Digest.String() != stored.Manifest.StateDigest {
+	if position := r.parent.Store.GetPosition(); position.LastID != stored.Manifest.TransactionID || position.Digest.String() != stored.Manifest.StateDigest {
 		return fmt.Errorf("%w: its files hold digest %s at %s, expected %s at %s",
-			errWrongSnapshot, position.Digest, position.LastID, stored.Manifest.StateDigest, stored.Manifest.TransactionID)
+			transfer.ErrWrongSnapshot, position.Digest, position.LastID, stored.Manifest.StateDigest, stored.Manifest.TransactionID)
 	}
 	r.parent.warnOfUnsignedState(fmt.Sprintf("the snapshot of version %d", stored.GetVersion()))
 	return nil

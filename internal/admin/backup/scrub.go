@@ -25,7 +25,7 @@ func (c *chunkCheck) checkRestorePath(ctx context.Context) error {
 // among them, backwards from where the last run stopped, until its budget is spent.
 // It returns the version below which the next run continues, or 0.
 func (c *chunkCheck) scrubHistory(ctx context.Context) (stop ledger.Version, _ error) {
-	budgetBytes := max(c.options.ScrubBytes, scrubGrowthFactor*c.source.receivedBytes.Load())
+	budgetBytes := max(c.options.ScrubBytes, scrubGrowthFactor*c.source.ReceivedBytes.Load())
 	var historyBytes int64
 	for _, chunk := range c.unchecked {
 		historyBytes += chunk.SizeBytes

@@ -85,7 +85,7 @@ func (c *copier) checkCurrentSnapshot(ctx context.Context, stored archive.Snapsh
 	if _, err := stored.OpenStatement(c.verifier); err == nil {
 		return c.checkSnapshotState(ctx, stored)
 	}
-	if stored.Statement, err = c.source.requestStatement(ctx, c.plan.Snapshot, c.verifier); err != nil {
+	if stored.Statement, err = requestStatement(ctx, c.source, c.plan.Snapshot, c.verifier); err != nil {
 		return fmt.Errorf("have the voters sign the stored snapshot of version %d: %w", stored.GetVersion(), err)
 	}
 	if err := c.checkSnapshotState(ctx, stored); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 )
 
 // startFailingNode answers every failureInterval-th request with status, and the others from source.
@@ -50,7 +51,7 @@ func TestBackupContinuesOnAnotherNodeAfterEachFailure(t *testing.T) {
 func TestBackupWaitsOnlyForFailuresThatCanEnd(t *testing.T) {
 	source := newTestLedger(t).extendLedger(1, 'a')
 	for status, expected := range map[int]error{
-		http.StatusUnauthorized: errRefused, http.StatusForbidden: errRefused, http.StatusMisdirectedRequest: client.ErrWrongLedger,
+		http.StatusUnauthorized: transfer.ErrRefused, http.StatusForbidden: transfer.ErrRefused, http.StatusMisdirectedRequest: transfer.ErrWrongLedger,
 	} {
 		err := runBackupFrom(t, t.TempDir(), time.Hour, startFailingNode(t, source, status, 1), startFailingNode(t, source, status, 1))
 		require.ErrorIs(t, err, expected, "status=%d", status)

@@ -12,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -150,7 +151,7 @@ func (s *storedLedger) rebuildVerifier(ctx context.Context) (*ledger.Verifier, e
 		isChecked := false
 		_, err = s.readChunk(ctx, &header, math.MaxUint64, func(frame []byte, _ *ledger.ChunkHeader) (err error) {
 			next, body := verifier, frame[ledger.FrameHeaderBytes:]
-			switch kind := getRecordKind(frame); {
+			switch kind := transfer.GetFrameKind(frame); {
 			case kind == ledger.KindMembership:
 				next, err = verifier.AddMembershipRecord(body)
 			case kind == ledger.KindCheckpoint && (!isChecked || verifier.GetPendingMembership() != nil):

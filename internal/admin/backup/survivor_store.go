@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -77,7 +78,7 @@ func (s *Survivor) findLastFlushedID(fileSystem vfs.FS, genesis *ledger.Genesis)
 	if err != nil || len(contents.Deltas) == 0 {
 		return ledger.TransactionID{}, err
 	}
-	options, path := getStoreOptions(s.Directory, genesis), source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas)))
+	options, path := statewriter.GetStoreOptions(s.Directory, genesis), source.GetPath(snapshot.FormatDeltaName(slices.Max(contents.Deltas)))
 	options.FS = fileSystem
 	delta, err := retryRead(&readRetrier{}, func() (store.Delta, error) { return store.VerifyDelta(options, path) })
 	if err != nil {

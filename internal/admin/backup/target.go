@@ -14,9 +14,11 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -63,19 +65,19 @@ type NewLedger struct {
 	// ClientTag must be in the client ID of each new request. It is empty under KeepClientIDs.
 	ClientTag string `json:"client_tag,omitempty"`
 	// LaterPrincipals lists the principals that the discarded transactions change.
-	LaterPrincipals []PrincipalChange `json:"later_principal_changes"`
+	LaterPrincipals []continuation.PrincipalChange `json:"later_principal_changes"`
 	// Warnings need the operator's attention.
 	Warnings []string `json:"warnings"`
 }
 
 // parentState is a ledger's state at the version that a new ledger starts from.
 type parentState struct {
-	stateWriter
+	statewriter.Writer
 	root ledger.Hash
 	kept keptCheckpoint
 	// highestTerm also covers the records that are discarded.
 	highestTerm ledger.Term
-	principals  discardedPrincipals
+	principals  continuation.DiscardedPrincipals
 	// archiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	archiveBucket   objectstore.Bucket
 	archiveLocation string
@@ -105,8 +107,8 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	} else if err != nil {
 		return nil, err
 	}
-	parent := &parentState{principals: discardedPrincipals{}, warnings: []string{}}
-	defer func() { err = errors.Join(err, parent.close(), os.RemoveAll(directory)) }()
+	parent := &parentState{principals: continuation.DiscardedPrincipals{}, warnings: []string{}}
+	defer func() { err = errors.Join(err, parent.Close(), os.RemoveAll(directory)) }()
 
 	if parent.kept, err = openKeptCheckpoint(genesis, t.Checkpoint); err != nil {
 		return nil, err
@@ -158,7 +160,7 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	if err := t.writeCluster(ctx, directory, parent, history, result); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(parent.close(), os.RemoveAll(filepath.Join(directory, scratchName))); err != nil {
+	if err := errors.Join(parent.Close(), os.RemoveAll(filepath.Join(directory, scratchName))); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(directory, output); err != nil {
@@ -189,10 +191,10 @@ func getStagedDataPath(directory string) string {
 }
 
 func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error) {
-	if err := p.applyPending(); err != nil {
+	if err := p.ApplyPending(); err != nil {
 		return nil, err
 	}
-	position := p.store.GetPosition()
+	position := p.Store.GetPosition()
 	p.highestTerm = max(p.highestTerm, position.Log.Term)
 	if genesis.Parent != nil {
 		p.highestTerm = max(p.highestTerm, genesis.Parent.FirstTerm)
@@ -201,7 +203,7 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 		return nil, fmt.Errorf("version %d has only %d of the %d keys that this ledger took from ledger %s; restore from that ledger",
 			position.LastID.Version, position.KeyCount, copied.KeyCount, copied.LedgerID)
 	}
-	changes, err := p.principals.planChanges(p.store)
+	changes, err := p.principals.PlanChanges(p.Store)
 	// The parent is the ledger that wrote the last kept record.
 	genesis = genesis.GetGenesisAt(position.LastID.Version)
 	return &NewLedger{
@@ -217,33 +219,33 @@ func (p *parentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 
 // writeCluster completes one data directory, and clones it for each node.
 func (t Target) writeCluster(ctx context.Context, directory string, parent *parentState, history *historyCopier, result *NewLedger) error {
-	t.Cluster.Parent, t.Cluster.ParentTime = &result.Parent, parent.store.GetPosition().Time
+	t.Cluster.Parent, t.Cluster.ParentTime = &result.Parent, parent.Store.GetPosition().Time
 	if err := provision.WriteCluster(directory, t.Cluster); err != nil {
 		return err
 	}
-	starter, data := ledgerStarter{stateWriter: &parent.stateWriter}, getStagedDataPath(directory)
+	starter, data := &continuation.Starter{Writer: &parent.Writer}, getStagedDataPath(directory)
 	for _, member := range t.Cluster.Members {
 		nodeConfig, err := config.Load(config.GetConfigPath(directory, member.ID))
 		if err != nil {
 			return err
 		}
-		starter.genesis, starter.signers = nodeConfig.Genesis, append(starter.signers, nodeConfig.Signer)
+		starter.Genesis, starter.Signers = nodeConfig.Genesis, append(starter.Signers, nodeConfig.Signer)
 	}
-	if result.LedgerID = starter.genesis.LedgerID; !t.Cluster.Insecure {
-		result.AdminName = provision.GetFirstAdminName(starter.genesis)
+	if result.LedgerID = starter.Genesis.LedgerID; !t.Cluster.Insecure {
+		result.AdminName = provision.GetFirstAdminName(starter.Genesis)
 	}
 	if !t.KeepClientIDs {
 		result.ClientTag = ledger.GetClientTag(result.LedgerID)
 	}
-	if err := history.copyArchivedChunks(ctx, filepath.Join(data, datadir.LedgerDirectoryName), starter.genesis, starter.signers); err != nil {
+	if err := history.copyArchivedChunks(ctx, filepath.Join(data, datadir.LedgerDirectoryName), starter.Genesis, starter.Signers); err != nil {
 		return err
 	}
-	if err := starter.writeDataDirectory(data, result.LaterPrincipals); err != nil {
+	if err := writeDataDirectory(starter, data, continuation.ListRevocations(result.LaterPrincipals)); err != nil {
 		return fmt.Errorf("start ledger %s: %w", result.LedgerID, err)
 	}
-	for _, id := range starter.genesis.GetMemberIDs() {
+	for _, id := range starter.Genesis.GetMemberIDs() {
 		nodeData := filepath.Join(config.GetNodeDirectory(directory, id), datadir.DefaultName)
-		if err := cmp.Or(cloneDirectory(data, nodeData, isImmutableFile), datadir.NewIdentityFile(nodeData, starter.genesis, id).RecordGenesis()); err != nil {
+		if err := cmp.Or(cloneDirectory(data, nodeData, isImmutableFile), datadir.NewIdentityFile(nodeData, starter.Genesis, id).RecordGenesis()); err != nil {
 			return fmt.Errorf("write the data directory of node %d: %w", id, err)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -47,25 +48,25 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 			Members: []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}, {ID: 2, PeerAddress: "db2:7500", ClientAddress: "db2:7400"}},
 		}}
 		created, err := target.createLedger(t.Context(), genesis, func(parent *parentState, directory string) (err error) {
-			options := getStoreOptions(filepath.Join(directory, scratchName, "parent"), genesis)
+			options := statewriter.GetStoreOptions(filepath.Join(directory, scratchName, "parent"), genesis)
 			options.RequestLimits = requesttable.Limits{IdleTimeout: time.Hour, MaxActiveClients: 5, MaxOutcomes: 100}
-			parent.store, err = store.Open(options)
+			parent.Store, err = store.Open(options)
 			require.NoError(t, err)
 			parent.ledgerDirectories = []string{filepath.Join(t.TempDir(), "ledger")}
-			parent.chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
+			parent.Chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
 			require.NoError(t, err)
 			for index := range keyCount {
 				record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: ledger.Version(2 + index)}, Time: 1, Writes: []ledger.Write{{Key: []byte{'a' + byte(index)}}}}
-				require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
+				require.NoError(t, parent.AddFrame(record.AppendFrame(nil)))
 			}
-			require.NoError(t, parent.applyPending())
-			parent.root, err = parent.syncRoot(parent.chunks.GetLastID())
+			require.NoError(t, parent.ApplyPending())
+			parent.root, err = parent.SyncRoot(parent.Chunks.GetLastID())
 			require.NoError(t, err)
 			batch := &transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 3, FirstVersion: ledger.Version(2 + keyCount), Time: 1}}
 			for index := range clientCount {
 				batch.Decisions = append(batch.Decisions, transaction.Decision{Client: getClient(index), Number: 7, Outcome: transaction.Outcome{ConditionIndex: uint32(index)}})
 			}
-			return parent.applyEntry(3, batch)
+			return parent.ApplyEntry(3, batch)
 		})
 		require.NoError(t, err)
 		child, err := config.LoadGenesis(target.OutputDirectory)
@@ -77,7 +78,7 @@ func TestNewLedgerInheritsEveryOutcomeAndVerifies(t *testing.T) {
 		require.Equal(t, created.ParentTime, child.CreatedAt.GetTime(), "the local clock must not advance the ledger time")
 		require.EqualValues(t, keyCount, verified.TransactionCount)
 
-		restored, err := store.Open(getStoreOptions(data, child))
+		restored, err := store.Open(statewriter.GetStoreOptions(data, child))
 		require.NoError(t, err)
 		for index := range clientCount {
 			state, outcome, err := restored.GetOutcome(getClient(index), 7)

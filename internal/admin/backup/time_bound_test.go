@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,16 +23,16 @@ func restoreRecords(t *testing.T, genesis *ledger.Genesis, skipsHistory bool, re
 		Insecure: true, Members: []config.Member{{ID: 1, PeerAddress: "db1:7500", ClientAddress: "db1:7400"}},
 	}}
 	_, err := target.createLedger(t.Context(), genesis, func(parent *parentState, directory string) (err error) {
-		parent.store, err = openEmptyStore(filepath.Join(directory, scratchName, "parent"), genesis)
+		parent.Store, err = statewriter.OpenEmptyStore(filepath.Join(directory, scratchName, "parent"), genesis)
 		require.NoError(t, err)
 		parent.ledgerDirectories = []string{filepath.Join(t.TempDir(), "ledger")}
-		parent.chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
+		parent.Chunks, err = chunkstore.Open(vfs.Default, parent.ledgerDirectories[0], genesis)
 		require.NoError(t, err)
 		for _, record := range records {
-			require.NoError(t, parent.addFrame(record.AppendFrame(nil)))
+			require.NoError(t, parent.AddFrame(record.AppendFrame(nil)))
 		}
-		require.NoError(t, parent.applyPending())
-		parent.root, err = parent.syncRoot(records[len(records)-1].ID)
+		require.NoError(t, parent.ApplyPending())
+		parent.root, err = parent.SyncRoot(records[len(records)-1].ID)
 		return err
 	})
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ func init() {
 		{"line-follows-invalid-line", process, ordered, "codes of a stream with an altered line", "server/service/stream.go", "call.lines.hasInvalidLine = true", ""},
 		{"first-ledger-is-ignored", process, ordered, "code of a request from before the restore", evaluate, "request.Origin == transaction.OriginEarlier || ", ""},
 		{"restore-forgets-void", process, ordered, "code of a void request after a further restore",
-			"admin/backup/state_writer.go", "if record.RequestNumber != 0 {", "if len(record.Writes) > 0 && record.RequestNumber != 0 {"},
+			"storage/statewriter/writer.go", "if record.RequestNumber != 0 {", "if len(record.Writes) > 0 && record.RequestNumber != 0 {"},
 		{"inactive-session-keeps-one-outcome", requestTable, "TestInactiveSessionKeepsTheOutcomesOfABatch", "state of the lowest of 32",
 			"storage/requesttable/table.go", "retainedCount = transaction.InactiveSessionOutcomeCount", ""},
 		{"idempotency-key-expires-early", "./internal/storage/store", "TestIdempotencyKeyIsRetainedForItsLifetimeOnly", "state within the lifetime",

@@ -71,6 +71,6 @@ func init() {
 		newMutation("comparison-timer-restarts", "./internal/server/node", "TestDailyComparisonKeepsItsTimerAcrossRestarts", "Should be true",
 			replaceText("server/node/scrub_position.go", "cmp.Or(stored.ComparedAt, now)", "now")),
 		newMutation("restore-omits-digest-offset", "./tests", "TestBackupAndRecoveryKeepALedgerWithAWrongRecord", "digest-offsets.json",
-			replaceText("admin/backup/data_directory.go", "s.store.ExportDigestOffset(directory)", "error(nil)")),
+			replaceText("admin/backup/data_directory.go", "writer.Store.ExportDigestOffset(directory)", "error(nil)")),
 	)
 }

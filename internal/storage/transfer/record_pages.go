@@ -1,4 +1,4 @@
-package backup
+package transfer
 
 import (
 	"context"
@@ -21,8 +21,8 @@ type recordPage struct {
 }
 
 // readRecordPage returns the frames from version first, through version last at most.
-func (s *clusterSource) readRecordPage(ctx context.Context, first, last ledger.Version) (page recordPage, _ error) {
-	content, err := s.readPageFromAnyNode(ctx, fmt.Sprintf("/v1/backup/records?from=%d&timeout=%v", first, requestTimeout))
+func (s *Cluster) readRecordPage(ctx context.Context, first, last ledger.Version) (page recordPage, _ error) {
+	content, err := s.readPageFromAnyNode(ctx, fmt.Sprintf("%s?from=%d&timeout=%v", s.RecordsPath, first, RequestTimeout))
 	remainder := content
 	for version := first; err == nil && (version == first || len(remainder) > 0 && version <= last); version++ {
 		var frame []byte
@@ -39,7 +39,7 @@ func (s *clusterSource) readRecordPage(ctx context.Context, first, last ledger.V
 // rangeReader buffers at most rangePageCount pages, whatever the size of its records.
 // Its goroutine owns source and err until it closes pages.
 type rangeReader struct {
-	source *clusterSource
+	source *Cluster
 	pages  chan recordPage
 	err    error
 }
@@ -60,9 +60,9 @@ func (r *rangeReader) readRange(ctx context.Context, first, last ledger.Version)
 	}
 }
 
-// iterateRecordPages yields the frames of versions first through last, in order. An error is the last element.
+// IterateRecordPages yields the frames of versions first through last, in order. An error is the last element.
 // It reads ahead through version lastPrefetched, and requests each later page only when the caller needs it.
-func (s *clusterSource) iterateRecordPages(ctx context.Context, first, lastPrefetched, last ledger.Version) iter.Seq2[[][]byte, error] {
+func (s *Cluster) IterateRecordPages(ctx context.Context, first, lastPrefetched, last ledger.Version) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
 		var goroutines sync.WaitGroup
 		defer goroutines.Wait()
@@ -72,8 +72,8 @@ func (s *clusterSource) iterateRecordPages(ctx context.Context, first, lastPrefe
 		// rangeLength is 0 until a page has shown the size of the records.
 		var rangeLength ledger.Version
 		for next := first; next <= last || len(readers) > 0; {
-			for rangeLength > 0 && next <= min(lastPrefetched, last) && len(readers) < s.concurrency {
-				reader := &rangeReader{source: s.cloneSource(), pages: make(chan recordPage, rangePageCount)}
+			for rangeLength > 0 && next <= min(lastPrefetched, last) && len(readers) < s.Concurrency {
+				reader := &rangeReader{source: s.CloneSource(), pages: make(chan recordPage, rangePageCount)}
 				rangeFirst, rangeLast := next, min(next+rangeLength-1, lastPrefetched, last)
 				goroutines.Go(func() { reader.readRange(ctx, rangeFirst, rangeLast) })
 				readers, next = append(readers, reader), rangeLast+1
@@ -98,7 +98,7 @@ func (s *clusterSource) iterateRecordPages(ctx context.Context, first, lastPrefe
 				return
 			}
 			// Later requests start at the node that answered last.
-			readers, s.endpoints, rangeLength = readers[1:], oldest.source.endpoints, computeRangeLength(frameCount, pageCount)
+			readers, s.Endpoints, rangeLength = readers[1:], oldest.source.Endpoints, computeRangeLength(frameCount, pageCount)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package backup
+package continuation
 
 import (
 	"maps"
@@ -26,12 +26,12 @@ type PrincipalChange struct {
 	record access.Record
 }
 
-// discardedPrincipals collects, by name, the changes of principals that a new ledger does not keep.
+// DiscardedPrincipals collects, by name, the changes of principals that a new ledger does not keep.
 // They need no signature, because an intersection can only remove rights.
-type discardedPrincipals map[string]PrincipalChange
+type DiscardedPrincipals map[string]PrincipalChange
 
-// addWrite ignores a key that is not a principal's. As in a node, an invalid record counts as a revocation.
-func (d discardedPrincipals) addWrite(id ledger.TransactionID, key, value []byte) {
+// AddWrite ignores a key that is not a principal's. As in a node, an invalid record counts as a revocation.
+func (d DiscardedPrincipals) AddWrite(id ledger.TransactionID, key, value []byte) {
 	if !transaction.IsSystemKey(key) {
 		return
 	}
@@ -41,7 +41,10 @@ func (d discardedPrincipals) addWrite(id ledger.TransactionID, key, value []byte
 	}
 	change := PrincipalChange{Name: name, TransactionID: id, record: decodePrincipal(name, value)}
 	if earlier, exists := d[name]; exists {
-		change.TransactionID, change.record = selectLaterID(earlier.TransactionID, id), access.IntersectRecords(earlier.record, change.record)
+		change.record = access.IntersectRecords(earlier.record, change.record)
+		if earlier.TransactionID.IsAfter(id) {
+			change.TransactionID = earlier.TransactionID
+		}
 	}
 	d[name] = change
 }
@@ -54,9 +57,9 @@ func decodePrincipal(name string, value []byte) access.Record {
 	return record
 }
 
-// planChanges intersects the discarded records with those in kept. A principal that kept
+// PlanChanges intersects the discarded records with those in kept. A principal that kept
 // lacks matters only if it was revoked, since a revoked name is never issued again.
-func (d discardedPrincipals) planChanges(kept *store.Store) ([]PrincipalChange, error) {
+func (d DiscardedPrincipals) PlanChanges(kept *store.Store) ([]PrincipalChange, error) {
 	changes := []PrincipalChange{}
 	for _, name := range slices.Sorted(maps.Keys(d)) {
 		entry, err := kept.GetEntry(transaction.GetPrincipalKey(name))
@@ -76,4 +79,14 @@ func (d discardedPrincipals) planChanges(kept *store.Store) ([]PrincipalChange, 
 		changes = append(changes, change)
 	}
 	return changes, nil
+}
+
+// ListRevocations returns the transactions that keep the reductions among changes, which come from PlanChanges, in force.
+func ListRevocations(changes []PrincipalChange) (transactions [][]transaction.Write) {
+	for _, change := range changes {
+		if change.IsReduced {
+			transactions = append(transactions, access.ListRecordWrites(&change.record))
+		}
+	}
+	return transactions
 }

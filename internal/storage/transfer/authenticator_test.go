@@ -1,4 +1,4 @@
-package backup
+package transfer
 
 import (
 	"math/rand/v2"
@@ -18,7 +18,7 @@ func newTestGenesis(t testing.TB, snapshotInterval ledger.Version) (*ledger.Gene
 	return genesis, signer
 }
 
-// Whatever the checkpoints' lag and the buffer's size, signedVersion never covers a rewritten record.
+// Whatever the checkpoints' lag and the buffer's size, SignedVersion never covers a rewritten record.
 func TestAuthenticatorSignsOnlyTheOriginalRecords(t *testing.T) {
 	genesis, signer := newTestGenesis(t, 1000)
 	verifier, err := ledger.NewVerifier(genesis)
@@ -39,28 +39,28 @@ func TestAuthenticatorSignsOnlyTheOriginalRecords(t *testing.T) {
 			records, trees = append(records, record), append(trees, tree)
 		}
 		skippedCount, isBuffered := random.IntN(40), seed%2 == 0
-		authenticate := func(records []ledger.Record) (*authenticator, error) {
-			actual := &authenticator{verifier: verifier, tree: trees[skippedCount], maxUnsignedBytes: map[bool]int{true: 1 << 20, false: 600}[isBuffered]}
-			actual.visit = func([]byte) error {
-				require.True(t, !isBuffered || actual.tree.GetSize() <= actual.signedVersion)
+		authenticate := func(records []ledger.Record) (*Authenticator, error) {
+			actual := &Authenticator{Verifier: verifier, Tree: trees[skippedCount], MaxUnsignedBytes: map[bool]int{true: 1 << 20, false: 600}[isBuffered]}
+			actual.Visit = func([]byte) error {
+				require.True(t, !isBuffered || actual.Tree.GetSize() <= actual.SignedVersion)
 				return nil
 			}
 			for index := range records[skippedCount:] {
-				if err := actual.addFrame(records[skippedCount+index].AppendFrame(nil)); err != nil {
+				if err := actual.AddFrame(records[skippedCount+index].AppendFrame(nil)); err != nil {
 					return actual, err
 				}
-				require.LessOrEqual(t, actual.unsignedBytes, actual.maxUnsignedBytes)
+				require.LessOrEqual(t, actual.unsignedBytes, actual.MaxUnsignedBytes)
 			}
 			return actual, nil
 		}
 		actual, err := authenticate(records)
 		require.NoError(t, err, seed)
-		require.EqualValues(t, signedVersion, actual.signedVersion, seed)
+		require.EqualValues(t, signedVersion, actual.SignedVersion, seed)
 
 		rewritten, index := slices.Clone(records), skippedCount+random.IntN(signedVersion-skippedCount)
 		rewritten[index].Time++
 		actual, err = authenticate(rewritten)
-		require.ErrorIs(t, err, errNotAuthentic, seed)
-		require.LessOrEqual(t, actual.signedVersion, ledger.Version(index), seed)
+		require.ErrorIs(t, err, ErrNotAuthentic, seed)
+		require.LessOrEqual(t, actual.SignedVersion, ledger.Version(index), seed)
 	}
 }
