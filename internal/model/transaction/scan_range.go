@@ -19,6 +19,7 @@ type ScanRange struct {
 	Limit     int
 	MaxBytes  int
 	// Deleted rows count toward neither limit. A scan that skips them fails soon after MaxSkippedRows or Deadline, unless that is zero.
+	// Each 256 bytes of a superseded value that the scan had to read count as one more row.
 	MaxSkippedRows int
 	Deadline       time.Time
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 )
 
 // Row is a put, or a delete if Value is nil.
@@ -29,7 +30,8 @@ type runCursor struct {
 	// isDeferred means that Key is only the start of spans[0], which a short scan may never have to read.
 	isDeferred bool
 	// isReverse selects descending order. iterator and isDeferred then refer to the last span, and to its end.
-	isReverse bool
+	isReverse         bool
+	defersLargeValues bool
 }
 
 // advanceRow moves to the next row, and reports whether there is one.
@@ -56,6 +58,9 @@ func (c *runCursor) advanceInSpan(ctx context.Context, part *span, open func(tab
 	if c.iterator == nil {
 		if c.iterator, err = open(part.table.reader, ctx, part.intersectRange(c.keys)); err != nil {
 			return false, err
+		}
+		if deferrer, canDefer := c.iterator.(valueDeferrer); canDefer && c.defersLargeValues {
+			deferrer.deferLargeValues()
 		}
 	}
 	if found, err = c.iterator.readRow(&c.Row); !found {
@@ -89,8 +94,10 @@ type Iterator struct {
 	cursors []*runCursor
 	lastKey []byte
 	// consumed counts every row that the iterator has passed, superseded ones too.
-	consumed size
-	err      error
+	consumed                     size
+	passedCost                   int
+	err                          error
+	isReverse, defersLargeValues bool
 }
 
 // NewIterator returns an Iterator at the first row of keys. The caller closes it before it releases v.
@@ -107,10 +114,14 @@ func newIterator(ctx context.Context, runs []spanList, keys KeyRange) *Iterator 
 }
 
 func (i *Iterator) addRun(age int, spans spanList, keys KeyRange) {
-	if i.err == nil && keys.endsAfter(keys.Start) {
-		i.cursors = slices.Insert(i.cursors, 0, &runCursor{age: age, keys: keys, spans: spans.skipBefore(keys.Start)})
-		i.advanceFirstCursor()
+	if i.err != nil || !keys.endsAfter(keys.Start) {
+		return
 	}
+	if spans = spans.skipBefore(keys.Start); i.isReverse {
+		spans = spans[:sort.Search(len(spans), func(index int) bool { return !keys.endsAfter(spans[index].Start) })]
+	}
+	i.cursors = slices.Insert(i.cursors, 0, &runCursor{age: age, keys: keys, spans: spans, isReverse: i.isReverse, defersLargeValues: i.defersLargeValues})
+	i.advanceFirstCursor()
 }
 
 func (i *Iterator) advanceFirstCursor() {
@@ -127,6 +138,17 @@ func (i *Iterator) advanceFirstCursor() {
 
 // GetRow returns the current row, which is valid until Advance. It returns nil at the end and after an error.
 func (i *Iterator) GetRow() *Row {
+	row := i.peekRow()
+	if row != nil && i.defersLargeValues && len(row.Value) == 0 {
+		if i.err = i.cursors[0].loadValue(); i.err != nil {
+			return nil
+		}
+	}
+	return row
+}
+
+// peekRow is GetRow, but leaves a deferred value empty.
+func (i *Iterator) peekRow() *Row {
 	for i.err == nil && len(i.cursors) > 0 && i.cursors[0].isDeferred {
 		i.advanceFirstCursor()
 	}
@@ -138,17 +160,13 @@ func (i *Iterator) GetRow() *Row {
 
 // Advance moves past the current row.
 func (i *Iterator) Advance() {
-	i.lastKey = append(i.lastKey[:0], i.GetRow().Key...)
-	for row := i.GetRow(); row != nil && bytes.Equal(row.Key, i.lastKey); row = i.GetRow() {
+	i.lastKey = append(i.lastKey[:0], i.peekRow().Key...)
+	for row := i.peekRow(); row != nil && bytes.Equal(row.Key, i.lastKey); row = i.peekRow() {
 		i.consumed.rowCount++
+		i.passedCost += 1 + len(row.Value)/bytesPerPassedRow
 		i.consumed.rowBytes += row.getSizeBytes()
 		i.advanceFirstCursor()
 	}
-}
-
-// CountPassedRows includes the rows that newer writes supersede.
-func (i *Iterator) CountPassedRows() int {
-	return int(i.consumed.rowCount)
 }
 
 // GetError returns the error, if any, that ended the rows.

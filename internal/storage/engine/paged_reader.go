@@ -295,6 +295,9 @@ type pagedCursor struct {
 	index, data  pagedLevel
 	// checkBlock, unless it is nil, is called after each data block is loaded.
 	checkBlock func(blockLocations) error
+	// deferredBlock, unless it is zero, holds the current row and has not been read.
+	deferredBlock     location
+	defersLargeValues bool
 }
 
 var pagedCursors = sync.Pool{New: func() any { return new(pagedCursor) }}
@@ -305,7 +308,7 @@ func (r *pagedReader) openCursor(ctx context.Context, keys KeyRange) (tableCurso
 
 func (r *pagedReader) newCursor(ctx context.Context, keys KeyRange) *pagedCursor {
 	c := pagedCursors.Get().(*pagedCursor)
-	c.ctx, c.keys, c.checkBlock = ctx, keys, nil
+	c.ctx, c.keys, c.checkBlock, c.defersLargeValues = ctx, keys, nil, false
 	c.topIndex, c.topIndexErr = r.skipIndexBefore(ctx, keys.Start)
 	c.index.handle, c.index.remainder = readaheadHandle{file: r.file}, nil
 	c.data.handle, c.data.remainder = readaheadHandle{file: r.file}, nil
@@ -334,6 +337,10 @@ func (c *pagedCursor) readRow(row *Row) (found bool, err error) {
 	for {
 		if len(c.data.remainder) == 0 {
 			block, found, err := c.findNextBlock()
+			if found && c.deferLargeRow(block.location, c.index.Key, row) {
+				c.keys.Start = nil
+				return c.keys.endsAfter(row.Key), nil
+			}
 			if found {
 				err = c.data.loadRows(c.ctx, block.location, c.index.Key)
 			}

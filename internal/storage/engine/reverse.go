@@ -3,24 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
-	"slices"
-	"sort"
 )
-
-// NewReverseIterator is NewIterator in descending key order.
-func (v *View) NewReverseIterator(keys KeyRange) *Iterator {
-	merged := &Iterator{ctx: &v.counters.scans}
-	for age, spans := range v.runs {
-		if merged.err != nil || !keys.endsAfter(keys.Start) {
-			break
-		}
-		spans = spans.skipBefore(keys.Start)
-		spans = spans[:sort.Search(len(spans), func(index int) bool { return !keys.endsAfter(spans[index].Start) })]
-		merged.cursors = slices.Insert(merged.cursors, 0, &runCursor{age: age, keys: keys, spans: spans, isReverse: true})
-		merged.advanceFirstCursor()
-	}
-	return merged
-}
 
 // retreatRow is advanceRow of a reverse cursor, all of whose spans overlap its keys.
 func (c *runCursor) retreatRow(ctx context.Context) (found bool, err error) {
@@ -109,6 +92,10 @@ func (c *pagedReverseCursor) loadIndexBlock() error {
 
 func (c *pagedReverseCursor) loadDataBlock(indexRow Row) error {
 	block, err := decodeLocations(indexRow.Value)
+	if row := (Row{}); err == nil && c.deferLargeRow(block.location, indexRow.Key, &row) {
+		c.dataRows.rows = append(c.dataRows.rows[:0], row)
+		return nil
+	}
 	if err == nil {
 		err = c.data.loadRows(c.ctx, block.location, indexRow.Key)
 	}

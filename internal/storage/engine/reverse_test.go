@@ -10,7 +10,7 @@ import (
 func readModelInReverse(t *testing.T, view *View, keys KeyRange) model {
 	t.Helper()
 	rows, previousKey := model{}, "\xff"
-	merged := view.NewReverseIterator(keys)
+	merged := view.NewScanIterator(keys, true)
 	for row := merged.GetRow(); row != nil; row = merged.GetRow() {
 		if string(row.Key) >= previousKey {
 			t.Errorf("key %s follows %s", row.Key, previousKey)

@@ -34,7 +34,7 @@ func TestScanOfShortLivedKeysPassesFewDeletedRows(t *testing.T) {
 			rows.Advance()
 		}
 		require.NoError(t, rows.Close())
-		require.LessOrEqual(t, rows.CountPassedRows(), 2*liveCount+rowsPerIngest*view.layout.countFirstTierRuns())
+		require.LessOrEqual(t, int(rows.consumed.rowCount), 2*liveCount+rowsPerIngest*view.layout.countFirstTierRuns())
 		require.True(t, !isDeterministic || len(view.layout.tiers[3].runs) > 0)
 		requireRows(t, expected.applyChanges(nil), view, random, 20_000)
 	}

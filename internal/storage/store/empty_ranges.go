@@ -4,83 +4,169 @@ import (
 	"cmp"
 	"slices"
 
-	"hubbard.example/ledgerkv/internal/model/transaction"
+	"github.com/tidwall/btree"
 )
 
-const (
-	// minEmptyRangeRows is the number of skipped rows from which a scan records an emptyRange.
-	minEmptyRangeRows = 256
-	// maxEmptyRangeCount bounds the emptyRanges of a memtable.
-	maxEmptyRangeCount = 1024
-)
+// Deleted keys stay in the memtables and in the tables until compactions have moved them to the bottom run. Scans therefore
+// share what they have learned about ranges without a key, so that each deleted row is passed once, and not by every scan.
 
-// emptyRange states that no key existed from a scan's start up to end, exclusive,
-// after the first writeCount writes of the memtable that holds it.
-//
-// Deleted keys stay in the memtables and in the tables until a compaction. Without
-// these ranges, a queue that scans for its head and deletes it would skip all of
-// them in every scan. A scan checks the later writes, so ApplyEntry does nothing.
+// maxEmptyRangeCount bounds an emptyRangeSet to about 8 MB with the longest keys.
+const maxEmptyRangeCount = 4096
+
+// emptyRange holds no key from start up to end, exclusive.
 type emptyRange struct {
-	end        string
-	writeCount uint32
+	start, end string
+	// rank decides which ranges a full set keeps. It rises with the time of the last use, and each split halves it.
+	rank uint64
 }
 
-// skipEmptyRange returns a key, not below start, such that none exists from start
-// up to it. cursors hold the writes of memtables; both are newest first. The
-// caller holds scanMutex.
-func skipEmptyRange(memtables []*memtable, cursors []memtableCursor, start string) string {
-	holderIndex := slices.IndexFunc(memtables, func(table *memtable) bool { return table.emptyRanges[start].end != "" })
-	if holderIndex < 0 {
-		return start
+// newKeyRange returns the range of one key, which it does not retain.
+func newKeyRange(key string) emptyRange {
+	successor := key + "\x00"
+	return emptyRange{start: successor[:len(key)], end: successor}
+}
+
+// extendTo returns the range that covers r, other and the keys between them.
+func (r emptyRange) extendTo(other emptyRange) emptyRange {
+	return emptyRange{min(r.start, other.start), max(r.end, other.end), r.rank}
+}
+
+// emptyRangeSet holds disjoint ranges that do not adjoin, by their ends.
+type emptyRangeSet struct {
+	byEnd *btree.Map[string, emptyRange]
+}
+
+func newEmptyRangeSet() emptyRangeSet {
+	return emptyRangeSet{btree.NewMap[string, emptyRange](scanIndexDegree)}
+}
+
+// findNextRange returns the first range whose end is at least key.
+func (s emptyRangeSet) findNextRange(key string) (next emptyRange, found bool) {
+	s.byEnd.Ascend(key, func(_ string, candidate emptyRange) bool {
+		next, found = candidate, true
+		return false
+	})
+	return next, found
+}
+
+// findRange returns the range that contains key.
+func (s emptyRangeSet) findRange(key string) (emptyRange, bool) {
+	next, found := s.findNextRange(key)
+	return next, found && next.start <= key && key < next.end
+}
+
+// addRange merges added with the ranges that it overlaps or adjoins.
+func (s emptyRangeSet) addRange(added emptyRange) {
+	for next, found := s.findNextRange(added.start); found && next.start <= added.end; next, found = s.findNextRange(added.start) {
+		added = added.extendTo(next)
+		s.byEnd.Delete(next.end)
 	}
-	known := memtables[holderIndex].emptyRanges[start]
-	end, firstWrite := known.end, known.writeCount
-	for index := holderIndex; index >= 0; index-- {
-		writes := cursors[index].writes
-		for writeIndex := firstWrite; writeIndex < writes.count; writeIndex++ {
-			if key := writes.getKey(writeIndex); !writes.getStoredWrite(writeIndex).isDelete && start <= key && key < end {
-				end = key
+	s.byEnd.Set(added.end, added)
+	s.limitRangeCount()
+}
+
+// removeKey splits the range that contains key, which it does not retain.
+func (s emptyRangeSet) removeKey(key string) {
+	whole, found := s.findRange(key)
+	if !found {
+		return
+	}
+	s.byEnd.Delete(whole.end)
+	removed := newKeyRange(key)
+	for _, part := range []emptyRange{{whole.start, removed.start, whole.rank / 2}, {removed.end, whole.end, whole.rank / 2}} {
+		if part.start < part.end {
+			s.byEnd.Set(part.end, part)
+		}
+	}
+	s.limitRangeCount()
+}
+
+// limitRangeCount drops the lower-ranked half of a set that is too large.
+func (s emptyRangeSet) limitRangeCount() {
+	if s.byEnd.Len() <= maxEmptyRangeCount {
+		return
+	}
+	ranges := s.byEnd.Values()
+	slices.SortStableFunc(ranges, func(left, right emptyRange) int { return cmp.Compare(left.rank, right.rank) })
+	for _, dropped := range ranges[:len(ranges)/2] {
+		s.byEnd.Delete(dropped.end)
+	}
+}
+
+// writePosition is the state after the first count writes of a memtable.
+type writePosition struct {
+	memtable *memtable
+	count    uint32
+}
+
+func (v *visibleState) getWritePosition() writePosition {
+	return writePosition{v.memtables[0], v.activeWrites.count}
+}
+
+// removePuts makes a set that is true at since true at state. If the writes in between are no longer in memory, it clears the set.
+func (s emptyRangeSet) removePuts(since writePosition, state *visibleState) {
+	tableIndex := slices.Index(state.memtables, since.memtable)
+	if tableIndex < 0 {
+		s.byEnd.Clear()
+	}
+	for first := since.count; s.byEnd.Len() > 0 && tableIndex >= 0; tableIndex, first = tableIndex-1, 0 {
+		// Most puts lie outside the bounds of all ranges, and need no search.
+		_, lowest, _ := s.byEnd.Min()
+		end, _, _ := s.byEnd.Max()
+		writes := state.getWrites(tableIndex)
+		for index := first; index < writes.count; index++ {
+			if key := writes.getKey(index); !writes.getStoredWrite(index).isDelete && lowest.start <= key && key < end {
+				s.removeKey(key)
 			}
 		}
-		firstWrite = 0
 	}
-	return end
 }
 
-// countSkippedRows returns the number of deleted and superseded rows that m has passed.
-func (m *mergeIterator) countSkippedRows() int {
-	return m.deleteCount + m.disk.CountPassedRows() - m.diskRowCount
+// emptyRangeCache is the ranges that are known to be empty at position. Scans and
+// flushes advance it, so ApplyEntry does nothing for it. Store.scanMutex guards it.
+type emptyRangeCache struct {
+	ranges   emptyRangeSet
+	position writePosition
+	// useCount is the highest rank.
+	useCount uint64
 }
 
-// getUnreadStart returns the lowest of end and the keys that m may not have read.
-func (m *mergeIterator) getUnreadStart(end string) string {
-	if row := m.disk.GetRow(); row != nil {
-		end = min(end, string(row.Key[1:]))
+// advanceTo takes a state that was loaded under Store.scanMutex.
+func (c *emptyRangeCache) advanceTo(state *visibleState) {
+	if c.ranges.byEnd == nil {
+		c.ranges = newEmptyRangeSet()
 	}
-	for index := range m.memory {
-		if cursor := &m.memory[index]; cursor.isValid {
-			end = min(end, cursor.Key())
-		}
-	}
-	return min(end, cmp.Or(m.lastKey, end))
+	c.ranges.removePuts(c.position, state)
+	c.position = state.getWritePosition()
 }
 
-// recordEmptyRange records the range from start to the first key of the page that merged filled, or to where it was interrupted.
-func (s *Store) recordEmptyRange(merged *mergeIterator, start string, page transaction.Page) {
-	// If no key is left, none is below the end of the scan.
-	end := merged.end
-	switch {
-	case len(page.Items) > 0:
-		end = string(page.Items[0].Key)
-	case page.HasMore || merged.disk.GetError() != nil:
-		return
-	case merged.isInterrupted:
-		end = merged.getUnreadStart(end)
-	}
+// copyRanges returns the ranges that are empty at state, as a set that later changes do not affect.
+func (c *emptyRangeCache) copyRanges(state *visibleState) emptyRangeSet {
+	c.advanceTo(state)
+	return emptyRangeSet{c.ranges.byEnd.Copy()}
+}
+
+// advanceEmptyRanges precedes the removal of a flushed memtable, whose puts the cache may not have seen.
+func (s *Store) advanceEmptyRanges() {
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
-	if merged.active.emptyRanges == nil || len(merged.active.emptyRanges) >= maxEmptyRangeCount {
-		merged.active.emptyRanges = map[string]emptyRange{}
+	s.emptyRanges.advanceTo(s.visible.Load())
+}
+
+// recordEmptyRanges takes ranges that were empty at position.
+func (s *Store) recordEmptyRanges(position writePosition, ranges []emptyRange) {
+	found := newEmptyRangeSet()
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+	for _, added := range ranges {
+		s.emptyRanges.useCount++
+		added.rank = s.emptyRanges.useCount
+		found.addRange(added)
 	}
-	merged.active.emptyRanges[start] = emptyRange{end: max(start, end), writeCount: merged.memory[0].writes.count}
+	state := s.visible.Load()
+	found.removePuts(position, state)
+	s.emptyRanges.advanceTo(state)
+	for _, added := range found.byEnd.Scan {
+		s.emptyRanges.ranges.addRange(added)
+	}
 }

@@ -41,14 +41,22 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 				if random.IntN(2) == 0 {
 					scan.StartAfter = formatKey(random.IntN(testKeyCount))
 				}
+				// A reverse scan uses and records the same ranges.
+				all := state.listItems(string(scan.Prefix), "")
+				reversed, err := store.scanItems(transaction.ScanRange{Prefix: scan.Prefix, IsReverse: true, Limit: random.IntN(5), MaxBytes: 1 << 20}, minEmptyRangeCost)
+				require.NoError(t, err)
+				require.Equal(t, len(reversed.Items) < len(all), reversed.HasMore)
+				for index, item := range reversed.Items {
+					require.Equal(t, all[len(all)-1-index], item)
+				}
 				// Every second entry's scans follow an interrupted one.
 				if interrupted := scan; state.position.Log.Index%2 == 0 {
 					interrupted.MaxSkippedRows = 1 + int(state.position.Log.Index%3)
-					if _, err := store.scanItems(interrupted, 0); !errors.Is(err, transaction.ErrTooManySkippedRows) {
+					if _, err := store.scanItems(interrupted, minEmptyRangeCost); !errors.Is(err, transaction.ErrTooManySkippedRows) {
 						require.NoError(t, err)
 					}
 				}
-				page, err := store.scanItems(scan, 0)
+				page, err := store.scanItems(scan, minEmptyRangeCost)
 				require.NoError(t, err)
 				items := state.listItems(string(scan.Prefix), string(scan.StartAfter))
 				expected := append([]transaction.Item(nil), items[:min(scan.Limit, len(items))]...)
@@ -58,33 +66,85 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 	}
 }
 
-func TestScanSkipsTheDeletedHeadOfAQueueOnce(t *testing.T) {
-	const deletedCount = 2 * minEmptyRangeRows
-	formatQueueKey := func(index int) string { return fmt.Sprintf("queue/%05d", index) }
-	for _, isFlushed := range []bool{false, true} {
-		store := openTestStore(t, newTestOptions(vfs.NewMem()))
-		for index := range deletedCount + 2 {
-			addVisibleWrite(store, keyWrite{key: formatQueueKey(index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}})
-		}
-		for states := generateHistory(0, 100); isFlushed && store.flushCount.Load() == 0; {
+func formatQueueKey(index int) string { return fmt.Sprintf("queue/%05d", index) }
+
+func writeQueueKey(store *Store, index int, isDeleted bool) {
+	addVisibleWrite(store, keyWrite{key: formatQueueKey(index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: isDeleted}})
+}
+
+func TestScansPassDeletedRowsOnce(t *testing.T) {
+	const keyCount = 5000
+	store, states := openTestStore(t, newTestOptions(vfs.NewMem())), generateHistory(0, 200)
+	flushWrites := func() {
+		for earlierCount := store.flushCount.Load(); store.flushCount.Load() == earlierCount; {
 			states.applyThrough(t, store, store.GetPosition().Log.Index+1)
 		}
-		requireHead := func(index int) {
-			t.Helper()
-			page, err := store.ScanItems(transaction.ScanRange{Prefix: []byte("queue/"), Limit: 1, MaxBytes: 1 << 20})
-			require.NoError(t, err)
-			require.Len(t, page.Items, 1)
-			require.Equal(t, formatQueueKey(index), string(page.Items[0].Key))
-			merged, _ := store.openMergeIterator(scanWindow{prefix: "queue/", start: "queue/", keyCount: 2})
-			defer merged.view.Release()
-			require.Equal(t, formatQueueKey(index), merged.start, "start of the next scan")
-		}
-		requireHead(deletedCount)
-		addVisibleWrite(store, keyWrite{key: formatQueueKey(deletedCount), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: true}})
-		requireHead(deletedCount + 1)
-		addVisibleWrite(store, keyWrite{key: formatQueueKey(7), entry: transaction.Entry{ID: ledger.GenesisID}})
-		requireHead(7)
 	}
+	requireKeys := func(startAfter string, maxSkippedRows int, indexes ...int) {
+		t.Helper()
+		page, err := store.ScanItems(transaction.ScanRange{Prefix: []byte("queue/"), StartAfter: []byte(startAfter), Limit: 10, MaxBytes: 1 << 20, MaxSkippedRows: maxSkippedRows})
+		require.NoError(t, err)
+		require.Len(t, page.Items, len(indexes))
+		for position, index := range indexes {
+			require.Equal(t, formatQueueKey(index), string(page.Items[position].Key))
+		}
+	}
+	for index := range keyCount {
+		writeQueueKey(store, index, index != 1000 && index != 3000)
+	}
+	requireKeys("", 0, 1000, 3000)
+	const costPerRange = 2*seekCost + 2
+	for range 3 {
+		requireKeys("", 3*costPerRange, 1000, 3000)
+		requireKeys(formatQueueKey(1234), 2*costPerRange, 3000)
+		page, err := store.ScanItems(transaction.ScanRange{Prefix: []byte("queue/"), IsReverse: true, Limit: 10, MaxBytes: 1 << 20, MaxSkippedRows: 3 * costPerRange})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 2)
+		// The ranges outlast flushes between which no scan runs.
+		flushWrites()
+		flushWrites()
+	}
+	writeQueueKey(store, 2000, false)
+	flushWrites()
+	writeQueueKey(store, 7, false)
+	writeQueueKey(store, 3000, true)
+	requireKeys("", 5*costPerRange, 7, 1000, 2000)
+}
+
+func TestPutDuringAScanLimitsTheRangeThatItRecords(t *testing.T) {
+	for _, isOvertakenByFlush := range []bool{false, true} {
+		store := openTestStore(t, newTestOptions(vfs.NewMem()))
+		for index := range 1000 {
+			writeQueueKey(store, index, true)
+		}
+		scan := transaction.ScanRange{Prefix: []byte("queue/"), Limit: 1, MaxBytes: 1 << 20}
+		merged, _ := store.openMergeIterator(scanWindow{prefix: "queue/", start: "queue/", keyCount: 1000})
+		writeQueueKey(store, 500, false)
+		for states := generateHistory(0, 100); isOvertakenByFlush && store.flushCount.Load() == 0; {
+			states.applyThrough(t, store, store.GetPosition().Log.Index+1)
+		}
+		var page transaction.Page
+		merged.seekRange(&scan)
+		require.NoError(t, merged.closeIterator(merged.fillPage(&page, scan)))
+		merged.view.Release()
+		require.Empty(t, page.Items)
+
+		page, err := store.ScanItems(scan)
+		require.NoError(t, err)
+		require.Len(t, page.Items, 1, "a recorded range hides the put")
+	}
+}
+
+func TestEmptyRangeSetIsBoundedAndKeepsUnsplitRanges(t *testing.T) {
+	set := newEmptyRangeSet()
+	set.addRange(emptyRange{start: "a", end: "b", rank: 90})
+	set.addRange(emptyRange{start: "queue/", end: "queue0", rank: 100})
+	for index := range 3 * maxEmptyRangeCount {
+		set.removeKey(formatQueueKey(index))
+		require.LessOrEqual(t, set.byEnd.Len(), maxEmptyRangeCount)
+	}
+	_, found := set.findRange("aa")
+	require.True(t, found)
 }
 
 func TestRetriedScanContinuesAfterTheRowsThatItSkipped(t *testing.T) {

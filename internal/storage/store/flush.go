@@ -41,6 +41,7 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	}
 	s.flushCount.Add(1)
 	s.flushDuration.Add(uint64(time.Since(startTime)))
+	s.advanceEmptyRanges()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropFlushedMemtableLocked()

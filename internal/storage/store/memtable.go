@@ -27,8 +27,6 @@ type memtable struct {
 	// Store.scanMutex guards both.
 	scanIndex    *btree.Map[string, uint32]
 	indexedCount uint32
-	// emptyRanges is keyed by the start of each range. Store.scanMutex guards it.
-	emptyRanges map[string]emptyRange
 }
 
 func newMemtable() *memtable {

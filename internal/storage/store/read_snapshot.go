@@ -1,8 +1,6 @@
 package store
 
 import (
-	"cmp"
-
 	"github.com/tidwall/btree"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -19,6 +17,8 @@ type ReadSnapshot struct {
 	// writes and indexes have an element for each memtable, newest first.
 	writes  []*writeList
 	indexes []*btree.Map[string, uint32]
+	// emptyRanges are those that were known when the snapshot was opened.
+	emptyRanges emptyRangeSet
 	// scanStateBytes is the snapshot's part of Store.scanStateBytes.
 	scanStateBytes int64
 }
@@ -34,7 +34,7 @@ func (s *Store) OpenReadSnapshot() (*ReadSnapshot, error) {
 	defer s.scanMutex.Unlock()
 
 	state, view := s.acquireState()
-	opened := &ReadSnapshot{store: s, readAt: state.LastID, view: view}
+	opened := &ReadSnapshot{store: s, readAt: state.LastID, view: view, emptyRanges: s.emptyRanges.copyRanges(state)}
 	for index, table := range state.memtables {
 		opened.writes = append(opened.writes, state.getWrites(index))
 		table.extendScanIndex(opened.writes[index], opened.writes[index].count)
@@ -48,13 +48,13 @@ func (r *ReadSnapshot) ScanItems(scan transaction.ScanRange) (page transaction.P
 	if err := r.store.checkUsable(); err != nil {
 		return page, err
 	}
-	merged := mergeIterator{view: r.view}
+	merged := mergeIterator{view: r.view, knownRanges: r.emptyRanges, costDivisor: 1}
 	for index, ordered := range r.indexes {
 		merged.memory = append(merged.memory, memtableCursor{MapIter: ordered.Iter(), writes: r.writes[index]})
 	}
 	page.ReadAt = r.readAt
 	merged.seekRange(&scan)
-	err = cmp.Or(merged.fillPage(&page, scan), merged.disk.Close())
+	err = merged.closeIterator(merged.fillPage(&page, scan))
 	return r.store.checkScanResult(scan, page, err)
 }
 

@@ -59,7 +59,7 @@ func (s *Store) OpenScanState(asOf ledger.Version) (*ReadSnapshot, error) {
 	if version := reader.point.LastID.Version; version > asOf {
 		return nil, errors.Join(fmt.Errorf("%w: the scan state is at version %d, expected at most %d", ErrNotRetained, version, asOf), reader.Close())
 	}
-	opened := &ReadSnapshot{store: s, readAt: reader.point.LastID, view: reader.view, scanStateBytes: int64(s.GetMetrics().DiskBytes)}
+	opened := &ReadSnapshot{store: s, readAt: reader.point.LastID, view: reader.view, emptyRanges: newEmptyRangeSet(), scanStateBytes: int64(s.GetMetrics().DiskBytes)}
 	s.scanStateBytes.Add(opened.scanStateBytes)
 	return opened, nil
 }

@@ -154,8 +154,9 @@ type Store struct {
 	fileHashes          fileHashes
 	areFileHashesStored bool
 
-	// scanMutex guards the scan index of every memtable.
-	scanMutex sync.Mutex
+	// scanMutex guards emptyRanges, and the scan index of every memtable.
+	scanMutex   sync.Mutex
+	emptyRanges emptyRangeCache
 
 	// mutex is never held during I/O. Only the apply goroutine modifies applied,
 	// active and requests, so it reads them without the lock.
