@@ -49,6 +49,8 @@ type Result struct {
 	NodeCPUMicroseconds      float64 `json:"node_cpu_us_per_operation"`
 	GeneratorCPUMicroseconds float64 `json:"generator_cpu_us_per_operation"`
 	DiskWriteBytes           float64 `json:"disk_write_bytes_per_operation"`
+	// StolenFraction is the part of the machine's processor time that its hypervisor withheld during the window.
+	StolenFraction float64 `json:"stolen_fraction"`
 	// PeakResidentBytes is that of the largest node.
 	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
 	// Store is nil if no node reported a snapshot.
@@ -78,6 +80,7 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 			result.ConnectedWait = new(measured.connectedWaits.getPercentiles())
 		}
 	}
+	result.StolenFraction = usage.stolenFraction
 	if costBasis != nil && costBasis.SuccessPerSecond > 0 {
 		operationCount := costBasis.SuccessPerSecond * options.Duration.Seconds()
 		result.NodeCPUMicroseconds = float64(usage.nodes.CPUTime.Microseconds()) / operationCount
@@ -185,6 +188,7 @@ func (r *Result) GetSummary() []SummaryRow {
 	}
 	addRow(r.PeakResidentBytes > 0, "memory", "%d MiB peak resident, largest node", r.PeakResidentBytes>>20)
 	addRow(r.GeneratorCPUMicroseconds > 0, "generator", "%.1f µs CPU per %s", r.GeneratorCPUMicroseconds, unit)
+	addRow(r.StolenFraction > 0, "steal time", "%.1f%% of the machine's processor time", 100*r.StolenFraction)
 	addRow(r.SchedulingLag.Count > 0, "send lag", "%s", r.SchedulingLag)
 	if r.Soak != nil {
 		rows = append(rows, r.Soak.getSummary()...)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 // Target is the store under test. Only Driver is required.
@@ -122,6 +123,11 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	var faults []FaultRecord
 	group, groupContext := errgroup.WithContext(ctx)
 	if target.sites != nil {
+		restorePriority, err := localcluster.RaisePriority(nil)
+		defer restorePriority()
+		if err != nil {
+			printProgress(target.Progress, "the proxies keep the priority of the nodes, and may lag: %v", err)
+		}
 		target.sites.startPhase(load, measured)
 		group.Go(func() error { return target.sites.runPhase(groupContext, load, measured) })
 	}

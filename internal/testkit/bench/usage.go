@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/cpu"
+
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -29,11 +31,24 @@ func (u *Usage) addNode(node localcluster.Usage) {
 type windowUsage struct {
 	nodes            Usage
 	generatorCPUTime time.Duration
+	// stolenFraction is the part of all processors' time for which a hypervisor did not run them.
+	stolenFraction float64
+}
+
+// readStolenSeconds returns the steal time of an average processor since the boot, or 0 where the system does not report it.
+func readStolenSeconds() float64 {
+	processors, _ := cpu.Times(true)
+	var total float64
+	for _, processor := range processors {
+		total += processor.Steal
+	}
+	return total / float64(max(len(processors), 1))
 }
 
 // measureUsage samples at each interval of the window, to observe memory peaks and restarts.
 func measureUsage(ctx context.Context, interval time.Duration, getUsage func(context.Context) (Usage, error), windowStart, windowEnd time.Time) (windowUsage, error) {
 	var first, last windowUsage
+	var firstStolenSeconds float64
 	for due := windowStart; sleepUntil(ctx, due); due = due.Add(min(interval, windowEnd.Sub(due))) {
 		var rusage syscall.Rusage
 		err := syscall.Getrusage(syscall.RUSAGE_SELF, &rusage)
@@ -45,8 +60,9 @@ func measureUsage(ctx context.Context, interval time.Duration, getUsage func(con
 			return windowUsage{}, err
 		}
 		if due.Equal(windowStart) {
-			first = last
+			first, firstStolenSeconds = last, readStolenSeconds()
 		} else if due.Equal(windowEnd) {
+			last.stolenFraction = (readStolenSeconds() - firstStolenSeconds) / windowEnd.Sub(windowStart).Seconds()
 			break
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 )
@@ -17,8 +16,6 @@ const (
 	replayLagStep = 2130 * time.Millisecond
 	// archiveBytes takes memory only where it is written.
 	archiveBytes = 256 << 30
-
-	overheadSampleCount = 200
 )
 
 // disk is real if it has no server.
@@ -42,7 +39,8 @@ func (d *disk) closeDisk() (err error) {
 type Disks struct {
 	Layout
 	// disks ends with that of the archive.
-	disks []*disk
+	disks     []*disk
+	overheads [OperationCount]overhead
 }
 
 // Start needs root, FUSE and loop devices. The caller must call Close.
@@ -89,49 +87,40 @@ func (d *Disks) startDisks(options Options) error {
 	if err := archive.mountEmulatedDisk(options.Command, task{Directory: d.ArchiveDirectory, SizeBytes: archiveBytes}, original); err != nil {
 		return err
 	}
-	if err := d.measureOverheads(options.Command); err != nil {
+	if err := d.startOverheadProbe(options.Command, archive); err != nil {
 		return fmt.Errorf("measure the emulation's overhead: %w", err)
 	}
 	return d.startProbes(options, servers)
 }
 
-// measureOverheads probes the archive's disk.
-func (d *Disks) measureOverheads(command []string) error {
-	var latencies [OperationCount][]time.Duration
+// startOverheadProbe probes the archive's disk, which has no delays, and returns once both overheads are known.
+func (d *Disks) startOverheadProbe(command []string, archive *disk) (err error) {
 	isComplete := make(chan struct{})
 	reportCompletion := sync.OnceFunc(func() { close(isComplete) })
-	probe, err := startTask(command, task{Directory: d.ArchiveDirectory}, func(sample Sample) {
-		latencies[sample.Operation] = append(latencies[sample.Operation], sample.End-sample.Start)
-		if min(len(latencies[OperationRead]), len(latencies[OperationWrite])) >= overheadSampleCount {
+	if archive.probe, err = startTask(command, task{Directory: d.ArchiveDirectory}, func(sample Sample) {
+		if d.overheads[sample.Operation].addLatency(sample.End - sample.Start); min(d.overheads[OperationRead].getMedian(), d.overheads[OperationWrite].getMedian()) > 0 {
 			reportCompletion()
 		}
-	})
-	if err != nil {
+	}); err != nil {
 		return err
 	}
 	select {
 	case <-isComplete:
-	case <-probe.outputEnded:
-		return errors.Join(errors.New("the probe has ended"), probe.stopTask())
+		d.ReadOverhead, d.WriteOverhead = d.overheads[OperationRead].getMedian(), d.overheads[OperationWrite].getMedian()
+		return nil
+	case <-archive.probe.outputEnded:
+		return errors.New("the probe has ended")
 	}
-	err = probe.stopTask()
-	getMedian := func(operation Operation) time.Duration {
-		slices.Sort(latencies[operation])
-		return latencies[operation][len(latencies[operation])/2]
-	}
-	d.ReadOverhead, d.WriteOverhead = getMedian(OperationRead), getMedian(OperationWrite)
-	return err
 }
 
 // startProbes relays the samples of the real disk to servers.
 func (d *Disks) startProbes(options Options, servers []*taskProcess) (err error) {
-	overheads := [OperationCount]time.Duration{OperationRead: d.ReadOverhead, OperationWrite: d.WriteOverhead}
 	for index, directory := range d.Directories {
 		d.disks[index].probe, err = startTask(options.Command, task{Directory: directory}, func(sample Sample) {
 			if options.OnSample(index, sample); index != options.RealIndex {
 				return
 			}
-			sample.End = max(sample.Start, sample.End-overheads[sample.Operation])
+			sample.End = max(sample.Start, sample.End-d.overheads[sample.Operation].getMedian())
 			for _, server := range servers {
 				_ = binary.Write(server.input, byteOrder, sample) // Close reports a server that has failed.
 			}
