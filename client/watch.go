@@ -8,6 +8,8 @@ import (
 	"net"
 	"time"
 	"unicode/utf8"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -20,6 +22,12 @@ const (
 // WatchOptions selects the transactions of a watch.
 type WatchOptions struct {
 	Prefix string
+	// Prefixes is an alternative to Prefix, with up to 32 elements.
+	Prefixes []string
+	// PartitionCount, unless 0, selects the keys whose CRC-32 modulo PartitionCount is PartitionIndex. It is at most 256.
+	PartitionIndex, PartitionCount int
+	// Cursor, unless zero, is an alternative to After that another ledger refuses with ErrTransactionInvalid.
+	Cursor Cursor
 	// After is a committed ID, such as the ReadAt of a scan or the ID of an
 	// event. Zero starts with the next commit, and ledger.GenesisID with the first.
 	After TransactionID
@@ -32,11 +40,43 @@ type WatchOptions struct {
 	OnRetry func(error)
 }
 
-// Event is a committed transaction, with only its writes under the watched prefix.
+// Event is a committed transaction, with only the writes that the watch selects.
 type Event struct {
 	Provenance
+	// LedgerID is the ledger that sent the event.
+	LedgerID string
 	// Writes is empty in a progress event, which has only a TransactionID.
 	Writes []Write
+}
+
+// Cursor is the position of a watch in one ledger. Its text form is ID@LEDGER_ID.
+type Cursor = ledger.Cursor
+
+// GetCursor returns the WatchOptions.Cursor that resumes a watch after e.
+func (e *Event) GetCursor() Cursor {
+	return Cursor{TransactionID: e.TransactionID, LedgerID: e.LedgerID}
+}
+
+// normalizeOptions leaves the prefixes in Prefixes, and the ID of Cursor in After.
+func (o *WatchOptions) normalizeOptions() *Error {
+	switch {
+	case len(o.Prefixes) == 0:
+		o.Prefixes = []string{o.Prefix}
+	case o.Prefix != "":
+		return newError(ErrInvalidRequest, "the options have both Prefix and Prefixes, expected one")
+	}
+	for _, prefix := range o.Prefixes {
+		if !utf8.ValidString(prefix) {
+			return newError(ErrInvalidRequest, "prefix %.64q must be valid UTF-8", prefix)
+		}
+	}
+	if o.Cursor != (Cursor{}) {
+		if !o.After.IsZero() || !o.AfterTime.IsZero() {
+			return newError(ErrInvalidRequest, "the options have both Cursor and After or AfterTime, expected one")
+		}
+		o.After = o.Cursor.TransactionID
+	}
+	return nil
 }
 
 // watchCall is the state of one iteration of Watch.
@@ -80,8 +120,8 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[Even
 
 // runConnections returns nil if the caller ended the iteration.
 func (w *watchCall) runConnections(ctx context.Context) *Error {
-	if !utf8.ValidString(w.options.Prefix) {
-		return newError(ErrInvalidRequest, "prefix %.64q must be valid UTF-8", w.options.Prefix)
+	if failure := w.options.normalizeOptions(); failure != nil {
+		return failure
 	}
 	c := w.client
 	w.startDeadline = time.Now().Add(c.options.Timeout)
@@ -156,7 +196,9 @@ func (w *watchCall) receiveEvents(ctx context.Context, opened *watchConnection) 
 		if id.Version <= w.options.After.Version && (!isProgress || id != w.options.After) {
 			return newError(ErrInvalidResponse, "%s: event %s does not follow %s", target.url, id, w.options.After)
 		}
-		w.options.After, w.options.AfterTime = id, time.Time{}
+		// From now on the client is bound to a ledger that has accepted the cursor.
+		w.options.After, w.options.AfterTime, w.options.Cursor = id, time.Time{}, Cursor{}
+		event.LedgerID = opened.ledgerID
 		w.eventCount++
 		w.client.AdvanceSessionToken(id)
 		if (!isProgress || w.options.IncludeProgress) && !w.yield(event, nil) {

@@ -2,11 +2,14 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -24,6 +27,8 @@ type watchConnection struct {
 	failure *Error
 	link    *connection
 	body    io.Reader
+	// ledgerID is empty if neither the response nor the client names the ledger.
+	ledgerID string
 }
 
 // waitForConnection returns the next request that a node has accepted or that has failed, or nil when ctx ends.
@@ -115,9 +120,15 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 	}
 	context.AfterFunc(ctx, link.close)
 
-	query := url.Values{"prefix": {w.options.Prefix}, "timeout": {watchStartTimeout.String()}}
+	query := url.Values{"prefix": w.options.Prefixes, "timeout": {watchStartTimeout.String()}}
 	if failure := setIDOrTime(query, "after", w.options.After, w.options.AfterTime); failure != nil {
 		return failure
+	}
+	if w.options.Cursor != (Cursor{}) {
+		query.Set("after", w.options.Cursor.String())
+	}
+	if w.options.PartitionCount != 0 || w.options.PartitionIndex != 0 {
+		query.Set("partition", fmt.Sprintf("%d/%d", w.options.PartitionIndex, w.options.PartitionCount))
 	}
 	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode(), ledgerID: w.client.getLedgerID()}); err != nil {
 		return newConnectionError(target, err)
@@ -136,5 +147,6 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 		return w.client.retryWithCurrentCertificate(link, decodeFailure(target, response{statusCode: reply.StatusCode, body: body}))
 	}
 	opened.link, opened.body = link, reply.Body
+	opened.ledgerID = cmp.Or(reply.Header.Get(headerLedgerID), strings.TrimPrefix(w.client.getLedgerID(), anyLedgerID))
 	return nil
 }

@@ -367,17 +367,26 @@ paths:
       summary: Follow committed transactions, in ledger order
       description: |
         Reconnect to any node after an `error` event, a closed connection or 3 s of silence, and send the last event's `id`.
-        Needs one grant of `read` or `audit` that covers the whole prefix.
+        Needs one grant of `read` or `audit` that covers the whole prefix, for each prefix.
       parameters:
-        - $ref: "#/components/parameters/Prefix"
+        - name: prefix
+          in: query
+          description: Only keys that begin with one of these. The default is every key.
+          schema: {type: array, maxItems: 32, items: {type: string, maxLength: 1024}}
+        - name: partition
+          in: query
+          description: "`INDEX/COUNT` selects the keys whose CRC-32 modulo COUNT is INDEX. COUNT is at most 256."
+          schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}
         - name: after
           in: query
-          description: Start after this committed ID; `1.1` replays the whole ledger. The default is the next commit. A time selects the transactions with a later time.
+          description: |
+            Start after this committed ID; `1.1` replays the whole ledger. The default is the next commit. A time selects the transactions with a later time.
+            A cursor, `ID@LEDGER_ID`, is `transaction_invalid` in another ledger, unless that was restored from it and has kept the ID. The response's header `Ledger-Id` names the ledger.
           schema: {$ref: "#/components/schemas/IDOrTime"}
         - name: Last-Event-ID
           in: header
-          description: Takes precedence over `after`.
-          schema: {$ref: "#/components/schemas/TransactionID"}
+          description: A transaction ID or a cursor. Takes precedence over `after`.
+          schema: {type: string, pattern: "^[0-9]+\\.[0-9]+(@[0-9a-f]{32})?$"}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":

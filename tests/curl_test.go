@@ -185,7 +185,9 @@ func TestCurlWorksWhileLeadersAreKilled(t *testing.T) {
 	require.Equal(t, expectedIDs, watchedIDs)
 	require.True(t, slices.IsSortedFunc(streamedIDs, func(a, b string) int { return parseVersion(a) - parseVersion(b) }))
 
-	clerk.sendUntilFinal(http.StatusForbidden, "/v1/transactions/"+streamedIDs[0]+"/receipt")
+	// The clerk cannot read events, but is their author.
+	clerk.sendUntilFinal(http.StatusOK, "/v1/transactions/"+streamedIDs[0]+"/receipt")
+	clerk.sendUntilFinal(http.StatusForbidden, "/v1/transactions/1.1/receipt")
 	var receipt string
 	waitUntil(c.ctx, t, "a node gives the receipt", func() bool {
 		status, body := clerk.sendOnce("/v1/transactions/" + handoverIDs[0] + "/receipt")

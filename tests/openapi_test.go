@@ -228,6 +228,7 @@ func checkLedgerOperations(c apiChecker, id ledger.TransactionID) {
 	c.checkCall(apiCall{request: fmt.Sprint("GET /v1/checkpoint/consistency?from=", id.Version)})
 	for _, call := range []apiCall{
 		{request: "GET /v1/watch?after=1.1", lastEvent: `"row/1"`},
+		{request: "GET /v1/watch?after=1.1&prefix=hold&prefix=row/&partition=0/1", lastEvent: `"row/1"`},
 		{request: "GET /v1/watch?prefix=hold", headers: map[string]string{"Last-Event-ID": id.String()}, lastEvent: `"delete":true`},
 	} {
 		waitUntil(c.ctx, c.t, "a watch sends "+call.lastEvent, func() bool { return strings.Contains(c.checkCall(call).body, call.lastEvent) })

@@ -125,7 +125,8 @@ func requireEvents(t *testing.T, readEvent func() (client.Event, error), events 
 		actual, err := readEvent()
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, actual.TimeBound, 250*time.Millisecond)
-		expected.Time, expected.TimeBound = actual.Time, actual.TimeBound
+		require.Len(t, actual.LedgerID, 32)
+		expected.Time, expected.TimeBound, expected.LedgerID = actual.Time, actual.TimeBound, actual.LedgerID
 		require.Equal(t, expected, actual)
 	}
 }

@@ -23,6 +23,7 @@ from ._model import (
     CommitResult,
     Condition,
     Consistency,
+    Cursor,
     Delete,
     Event,
     Item,
@@ -291,19 +292,26 @@ class Client:
             limit = _compute_next_page_limit(len(events), sum(len(write.value) for event in events for write in event.writes if isinstance(write, Put)))
 
     @overload
-    def watch_prefix(self, prefix: str = "", *, after: Position | None = None, include_progress: Literal[False] = False) -> Generator[Event, None, None]:
+    def watch_prefix(
+        self, prefix: str | Sequence[str] = "", *, partition: tuple[int, int] | None = None, after: Position | Cursor | None = None, include_progress: Literal[False] = False
+    ) -> Generator[Event, None, None]:
         ...
 
     @overload
-    def watch_prefix(self, prefix: str = "", *, after: Position | None = None, include_progress: bool) -> Generator[Event | Progress, None, None]:
+    def watch_prefix(
+        self, prefix: str | Sequence[str] = "", *, partition: tuple[int, int] | None = None, after: Position | Cursor | None = None, include_progress: bool
+    ) -> Generator[Event | Progress, None, None]:
         ...
 
-    def watch_prefix(self, prefix: str = "", *, after: Position | None = None, include_progress: bool = False) -> Generator[Event | Progress, None, None]:
+    def watch_prefix(
+        self, prefix: str | Sequence[str] = "", *, partition: tuple[int, int] | None = None, after: Position | Cursor | None = None, include_progress: bool = False
+    ) -> Generator[Event | Progress, None, None]:
         """Yields each committed transaction under prefix once and in order. Without after, it starts when the iteration does.
 
+        prefix may be a list of up to 32 prefixes. partition=(index, count) selects the keys whose zlib.crc32 modulo count is index.
         Once started, it resumes on another node after a failure, for as long as that takes.
         """
-        with contextlib.closing(_watch.watch_prefix(self._transport, _codec.check_string("prefix", prefix), after, self._timeout)) as events:
+        with contextlib.closing(_watch.watch_prefixes(self._transport, prefix, partition, after, self._timeout)) as events:
             for event in events:
                 self.advance_session_token(event.transaction_id)
                 if include_progress or isinstance(event, Event):

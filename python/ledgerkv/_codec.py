@@ -221,11 +221,11 @@ def decode_page(body: JsonObject, keys_only: bool = False) -> Page:
     return Page(items, read_at, body["next_start_after"] if "next_start_after" in body else items[-1].key)
 
 
-def decode_event(body: JsonObject) -> Event:
+def decode_event(body: JsonObject, ledger_id: str | None = None) -> Event:
     request_id = None
     if body.get("request_number"):
         client_id = body.get("client_id") or base64.b64decode(body.get("client_id_base64", "")).decode(errors="surrogateescape")
         request_id = RequestId(client_id, body["request_number"])
     time = datetime.fromisoformat(body["time"].replace("Z", "+00:00"))
     time_bound = timedelta(milliseconds=body["time_bound_ms"]) if "time_bound_ms" in body else None
-    return Event(decode_transaction_id(body), time, body.get("principal", ""), request_id, [_decode_committed_write(write) for write in body["writes"]], time_bound)
+    return Event(decode_transaction_id(body), time, body.get("principal", ""), request_id, [_decode_committed_write(write) for write in body["writes"]], time_bound, ledger_id)

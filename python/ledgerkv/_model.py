@@ -35,6 +35,25 @@ GENESIS_ID = TransactionId(1, 1)
 Position: TypeAlias = TransactionId | datetime
 """A point in the ledger. A datetime needs a time zone."""
 
+
+@dataclass(frozen=True)
+class Cursor:
+    """The position of a watch in one ledger. Any other ledger refuses it, unless ledger_id is None. str() gives the text that parse_text reads."""
+
+    transaction_id: TransactionId
+    ledger_id: str | None = None
+
+    @classmethod
+    def parse_text(cls, text: str) -> Cursor:
+        transaction_id, separator, ledger_id = text.partition("@")
+        if separator and not re.fullmatch("[0-9a-f]{32}", ledger_id):
+            raise ValueError(f"ledger ID after @ is {ledger_id!r:.64}, expected 32 lowercase hexadecimal digits")
+        return cls(TransactionId.parse_text(transaction_id), ledger_id or None)
+
+    def __str__(self) -> str:
+        return str(self.transaction_id) if self.ledger_id is None else f"{self.transaction_id}@{self.ledger_id}"
+
+
 Consistency: TypeAlias = Literal["linearizable", "session"]
 
 
@@ -136,7 +155,7 @@ class Page:
 
 @dataclass(frozen=True)
 class Event:
-    """A committed transaction, with only its writes to the key of a history or under the prefix of a watch."""
+    """A committed transaction, with only its writes to the key of a history or that a watch selects."""
 
     transaction_id: TransactionId
     time: datetime
@@ -145,6 +164,12 @@ class Event:
     writes: list[Put | Delete]
     time_bound: timedelta | None = None
     """The error bound of time. A record from before cluster version 3 has none."""
+    ledger_id: str | None = field(default=None, compare=False)
+    """The ledger that sent the event of a watch."""
+
+    def get_cursor(self) -> Cursor:
+        """Returns the position that resumes a watch after this event."""
+        return Cursor(self.transaction_id, self.ledger_id)
 
 
 @dataclass(frozen=True)
@@ -152,3 +177,8 @@ class Progress:
     """States that a watch has delivered every transaction through transaction_id."""
 
     transaction_id: TransactionId
+    ledger_id: str | None = field(default=None, compare=False)
+
+    def get_cursor(self) -> Cursor:
+        """Returns the position that resumes a watch after this event."""
+        return Cursor(self.transaction_id, self.ledger_id)

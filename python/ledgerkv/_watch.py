@@ -1,4 +1,4 @@
-"""Follows the committed transactions under a prefix across node failures."""
+"""Follows the committed transactions under prefixes across node failures."""
 
 from __future__ import annotations
 
@@ -7,18 +7,19 @@ import math
 import time
 import urllib.parse
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from typing import cast
 
 from ._attempt import Attempt, advance_attempts
 from ._background import CLOSE_POLL_SECONDS
 from ._balancer import Endpoint, compute_backoff
 from ._call import FAILOVER_MULTIPLIER, MAX_BACKOFF_SECONDS, MAX_CONCURRENT_ATTEMPTS, MIN_BACKOFF_SECONDS, UnsuitableEndpoints
-from ._codec import decode_event, decode_failure, decode_json, decode_transaction_id, format_position
+from ._codec import check_integer, check_string, decode_event, decode_failure, decode_json, decode_transaction_id, format_position
 from ._dial import dial_endpoint
 from ._errors import LedgerError, create_timeout_error, is_retryable, is_unsuitable
 from ._hedging import LatencyClass
 from ._http import MAX_HEAD_BYTES, Connection, ProtocolError
-from ._model import Event, Position, Progress, TransactionId
+from ._model import Cursor, Event, Position, Progress, TransactionId
 from ._steps import Steps, run_steps
 from ._transport import Request, Transport, describe_io_error, describe_response
 
@@ -28,11 +29,12 @@ SILENCE_TIMEOUT_SECONDS = 3.0
 START_TIMEOUT = "2s"
 # Admits the largest record with every byte escaped.
 MAX_EVENT_BYTES = 40 << 20
+MAX_PARTITION_COUNT = 256
 
 _logger = logging.getLogger("ledgerkv")
 
 
-def parse_events(parts: Iterable[bytes]) -> Iterator[Event | Progress]:
+def parse_events(parts: Iterable[bytes], ledger_id: str | None = None) -> Iterator[Event | Progress]:
     """Parses server-sent events. An event counts only once its final empty line has arrived."""
     line, data, event_type = bytearray(), bytearray(), b""
     for part in parts:
@@ -46,9 +48,9 @@ def parse_events(parts: Iterable[bytes]) -> Iterator[Event | Progress]:
                 data += value + b"\n"
             elif not name and not separator:
                 if data and event_type == b"":
-                    yield decode_json(bytes(data), decode_event)
+                    yield decode_json(bytes(data), lambda body: decode_event(body, ledger_id))
                 elif data and event_type == b"progress":
-                    yield Progress(decode_json(bytes(data), decode_transaction_id))
+                    yield Progress(decode_json(bytes(data), decode_transaction_id), ledger_id)
                 elif data and event_type == b"error":
                     raise decode_json(bytes(data), decode_failure)
                 data, event_type = bytearray(), b""
@@ -82,7 +84,7 @@ class _WatchAttempt(Attempt):
         assert self._connection
         connection: Connection = self._connection
         try:
-            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), self._get_silence_timeout()), b"")):
+            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), self._get_silence_timeout()), b""), self._transport.ledger_id):
                 if not self._transport.is_trusted(connection):
                     raise ConnectionError("the trusted CAs have changed, or the server's certificate has expired")
                 yield event
@@ -104,9 +106,9 @@ class _WatchAttempt(Attempt):
 
 
 class _Watch:
-    def __init__(self, transport: Transport, prefix: str, after: Position | None, start_timeout: float) -> None:
+    def __init__(self, transport: Transport, selection: list[tuple[str, str]], after: Position | Cursor | None, start_timeout: float) -> None:
         self._transport = transport
-        self._prefix = prefix
+        self._selection = selection
         self._after = after
         # None from the first event.
         self._start_deadline: float | None = time.monotonic() + start_timeout
@@ -128,7 +130,7 @@ class _Watch:
                     raise
                 if self._start_deadline and time.monotonic() >= self._start_deadline:
                     raise create_timeout_error(failure) from failure
-                _logger.debug("reconnecting the watch of prefix %r: %s", self._prefix, failure)
+                _logger.debug("reconnecting the watch of %r: %s", self._selection, failure)
             finally:
                 attempt.close_connection()
             self._failure_counts[attempt.endpoint] += 1
@@ -147,7 +149,7 @@ class _Watch:
     def _follow_attempt(self, attempt: _WatchAttempt) -> Iterator[Event | Progress]:
         for index, event in enumerate(attempt.receive_events()):
             self._transport.check_usable()
-            after = self._after
+            after = self._after.transaction_id if isinstance(self._after, Cursor) else self._after
             if isinstance(after, TransactionId) and event.transaction_id.version <= after.version and event != Progress(after):
                 raise LedgerError("invalid_response", f"{attempt.endpoint.url}: event {event.transaction_id} does not follow {after}")
             self._after, self._start_deadline = event.transaction_id, None
@@ -189,14 +191,23 @@ class _Watch:
         return completed[0]
 
     def _create_request(self) -> Request:
-        query = {"prefix": self._prefix, "timeout": START_TIMEOUT}
-        if position := format_position(self._after):
-            query["after"] = position
+        query = [*self._selection, ("timeout", START_TIMEOUT)]
+        if position := str(self._after) if isinstance(self._after, Cursor) else format_position(self._after):
+            query.append(("after", position))
         return Request("/v1/watch?" + urllib.parse.urlencode(query), LatencyClass.BULK)
 
 
-def watch_prefix(transport: Transport, prefix: str, after: Position | None, start_timeout: float) -> Generator[Event | Progress, None, None]:
-    watch = _Watch(transport, prefix, after, start_timeout)
+def watch_prefixes(
+    transport: Transport, prefix: str | Sequence[str], partition: tuple[int, int] | None, after: Position | Cursor | None, start_timeout: float
+) -> Generator[Event | Progress, None, None]:
+    prefixes = prefix if isinstance(prefix, (list, tuple)) else [prefix]
+    if not prefixes:
+        raise ValueError("prefix is an empty list, expected at least one prefix; '' selects every key")
+    selection = [("prefix", check_string("prefix", cast(str, element))) for element in prefixes]
+    if partition is not None:
+        count = check_integer("partition count", partition[1], 1, MAX_PARTITION_COUNT)
+        selection.append(("partition", f"{check_integer('partition index', partition[0], 0, count - 1)}/{count}"))
+    watch = _Watch(transport, selection, after, start_timeout)
     try:
         yield from watch.run_attempts()
     finally:

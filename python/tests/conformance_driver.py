@@ -15,6 +15,7 @@ from typing import Any
 from ledgerkv import (
     Client,
     Credentials,
+    Cursor,
     Event,
     Item,
     LedgerError,
@@ -87,6 +88,13 @@ def extend_value(client: Client, key: str) -> None:
     client.update_keys([key], lambda items: [Put(key, (items[key].value if items else b"") + b"x")])
 
 
+def watch_events(client: Client, command: dict[str, Any]) -> Iterable[Event]:
+    options = command["watch"]
+    after = Cursor.parse_text(options["cursor"]) if options["cursor"] else parse_position(command["position"])
+    partition = (options["partition_index"], options["partition_count"]) if options["partition_count"] else None
+    return itertools.islice(client.watch_prefix(options["prefixes"] or command["key"], partition=partition, after=after), command["number"])
+
+
 class Driver:
     outbox: Outbox
 
@@ -120,7 +128,9 @@ class Driver:
             case "history":
                 print_events(client.iterate_history(key, before=position))
             case "watch":
-                print_events(itertools.islice(client.watch_prefix(key, after=position), command["number"]))
+                print_events(watch_events(client, command))
+            case "get_cursor":
+                print_message(key=list(watch_events(client, command))[-1].get_cursor())
             case "get_receipt":
                 print_message(value=client.get_receipt(TransactionId.parse_text(command["position"])))
             case "get_endpoints":

@@ -10,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -27,6 +28,7 @@ const (
 	parameterAfter       = "after"
 	parameterFrom        = "from"
 
+	parameterPartition    = "partition"
 	parameterEndBefore    = "end_before"
 	parameterReverse      = "reverse"
 	parameterKeysOnly     = "keys_only"
@@ -51,6 +53,9 @@ type query struct {
 	limit        int
 	hasLimit     bool
 	changedAfter ledger.TransactionID
+	// filter and afterLedgerID belong to a watch. filter has every prefix.
+	filter        watch.Filter
+	afterLedgerID string
 	// boundID is as_of, before or after; no route accepts two of them.
 	boundID *ledger.TransactionID
 	// boundTime and minTime, unless zero, stand for boundID and consistency.MinID until resolveTimes.
@@ -63,7 +68,7 @@ type query struct {
 	rootVersion ledger.Version
 }
 
-// parseQuery accepts each of allowedNames at most once. The result may alias text.
+// parseQuery accepts each of allowedNames at most once, apart from the prefix of a watch. The result may alias text.
 func parseQuery(text []byte, allowedNames []string) (query, *service.Error) {
 	parsed := query{timeout: defaultTimeout, limit: defaultScanLimit}
 	var seenNames fieldSet
@@ -76,12 +81,19 @@ func parseQuery(text []byte, allowedNames []string) (query, *service.Error) {
 		if nameIndex < 0 {
 			return parsed, service.NewError(service.CodeInvalidRequest, "unknown query parameter %.40q, this endpoint accepts %v", name, allowedNames)
 		}
-		if seenNames.hasField(nameIndex) {
+		isWatchPrefix := allowedNames[nameIndex] == parameterPrefix && slices.Contains(allowedNames, parameterPartition)
+		if seenNames.hasField(nameIndex) && !isWatchPrefix {
 			return parsed, service.NewError(service.CodeInvalidRequest, "duplicate query parameter %.40q", name)
 		}
 		seenNames |= 1 << nameIndex
 		if failure := parsed.setParameter(allowedNames[nameIndex], value); failure != nil {
 			return parsed, failure.AddPrefix("query parameter " + allowedNames[nameIndex])
+		}
+		if isWatchPrefix {
+			if len(parsed.filter.Prefixes) == watch.MaxPrefixCount {
+				return parsed, service.NewError(service.CodeTooLarge, "query parameter prefix: occurs more than %d times, which is the limit", watch.MaxPrefixCount)
+			}
+			parsed.filter.Prefixes = append(parsed.filter.Prefixes, parsed.prefix)
 		}
 	}
 	if parsed.consistency.Session != parsed.hasMinID {
@@ -136,7 +148,12 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 	case parameterRootAt:
 		q.hasRootAt = true
 		q.rootVersion, failure = parseRootAt(value)
+	case parameterPartition:
+		q.filter.Partition, failure = parsePartition(value)
 	case parameterAsOf, parameterBefore, parameterAfter:
+		if name == parameterAfter && bytes.ContainsRune(value, '@') {
+			return q.setCursor(value)
+		}
 		q.boundID = new(ledger.TransactionID)
 		*q.boundID, q.boundTime, failure = parseIDOrTime(value)
 		if name == parameterBefore && !q.boundTime.IsZero() {

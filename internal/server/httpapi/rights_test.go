@@ -10,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/watch"
 )
 
 var clerkRecord = newTokenRecord("clerk", access.Grant{Prefix: "own/", Rights: access.Read | access.Write}, access.Grant{Prefix: "drop/", Rights: access.Write})
@@ -138,7 +139,7 @@ func TestWatchSendsNoEventOnceItsPrincipalIsSuperseded(t *testing.T) {
 	principal := f.principals.GetPrincipal("clerk")
 	f.applyRecord(access.Record{Name: "clerk", Revoked: true})
 	for range 20 {
-		watcher, err := idleLedger{}.StartWatcher(t.Context(), nil, nil)
+		watcher, err := idleLedger{}.StartWatcher(t.Context(), watch.Filter{}, nil)
 		require.NoError(t, err)
 		var sent strings.Builder
 		_, err = (&eventStream{server: f.server, watcher: watcher, principal: access.Authentication{Principal: principal}, connection: f.dialServer()}).WriteTo(&sent)

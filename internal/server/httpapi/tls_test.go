@@ -183,8 +183,8 @@ type idleLedger struct {
 	watch.Source
 }
 
-func (l idleLedger) StartWatcher(_ context.Context, prefix []byte, _ *ledger.TransactionID) (*watch.Watcher, error) {
-	return watch.NewHub(l, watch.DefaultLimits).AddWatcher(prefix, ledger.GenesisID, ledger.GenesisID.Version)
+func (l idleLedger) StartWatcher(_ context.Context, filter watch.Filter, _ *ledger.Cursor) (*watch.Watcher, error) {
+	return watch.NewHub(l, watch.DefaultLimits).AddWatcher(filter, ledger.GenesisID, ledger.GenesisID.Version)
 }
 
 func (idleLedger) WaitForVersion(_ ledger.Version, deadline time.Time) error {

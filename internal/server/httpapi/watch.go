@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/watch"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -47,27 +49,50 @@ type eventStream struct {
 }
 
 func (s *Server) handleWatch(e *exchange) *service.Error {
+	q := &e.query
+	if len(q.filter.Prefixes) == 0 {
+		q.filter.Prefixes = [][]byte{nil}
+	}
 	// A reconnecting client repeats its first URL, so the header takes precedence.
-	after := e.query.boundID
 	if header := e.Request.Header.Peek(headerLastEventID); len(header) > 0 {
-		id, failure := parseTransactionID(header)
-		if failure != nil {
+		if failure := q.setCursor(header); failure != nil {
 			return failure.AddPrefix("header " + headerLastEventID)
 		}
-		after = &id
-	} else if failure := s.resolveTimes(e, e.query.prefix); failure != nil {
+	} else if failure := s.resolveTimes(e, q.filter.Prefixes...); failure != nil {
 		return failure
 	}
-	watcher, failure := s.service.StartWatcher(e.call, e.query.prefix, after)
+	var after *ledger.Cursor
+	if q.boundID != nil {
+		after = &ledger.Cursor{TransactionID: *q.boundID, LedgerID: q.afterLedgerID}
+	}
+	watcher, failure := s.service.StartWatcher(e.call, q.filter, after)
 	if failure != nil {
 		return failure
 	}
 	_ = getSocket(e.Conn()).LimitUnsentBytes(watchWriteBytes) // A failure costs memory of the kernel only.
 	e.SetConnectionClose()
+	e.Response.Header.Set(headerLedgerID, s.getLedgerID())
 	e.SetContentType("text/event-stream")
 	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
 	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: s.service.GetAuthentication(e.call), certificate: e.certificate, connection: e.Conn()}, -1)
 	return nil
+}
+
+func (q *query) setCursor(text []byte) *service.Error {
+	var cursor ledger.Cursor
+	if err := cursor.UnmarshalText(text); err != nil {
+		return service.NewError(service.CodeInvalidRequest, ": %v", err)
+	}
+	q.boundID, q.afterLedgerID = &cursor.TransactionID, cursor.LedgerID
+	return nil
+}
+
+func parsePartition(text []byte) (transaction.Partition, *service.Error) {
+	partition, err := transaction.ParsePartition(string(text))
+	if err != nil {
+		return partition, service.NewError(service.CodeInvalidRequest, ": %v", err)
+	}
+	return partition, nil
 }
 
 // SupportsBodyWriteTo makes fasthttp call WriteTo, and send each write as a chunk.

@@ -14,23 +14,31 @@ import (
 )
 
 // StartWatcher implements service.LedgerBackend. A node that is cut off accepts no watcher.
-func (s *ledgerService) StartWatcher(ctx context.Context, prefix []byte, after *ledger.TransactionID) (*watch.Watcher, error) {
+func (s *ledgerService) StartWatcher(ctx context.Context, filter watch.Filter, after *ledger.Cursor) (*watch.Watcher, error) {
 	current, err := s.node.waitUntilCurrent(ctx)
 	if err == nil && after != nil {
-		err = current.waitUntilCommitted(ctx, *after)
+		if err := current.replica.GetGenesis().CheckCursor(*after); err != nil {
+			return nil, cursorError{err}
+		}
+		err = current.waitUntilCommitted(ctx, after.TransactionID)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if first := current.replica.GetGenesis().GetFirstAvailableVersion(); after != nil && after.Version+1 < first {
+	if first := current.replica.GetGenesis().GetFirstAvailableVersion(); after != nil && after.TransactionID.Version+1 < first {
 		return nil, fmt.Errorf("%w: the watch starts after %s, and the restore that created this ledger had no records before version %d", cluster.ErrHistoryUnavailable, after, first)
 	}
 	lastID := current.replica.GetChunks().GetConfirmedID()
 	if after == nil {
-		after = &lastID
+		after = &ledger.Cursor{TransactionID: lastID}
 	}
-	return s.hub.AddWatcher(prefix, *after, lastID.Version)
+	return s.hub.AddWatcher(filter, after.TransactionID, lastID.Version)
 }
+
+// cursorError is cluster.ErrTransactionInvalid with the text of its cause, since the ID itself may be committed here.
+type cursorError struct{ error }
+
+func (cursorError) Unwrap() error { return cluster.ErrTransactionInvalid }
 
 // ReadFrames implements watch.Source.
 func (s *ledgerService) ReadFrames(first ledger.Version, maxBytes int) (frames []byte, err error) {

@@ -78,16 +78,16 @@ func (s *Service) visitHistory(call *Call, query HistoryQuery, itemLimit int, en
 	return page, missingBytes, failure
 }
 
-// StartWatcher starts after the given ID or, if that is nil, after all that is committed.
+// StartWatcher starts after the given cursor or, if that is nil, after all that is committed.
 // The caller ends the watcher when the call's principal is superseded.
-func (s *Service) StartWatcher(call *Call, prefix []byte, after *ledger.TransactionID) (*watch.Watcher, *Error) {
-	if failure := s.authorizeKey(call, ledgerReadRights, prefix); failure != nil {
+func (s *Service) StartWatcher(call *Call, filter watch.Filter, after *ledger.Cursor) (*watch.Watcher, *Error) {
+	if failure := s.authorizeKey(call, ledgerReadRights, filter.Prefixes...); failure != nil {
 		return nil, failure
 	}
 	if failure := call.AcquireLease(admission.Watchers); failure != nil {
 		return nil, failure
 	}
-	watcher, err := s.ledger.StartWatcher(call, prefix, after)
+	watcher, err := s.ledger.StartWatcher(call, filter, after)
 	if preemption := call.GetPreemption(); err == nil {
 		context.AfterFunc(preemption, func() { watcher.Close(context.Cause(preemption)) })
 	}

@@ -44,6 +44,7 @@ type LedgerBackend interface {
 	// ProveConsistency proves that the newest checkpoint extends the tree of
 	// size from. If from is 0 or above the checkpoint, the proof has no hashes.
 	ProveConsistency(ctx context.Context, from ledger.Version) (*ledger.ConsistencyProof, error)
-	// StartWatcher starts after the given ID or, if that is nil, after all that is committed.
-	StartWatcher(ctx context.Context, prefix []byte, after *ledger.TransactionID) (*watch.Watcher, error)
+	// StartWatcher starts after the given cursor or, if that is nil, after all that is committed.
+	// A cursor of another ledger gives cluster.ErrTransactionInvalid.
+	StartWatcher(ctx context.Context, filter watch.Filter, after *ledger.Cursor) (*watch.Watcher, error)
 }

@@ -3,7 +3,6 @@ package watch
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sort"
 
 	"hubbard.example/ledgerkv/audit"
@@ -15,30 +14,30 @@ import (
 // maxRetainedBufferBytes bounds the encoding buffers that a reader keeps between batches.
 const maxRetainedBufferBytes = 1 << 20
 
-// batch is consecutive records, and their events for each watched prefix. Each
+// batch is consecutive records, and their events for each selector. Each
 // reader reuses one, so that a watcher without events costs no allocation.
 type batch struct {
 	frames       []byte
 	firstVersion ledger.Version
 	lastID       ledger.TransactionID
 	recipients   []recipient
-	groups       []prefixGroup
+	groups       []eventGroup
 	// buffers is parallel to groups. Events grow in them and are then copied once, since watchers retain them.
 	buffers [][]byte
-	// groupIndexes and prefixLengths, which ascends, index groups by prefix: a key takes one lookup per distinct length.
-	groupIndexes  map[string]int
-	prefixLengths []int
+	// groupIndexes is keyed by the name of a selector.
+	groupIndexes map[string]int
+	prefixes     prefixIndex
 }
 
 type recipient struct {
 	watcher    *Watcher
 	groupIndex int
-	// isFirst is set for one recipient of each group.
-	isFirst bool
+	// isExempt is set for one recipient of each exempt group.
+	isExempt bool
 }
 
-// prefixGroup is the events of one prefix, which its watchers share.
-type prefixGroup struct {
+// eventGroup is the events of one selector, which its watchers share.
+type eventGroup struct {
 	events []byte
 	starts []eventStart
 	// buffer is nil until a watcher has queued a part of events.
@@ -46,11 +45,13 @@ type prefixGroup struct {
 	// events is complete from minVersion through lastID.
 	minVersion ledger.Version
 	lastID     ledger.TransactionID
+	// isExempt is set if the group is within the maxExemptShare of its prefixes.
+	isExempt bool
 	// writes holds the matches of the record that is being encoded.
 	writes []ledger.Write
 }
 
-// eventBuffer accounts once for the events of a prefixGroup, however many watchers retain them. hub.mutex guards it.
+// eventBuffer accounts once for the events of a eventGroup, however many watchers retain them. hub.mutex guards it.
 type eventBuffer struct {
 	sizeBytes, referenceCount int
 }
@@ -61,7 +62,7 @@ type eventStart struct {
 }
 
 func newBatch() *batch {
-	return &batch{groupIndexes: map[string]int{}}
+	return &batch{groupIndexes: map[string]int{}, prefixes: prefixIndex{byPrefix: map[string]subscriberList{}}}
 }
 
 // setFrames starts a batch with verified frames from firstVersion.
@@ -86,7 +87,8 @@ func (b *batch) releaseEvents() {
 	clear(b.recipients)
 	clear(b.groups)
 	clear(b.groupIndexes)
-	b.frames, b.recipients, b.groups, b.prefixLengths = nil, b.recipients[:0], b.groups[:0], b.prefixLengths[:0]
+	b.prefixes.removeGroups()
+	b.frames, b.recipients, b.groups = nil, b.recipients[:0], b.groups[:0]
 }
 
 func visitBodies(frames []byte, visit func(body []byte) error) error {
@@ -108,18 +110,31 @@ func (b *batch) continuesPosition(version ledger.Version) bool {
 	return b.firstVersion <= version+1 && version < b.lastID.Version
 }
 
-func (b *batch) addWatcher(w *Watcher) {
-	groupIndex, isIndexed := b.groupIndexes[w.prefix]
+// addWatcher omits a watcher that needs a new group outside the exempt share, unless hasBudget.
+func (b *batch) addWatcher(w *Watcher, hasBudget bool) {
+	groupIndex, isIndexed := b.groupIndexes[w.selector.name]
+	isExempt := !isIndexed && b.prefixes.hasExemptShare(w.selector)
 	if !isIndexed {
+		if !isExempt && !hasBudget {
+			return
+		}
 		groupIndex = len(b.groups)
-		b.groupIndexes[w.prefix] = groupIndex
-		b.groups = append(b.groups, prefixGroup{minVersion: b.lastID.Version, lastID: b.lastID})
-		if index, isPresent := slices.BinarySearch(b.prefixLengths, len(w.prefix)); !isPresent {
-			b.prefixLengths = slices.Insert(b.prefixLengths, index, len(w.prefix))
+		b.groupIndexes[w.selector.name] = groupIndex
+		b.groups = append(b.groups, eventGroup{minVersion: b.lastID.Version, lastID: b.lastID, isExempt: isExempt})
+		b.prefixes.addGroup(groupIndex, w.selector, isExempt)
+	}
+	b.recipients = append(b.recipients, recipient{watcher: w, groupIndex: groupIndex, isExempt: isExempt})
+	b.groups[groupIndex].minVersion = min(b.groups[groupIndex].minVersion, w.position.Version+1)
+}
+
+// measureChargedEvents returns the size of the events of the groups that are not exempt.
+func (b *batch) measureChargedEvents() (sizeBytes int) {
+	for index := range b.groups {
+		if group := &b.groups[index]; !group.isExempt {
+			sizeBytes += len(group.events)
 		}
 	}
-	b.recipients = append(b.recipients, recipient{watcher: w, groupIndex: groupIndex, isFirst: !isIndexed})
-	b.groups[groupIndex].minVersion = min(b.groups[groupIndex].minVersion, w.position.Version+1)
+	return sizeBytes
 }
 
 // encodeEvents decodes each record once. After maxBytes of events, a group ends
@@ -134,7 +149,7 @@ func (b *batch) encodeEvents(maxBytes int) error {
 	defer b.detachBuffers()
 	var record ledger.Record
 	var previousID ledger.TransactionID
-	var matches []*prefixGroup
+	var matches []*eventGroup
 	return visitBodies(b.frames, func(body []byte) error {
 		if err := record.DecodeBody(body); err != nil {
 			return err
@@ -166,34 +181,27 @@ func (b *batch) detachBuffers() {
 	}
 }
 
-// matchWrites adds each write to the groups of its key's prefixes, and appends those groups to matches.
-func (b *batch) matchWrites(record *ledger.Record, matches []*prefixGroup) []*prefixGroup {
+// matchWrites adds each write to the groups that select its key, and appends those groups to matches.
+func (b *batch) matchWrites(record *ledger.Record, matches []*eventGroup) []*eventGroup {
 	version := record.ID.Version
 	for _, write := range record.Writes {
 		if transaction.IsSystemKey(write.Key) {
 			continue
 		}
-		for _, length := range b.prefixLengths {
-			if length > len(write.Key) {
-				break
-			}
-			groupIndex, isWatched := b.groupIndexes[string(write.Key[:length])]
-			if !isWatched {
-				continue
-			}
+		b.prefixes.visitGroups(write.Key, func(groupIndex int) {
 			if group := &b.groups[groupIndex]; group.minVersion <= version && version <= group.lastID.Version {
 				if len(group.writes) == 0 {
 					matches = append(matches, group)
 				}
 				group.writes = append(group.writes, write)
 			}
-		}
+		})
 	}
 	return matches
 }
 
 // appendEvent encodes record with the group's writes only, and returns the size of the event.
-func (g *prefixGroup) appendEvent(record ledger.Record) int {
+func (g *eventGroup) appendEvent(record ledger.Record) int {
 	offset := len(g.events)
 	g.starts = append(g.starts, eventStart{version: record.ID.Version, offset: offset})
 	record.Writes = g.writes
@@ -202,7 +210,7 @@ func (g *prefixGroup) appendEvent(record ledger.Record) int {
 	return len(g.events) - offset
 }
 
-func (g *prefixGroup) getEventsAfter(version ledger.Version) []byte {
+func (g *eventGroup) getEventsAfter(version ledger.Version) []byte {
 	index := sort.Search(len(g.starts), func(index int) bool { return g.starts[index].version > version })
 	if index == len(g.starts) {
 		return nil

@@ -19,7 +19,7 @@ func TestFanOutBeyondTheBudgetIsDelayedButComplete(t *testing.T) {
 		}
 		hub, source := newTestHub(1, func(limits *Limits) { limits.Budget = budget })
 		addWatcher := func(prefix string) *Watcher {
-			w, err := hub.AddWatcher([]byte(prefix), getID(1), 1)
+			w, err := hub.AddWatcher(newFilter(prefix), getID(1), 1)
 			require.NoError(t, err)
 			return w
 		}

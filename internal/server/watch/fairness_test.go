@@ -16,7 +16,7 @@ func TestWatcherEndsAsStalledOnlyAfterItStopsSending(t *testing.T) {
 		defer time.Sleep(time.Second)
 		hub, source := newTestHub(1, func(limits *Limits) { limits.TotalBytes = 1 })
 		source.appendRecord("key")
-		w, err := hub.AddWatcher(nil, getID(1), 1)
+		w, err := hub.AddWatcher(newFilter(""), getID(1), 1)
 		require.NoError(t, err)
 		defer w.Close(ErrClosed)
 		for range 20 {
@@ -35,7 +35,7 @@ func TestSharedEventCountsOnceTowardTheTotalLimit(t *testing.T) {
 		hub, source := newTestHub(1, func(limits *Limits) { limits.TotalBytes = 4 << 10 })
 		var watchers []*Watcher
 		for range 20 {
-			w, err := hub.AddWatcher(nil, getID(1), 1)
+			w, err := hub.AddWatcher(newFilter(""), getID(1), 1)
 			require.NoError(t, err)
 			defer w.Close(ErrClosed)
 			watchers = append(watchers, w)
@@ -58,7 +58,7 @@ func TestNewReplaysStarveNoWatcher(t *testing.T) {
 	hub, _ := newTestHub(recordCount, func(limits *Limits) { limits.ReadBytes = 1 })
 	readers, reused := &readerGroup{hub: hub, ctx: t.Context(), liveVersion: recordCount}, newBatch()
 	addWatcher := func(version int) *Watcher {
-		w := &Watcher{hub: hub, prefix: "none", position: getID(version), ctx: t.Context()}
+		w := &Watcher{hub: hub, selector: newSelector(newFilter("none")), position: getID(version), ctx: t.Context()}
 		hub.watchers = append(hub.watchers, w)
 		return w
 	}
@@ -102,7 +102,7 @@ func TestHungArchiveDelaysNoWatcherOfLocalRecords(t *testing.T) {
 			hub.source = prunedSource{source, firstLocalVersion, archiveResumed}
 			watchers := map[int]*Watcher{}
 			for _, after := range []int{firstLocalVersion - 2, 1, firstLocalVersion - 1, recordCount - 1} {
-				w, err := hub.AddWatcher(nil, getID(after), recordCount)
+				w, err := hub.AddWatcher(newFilter(""), getID(after), recordCount)
 				require.NoError(t, err)
 				defer w.Close(ErrClosed)
 				watchers[after] = w

@@ -58,7 +58,7 @@ type Limits struct {
 	ProgressInterval time.Duration
 	// ConfirmTimeout outlasts an election. After it, the node counts as cut off.
 	ConfirmTimeout time.Duration
-	// Budget, unless nil, paces the bytes for watchers that are behind, and for all but one watcher of each prefix.
+	// Budget, unless nil, paces the bytes for watchers that are behind, and for those that are not exempt.
 	Budget *pacing.Budget
 }
 
@@ -92,13 +92,14 @@ func NewHub(source Source, limits Limits) *Hub {
 
 // AddWatcher starts a watcher of the transactions after the committed ID after.
 // lastVersion is a recent end of the ledger. The caller closes the watcher.
-func (h *Hub) AddWatcher(prefix []byte, after ledger.TransactionID, lastVersion ledger.Version) (*Watcher, error) {
+func (h *Hub) AddWatcher(filter Filter, after ledger.TransactionID, lastVersion ledger.Version) (*Watcher, error) {
+	selected := newSelector(filter)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.watchers) >= h.limits.MaxWatchers {
 		return nil, fmt.Errorf("%w: it has %d watchers", cluster.ErrOverloaded, len(h.watchers))
 	}
-	w := &Watcher{hub: h, prefix: string(prefix), position: after, index: len(h.watchers), signal: make(chan struct{}, 1)}
+	w := &Watcher{hub: h, selector: selected, position: after, index: len(h.watchers), signal: make(chan struct{}, 1)}
 	// The start position precedes any transaction that a reader queues before the first TakeEvents.
 	w.queue = [][]byte{encodeProgress(after)}
 	w.ctx, w.cancel = context.WithCancelCause(context.Background())
@@ -120,7 +121,7 @@ func (h *Hub) GetUsage() (watcherCount, unsentBytes int) {
 
 // queueEventsLocked advances w through group, unless it has ended, is full or was advanced by another reader meanwhile.
 // It returns the size of the events that it queued.
-func (h *Hub) queueEventsLocked(w *Watcher, group *prefixGroup) (sizeBytes int) {
+func (h *Hub) queueEventsLocked(w *Watcher, group *eventGroup) (sizeBytes int) {
 	if w.ctx.Err() != nil || w.position.Version >= group.lastID.Version || !h.hasCapacityLocked(w) {
 		return 0
 	}

@@ -153,7 +153,7 @@ func receiveThrough(w *Watcher, version int) (events []string, err error) {
 
 func TestFirstEventIsTheStartPositionEvenIfTransactionsAreQueued(t *testing.T) {
 	hub, source := newTestHub(10, func(*Limits) {})
-	w, err := hub.AddWatcher(nil, getID(5), source.getLastVersion())
+	w, err := hub.AddWatcher(newFilter(""), getID(5), source.getLastVersion())
 	require.NoError(t, err)
 	defer w.Close(ErrClosed)
 	for unsentBytes := 0; unsentBytes == 0; _, unsentBytes = hub.GetUsage() {
@@ -178,7 +178,7 @@ func TestWatchersReceiveExactlyTheirTransactions(t *testing.T) {
 			random := rand.New(rand.NewPCG(5, uint64(index)))
 			// Each iteration is a connection, which resumes at the last event ID.
 			for position := getID(getStart(index)); position.Version < finalCount; {
-				w, err := hub.AddWatcher([]byte(prefixes[index%len(prefixes)]), position, source.getLastVersion())
+				w, err := hub.AddWatcher(newFilter(prefixes[index%len(prefixes)]), position, source.getLastVersion())
 				for count := 1 + random.IntN(30); err == nil && count > 0 && position.Version < finalCount; count-- {
 					var events []string
 					events, position, err = receiveEvents(w)
@@ -211,10 +211,10 @@ func TestWatchersReceiveExactlyTheirTransactions(t *testing.T) {
 func TestWatcherThatDoesNotReadIsBoundedAndLosesNothing(t *testing.T) {
 	const recordCount = 20_000
 	hub, source := newTestHub(recordCount, func(limits *Limits) { limits.QueueBytes, limits.ReadBytes = 8<<10, 1<<10 })
-	slow, err := hub.AddWatcher(nil, getID(1), 1)
+	slow, err := hub.AddWatcher(newFilter(""), getID(1), 1)
 	require.NoError(t, err)
 	defer slow.Close(ErrClosed)
-	fast, err := hub.AddWatcher(nil, getID(1), 1)
+	fast, err := hub.AddWatcher(newFilter(""), getID(1), 1)
 	require.NoError(t, err)
 	events, err := receiveThrough(fast, recordCount)
 	require.NoError(t, err)
@@ -233,7 +233,7 @@ func TestStalledWatcherEndsWhenTheTotalLimitIsReached(t *testing.T) {
 	hub, _ := newTestHub(recordCount, func(limits *Limits) {
 		limits.TotalBytes, limits.ReadBytes, limits.ProgressInterval = 16<<10, 1<<10, 20*time.Millisecond
 	})
-	stalled, err := hub.AddWatcher(nil, getID(1), 1)
+	stalled, err := hub.AddWatcher(newFilter(""), getID(1), 1)
 	require.NoError(t, err)
 	<-stalled.GetContext().Done()
 	_, err = stalled.TakeEvents()
@@ -248,7 +248,7 @@ func TestLaggingWatchersShareAScan(t *testing.T) {
 	source.mutex.Lock() // No batch is read until every watcher is added.
 	var group errgroup.Group
 	for index := range watcherCount {
-		w, err := hub.AddWatcher(fmt.Append(nil, "key/", index, "/"), getID(1+index*37%watcherCount*500), recordCount)
+		w, err := hub.AddWatcher(newFilter(fmt.Sprint("key/", index, "/")), getID(1+index*37%watcherCount*500), recordCount)
 		require.NoError(t, err)
 		defer w.Close(ErrClosed)
 		group.Go(func() error {
@@ -264,12 +264,12 @@ func TestLaggingWatchersShareAScan(t *testing.T) {
 func TestFailuresEndTheAffectedWatchers(t *testing.T) {
 	hub, source := newTestHub(100, func(limits *Limits) { limits.MaxWatchers = 2 })
 	source.unreadableVersion = 11
-	live, err := hub.AddWatcher(nil, getID(100), 100)
+	live, err := hub.AddWatcher(newFilter(""), getID(100), 100)
 	require.NoError(t, err)
 	source.mutex.Lock()
-	lagging, err := hub.AddWatcher(nil, getID(10), 100)
+	lagging, err := hub.AddWatcher(newFilter(""), getID(10), 100)
 	require.NoError(t, err)
-	_, err = hub.AddWatcher(nil, getID(100), 100)
+	_, err = hub.AddWatcher(newFilter(""), getID(100), 100)
 	require.ErrorIs(t, err, cluster.ErrOverloaded)
 	source.mutex.Unlock()
 
@@ -293,7 +293,7 @@ func TestNothingRunsWithoutWatchers(t *testing.T) {
 		stacks := make([]byte, 1<<20)
 		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("watch.startReaders"))
 	}
-	w, err := hub.AddWatcher(nil, getID(1), 1000)
+	w, err := hub.AddWatcher(newFilter(""), getID(1), 1000)
 	require.NoError(t, err)
 	require.True(t, hasReaders())
 	w.Close(ErrClosed)
@@ -311,7 +311,7 @@ func BenchmarkDeliverBatch(b *testing.B) {
 	hub := NewHub(source, DefaultLimits)
 	readers, reused := &readerGroup{hub: hub, ctx: b.Context()}, newBatch()
 	for index := range watcherCount {
-		hub.watchers = append(hub.watchers, &Watcher{hub: hub, prefix: fmt.Sprintf("container/%03d", index), ctx: b.Context()})
+		hub.watchers = append(hub.watchers, &Watcher{hub: hub, selector: newSelector(newFilter(fmt.Sprintf("container/%03d", index))), ctx: b.Context()})
 	}
 	for b.Loop() {
 		for _, w := range hub.watchers {

@@ -211,10 +211,11 @@ func (g *readerGroup) deliverBatch(b *batch, first ledger.Version, isLive bool) 
 	if err != nil {
 		return 0, err
 	}
+	hasBudget := !isLive || g.hasLiveBudget()
 	g.updateHub(func() {
 		for _, w := range hub.watchers {
 			if b.continuesPosition(w.position.Version) && hub.hasCapacityLocked(w) {
-				b.addWatcher(w)
+				b.addWatcher(w, hasBudget)
 			}
 		}
 	})
@@ -241,21 +242,32 @@ func (g *readerGroup) queueStep(b *batch, recipients []recipient) (remaining []r
 	return remaining, costBytes
 }
 
-// queueLiveEvents serves one watcher of each prefix, whose cost the ledger's growth bounds, and the others within the budget.
+// queueLiveEvents serves the exempt watchers, whose cost the ledger's growth bounds, and the others within the budget.
 func (g *readerGroup) queueLiveEvents(b *batch) {
 	g.updateHub(func() {
 		for _, next := range b.recipients {
-			if next.isFirst {
+			if next.isExempt {
 				g.hub.queueEventsLocked(next.watcher, &b.groups[next.groupIndex])
 			}
 		}
 	})
-	for recipients := b.recipients; len(recipients) > 0 && time.Until(g.livePaidAt) <= g.hub.limits.BatchInterval; {
+	for recipients := b.recipients; len(recipients) > 0 && g.hasLiveBudget(); {
 		var costBytes int
-		if recipients, costBytes = g.queueStep(b, recipients); costBytes > 0 {
-			now := time.Now()
-			g.livePaidAt = now.Add(g.hub.limits.Budget.ChargeWork(now, now, float64(costBytes)))
-		}
+		recipients, costBytes = g.queueStep(b, recipients)
+		g.chargeLiveBudget(costBytes)
+	}
+	// These were encoded even if the budget left their watchers to another reader.
+	g.chargeLiveBudget(b.measureChargedEvents())
+}
+
+func (g *readerGroup) hasLiveBudget() bool {
+	return time.Until(g.livePaidAt) <= g.hub.limits.BatchInterval
+}
+
+func (g *readerGroup) chargeLiveBudget(costBytes int) {
+	if costBytes > 0 {
+		now := time.Now()
+		g.livePaidAt = now.Add(g.hub.limits.Budget.ChargeWork(now, now, float64(costBytes)))
 	}
 }
 

@@ -14,10 +14,10 @@ var ErrClosed = errors.New("watcher is closed")
 
 // Watcher is one client's position in the ledger, and its queue of events.
 type Watcher struct {
-	hub    *Hub
-	prefix string
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	hub      *Hub
+	selector *selector
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
 	// signal announces a change of queue or isProgressDue.
 	signal chan struct{}
 	// hasSent is set by RecordSend, until the next progress interval.
@@ -26,7 +26,7 @@ type Watcher struct {
 	// Guarded by hub.mutex.
 	index    int // in hub.watchers
 	position ledger.TransactionID
-	// queue holds encoded events, which other watchers of the prefix share.
+	// queue holds encoded events, which other watchers of the selector share.
 	queue [][]byte
 	// unsentBytes counts queue and takenBytes, which the owner is sending.
 	unsentBytes, takenBytes int

@@ -31,7 +31,8 @@ const (
 	Scan         Operation = "scan"          // Key as a prefix, Position, Scan; the items
 	CountKeys    Operation = "count_keys"    // Key as a prefix, Position, the bounds of Scan; the count as Sequence
 	History      Operation = "history"       // Key, Position; the writes before it, newest first
-	Watch        Operation = "watch"         // Key as a prefix, Position, Number of transactions; their writes
+	Watch        Operation = "watch"         // Key as a prefix, Position, Watch, Number of transactions; their writes
+	GetCursor    Operation = "get_cursor"    // as Watch; the cursor of the last transaction as a Key
 	GetReceipt   Operation = "get_receipt"   // Position; the JSON as a Value
 	GetEndpoints Operation = "get_endpoints" // each URL as a Key, sorted
 	OpenOutbox   Operation = "open_outbox"   // Key as the directory; the last Sequence and Reference
@@ -47,10 +48,19 @@ type Command struct {
 	Key       string    `json:"key"`
 	Session   bool      `json:"session"`
 	// Position is a transaction ID, an RFC 3339 time or empty.
-	Position string      `json:"position"`
-	Number   uint64      `json:"number"`
-	Entries  []Entry     `json:"entries,omitempty"`
-	Scan     ScanOptions `json:"scan"`
+	Position string       `json:"position"`
+	Number   uint64       `json:"number"`
+	Entries  []Entry      `json:"entries,omitempty"`
+	Scan     ScanOptions  `json:"scan"`
+	Watch    WatchOptions `json:"watch"`
+}
+
+// WatchOptions replaces Key and Position with Prefixes and Cursor, unless those are empty. A PartitionCount of 0 selects every key.
+type WatchOptions struct {
+	Prefixes       []string `json:"prefixes"`
+	PartitionIndex int      `json:"partition_index"`
+	PartitionCount int      `json:"partition_count"`
+	Cursor         string   `json:"cursor"`
 }
 
 // ScanOptions are the query parameters with the same names.

@@ -189,15 +189,8 @@ func (d *driver) executeRead(ctx context.Context, command conformance.Command) (
 			}
 			d.printWrite(entry.TransactionID, entry.Write)
 		}
-	case conformance.Watch:
-		for event, err := range d.client.Watch(ctx, client.WatchOptions{Prefix: command.Key, After: position, AfterTime: instant}) {
-			for _, write := range event.Writes {
-				d.printWrite(event.TransactionID, write)
-			}
-			if command.Number--; command.Number == 0 || err != nil {
-				return err
-			}
-		}
+	case conformance.Watch, conformance.GetCursor:
+		return d.printEvents(ctx, command, client.WatchOptions{Prefix: command.Key, After: position, AfterTime: instant})
 	case conformance.GetReceipt:
 		receipt, err := d.client.GetReceipt(ctx, position)
 		if err != nil {
@@ -228,6 +221,28 @@ func (d *driver) printKey(ctx context.Context, command conformance.Command, posi
 		d.printWrite(item.TransactionID, client.Write{Key: item.Key, Value: item.Value})
 	} else if !errors.Is(err, client.ErrNotFound) {
 		return err
+	}
+	return nil
+}
+
+func (d *driver) printEvents(ctx context.Context, command conformance.Command, options client.WatchOptions) error {
+	options.Prefixes, options.PartitionIndex, options.PartitionCount = command.Watch.Prefixes, command.Watch.PartitionIndex, command.Watch.PartitionCount
+	if command.Watch.Cursor != "" {
+		if err := options.Cursor.UnmarshalText([]byte(command.Watch.Cursor)); err != nil {
+			return err
+		}
+	}
+	for event, err := range d.client.Watch(ctx, options) {
+		if command.Number--; command.Operation == conformance.Watch {
+			for _, write := range event.Writes {
+				d.printWrite(event.TransactionID, write)
+			}
+		} else if command.Number == 0 {
+			d.printMessage(conformance.Message{Key: event.GetCursor().String()})
+		}
+		if command.Number == 0 || err != nil {
+			return err
+		}
 	}
 	return nil
 }
