@@ -166,6 +166,7 @@ type conditionBody struct {
 	operandBody
 	TransactionID *TransactionID `json:"transaction_id"`
 	Exists        *bool          `json:"exists"`
+	Prefix        *string        `json:"prefix"`
 }
 
 // collectConditions returns one element for each predicate field that is present.
@@ -178,6 +179,10 @@ func (b *conditionBody) collectConditions() (conditions []Condition) {
 	}
 	switch {
 	case b.Exists == nil:
+	case b.Prefix != nil && *b.Exists:
+		conditions = append(conditions, RequirePrefixExists(*b.Prefix))
+	case b.Prefix != nil:
+		conditions = append(conditions, RequirePrefixAbsent(*b.Prefix))
 	case *b.Exists:
 		conditions = append(conditions, RequireExists(b.Key))
 	default:
@@ -202,6 +207,9 @@ func (b *transactionBody) convertToTransaction() (Transaction, error) {
 		conditions := b.Conditions[index].collectConditions()
 		if len(conditions) != 1 {
 			return Transaction{}, fmt.Errorf("conditions[%d] needs exactly one of value, value_base64, transaction_id and exists", index)
+		}
+		if condition := &b.Conditions[index]; condition.Prefix != nil && (condition.Exists == nil || condition.Key != "") {
+			return Transaction{}, fmt.Errorf("conditions[%d] has prefix, expected exists as its only other field", index)
 		}
 		transaction.Conditions = append(transaction.Conditions, conditions[0])
 	}

@@ -37,9 +37,11 @@ const (
 	transactionIDEquals
 	keyExists
 	keyAbsent
+	prefixExists
+	prefixAbsent
 )
 
-// Condition is a predicate on one key. The Require functions construct it.
+// Condition is a predicate on one key, or on the keys with a prefix. The Require functions construct it.
 type Condition struct {
 	kind  conditionKind
 	key   string
@@ -65,6 +67,16 @@ func RequireExists(key string) Condition {
 // RequireAbsent holds if key does not exist.
 func RequireAbsent(key string) Condition {
 	return Condition{kind: keyAbsent, key: key}
+}
+
+// RequirePrefixExists holds if some key begins with prefix. It needs cluster version 3.
+func RequirePrefixExists(prefix string) Condition {
+	return Condition{kind: prefixExists, key: prefix}
+}
+
+// RequirePrefixAbsent holds if no key begins with prefix. It needs cluster version 3.
+func RequirePrefixAbsent(prefix string) Condition {
+	return Condition{kind: prefixAbsent, key: prefix}
 }
 
 // validateKey refuses a key that JSON or a URL path cannot represent.
@@ -137,20 +149,24 @@ func (t *Transaction) appendContentJSON(buffer []byte, encodeValue func(buffer, 
 	buffer = append(buffer, `"conditions":[`...)
 	for index := range t.Conditions {
 		condition := &t.Conditions[index]
-		buffer = appendElementStart(buffer, index, condition.key)
+		start := keyElementStart
+		if condition.kind == prefixExists || condition.kind == prefixAbsent {
+			start = `{"prefix":`
+		}
+		buffer = appendElementStart(buffer, index, start, condition.key)
 		switch condition.kind {
 		case valueEquals:
 			buffer = encodeValue(buffer, condition.value)
 		case transactionIDEquals:
 			buffer = appendString(append(buffer, `"transaction_id":`...), condition.id.String())
-		case keyExists, keyAbsent:
-			buffer = strconv.AppendBool(append(buffer, `"exists":`...), condition.kind == keyExists)
+		case keyExists, keyAbsent, prefixExists, prefixAbsent:
+			buffer = strconv.AppendBool(append(buffer, `"exists":`...), condition.kind == keyExists || condition.kind == prefixExists)
 		}
 		buffer = append(buffer, '}')
 	}
 	buffer = append(buffer, `],"writes":[`...)
 	for index, write := range t.Writes {
-		buffer = appendElementStart(buffer, index, write.Key)
+		buffer = appendElementStart(buffer, index, keyElementStart, write.Key)
 		switch {
 		case write.Add != nil:
 			buffer = write.Add.appendJSONFields(buffer)
@@ -164,11 +180,13 @@ func (t *Transaction) appendContentJSON(buffer []byte, encodeValue func(buffer, 
 	return append(buffer, "]}"...)
 }
 
-func appendElementStart(buffer []byte, index int, key string) []byte {
+const keyElementStart = `{"key":`
+
+func appendElementStart(buffer []byte, index int, start, key string) []byte {
 	if index > 0 {
 		buffer = append(buffer, ',')
 	}
-	return append(appendString(append(buffer, `{"key":`...), key), ',')
+	return append(appendString(append(buffer, start...), key), ',')
 }
 
 // appendValue uses base64 unless value is ASCII that needs no escape, so that

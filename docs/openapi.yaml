@@ -1169,9 +1169,11 @@ components:
             - {key: hold/MSCU1234566, delete: true}
     Condition:
       type: object
-      description: "`key` and exactly one other field. `transaction_id` is that of the key's last write."
+      description: >-
+        `key` and exactly one of `value`, `value_base64`, `transaction_id` (of the key's last write) and `exists`.
+        Or `prefix` and `exists`, which states whether any key begins with the prefix, and needs cluster version 3.
       additionalProperties: false
-      required: [key]
+      oneOf: [{required: [key]}, {required: [prefix, exists]}]
       minProperties: 2
       maxProperties: 2
       properties:
@@ -1180,6 +1182,7 @@ components:
         value_base64: {$ref: "#/components/schemas/Base64"}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
         exists: {type: boolean}
+        prefix: {$ref: "#/components/schemas/Key"}
     Integer:
       description: A signed 64-bit integer, as a number or as a decimal string.
       oneOf: [{type: integer, format: int64}, {type: string, pattern: '^(0|-?[1-9][0-9]*)$'}]

@@ -96,11 +96,12 @@ func (f *sessionFlag) selectConsistency(connection *client.Client) client.Consis
 // writeFlags are the flags of put and delete.
 type writeFlags struct {
 	*clientFlags
-	ifValue         string
-	ifTransactionID transactionIDFlag
-	ifExists        bool
-	ifAbsent        bool
-	requestID       client.RequestID
+	ifValue                        string
+	ifPrefixExists, ifPrefixAbsent []string
+	ifTransactionID                transactionIDFlag
+	ifExists                       bool
+	ifAbsent                       bool
+	requestID                      client.RequestID
 }
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
@@ -110,6 +111,8 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 	set.Var(&flags.ifTransactionID, "if-transaction-id", "only if this transaction wrote the key last")
 	set.BoolVar(&flags.ifExists, "if-exists", false, "only if the key exists")
 	set.BoolVar(&flags.ifAbsent, "if-absent", false, "only if the key does not exist")
+	set.StringArrayVar(&flags.ifPrefixExists, "if-prefix-exists", nil, "only if some key begins with this `PREFIX`; repeatable")
+	set.StringArrayVar(&flags.ifPrefixAbsent, "if-prefix-absent", nil, "only if no key begins with this `PREFIX`; repeatable")
 	set.StringVar(&flags.requestID.ClientID, "client-id", "", "with --request-number: a request ID under which the command executes at most once")
 	set.Var((*decimalFlag)(&flags.requestID.Number), "request-number", "see --client-id; from 1")
 	set.StringVar(&flags.requestID.Session, "session", "", "with --client-id: the session that an error with outcome=unknown printed")
@@ -132,6 +135,12 @@ func (f *writeFlags) commitWrite(command *cobra.Command, write client.Write) err
 	addCondition(command.Flags().Changed("if-transaction-id"), client.RequireTransactionID(write.Key, f.ifTransactionID.TransactionID))
 	addCondition(f.ifExists, client.RequireExists(write.Key))
 	addCondition(f.ifAbsent, client.RequireAbsent(write.Key))
+	for _, prefix := range f.ifPrefixExists {
+		addCondition(true, client.RequirePrefixExists(prefix))
+	}
+	for _, prefix := range f.ifPrefixAbsent {
+		addCondition(true, client.RequirePrefixAbsent(prefix))
+	}
 	return f.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
 		return printer.printCommit(connection.Commit(command.Context(), transaction))
 	})

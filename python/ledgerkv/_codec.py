@@ -23,6 +23,8 @@ from ._model import (
     RequestId,
     RequireAbsent,
     RequireExists,
+    RequirePrefixAbsent,
+    RequirePrefixExists,
     RequireTransactionId,
     RequireValue,
     Transaction,
@@ -132,7 +134,9 @@ def _encode_condition(condition: Condition) -> JsonObject:
         return {"key": check_key(condition.key), "transaction_id": format_transaction_id(condition.transaction_id)}
     if isinstance(condition, (RequireExists, RequireAbsent)):
         return {"key": check_key(condition.key), "exists": isinstance(condition, RequireExists)}
-    raise TypeError(f"condition is {condition!r:.64}, expected RequireValue, RequireTransactionId, RequireExists or RequireAbsent")
+    if isinstance(condition, (RequirePrefixExists, RequirePrefixAbsent)):
+        return {"prefix": check_key(condition.prefix), "exists": isinstance(condition, RequirePrefixExists)}
+    raise TypeError(f"condition is {condition!r:.64}, expected one of the Require classes, such as RequireValue")
 
 
 def encode_transaction(transaction: Transaction) -> JsonObject:
@@ -161,6 +165,8 @@ def _decode_write(body: JsonObject) -> Write:
 
 
 def _decode_condition(body: JsonObject) -> Condition:
+    if "prefix" in body:
+        return RequirePrefixExists(body["prefix"]) if body["exists"] else RequirePrefixAbsent(body["prefix"])
     if "exists" in body:
         return RequireExists(body["key"]) if body["exists"] else RequireAbsent(body["key"])
     if "transaction_id" in body:

@@ -115,7 +115,21 @@ class RequireAbsent:
     key: str
 
 
-Condition: TypeAlias = RequireValue | RequireTransactionId | RequireExists | RequireAbsent
+@dataclass(frozen=True)
+class RequirePrefixExists:
+    """Holds if some key begins with prefix."""
+
+    prefix: str
+
+
+@dataclass(frozen=True)
+class RequirePrefixAbsent:
+    """Holds if no key begins with prefix."""
+
+    prefix: str
+
+
+Condition: TypeAlias = RequireValue | RequireTransactionId | RequireExists | RequireAbsent | RequirePrefixExists | RequirePrefixAbsent
 
 
 @dataclass(frozen=True)

@@ -14,15 +14,18 @@ import (
 // ConditionKind selects what a Condition compares.
 type ConditionKind uint8
 
-// The condition kinds. All but KeyAbsent fail on a key that has no value.
+// The condition kinds. Of those on one key, all but KeyAbsent fail if it has no value.
 const (
 	ValueEquals ConditionKind = iota + 1
 	IDEquals
 	KeyExists
 	KeyAbsent
+	// PrefixExists holds if some key begins with Condition.Key, and PrefixAbsent if none does. They need cluster version 3.
+	PrefixExists
+	PrefixAbsent
 )
 
-// Condition is a predicate on the current entry of one key.
+// Condition is a predicate on the current entry of one key, or on the keys with a prefix.
 type Condition struct {
 	Kind  ConditionKind
 	Key   []byte
@@ -30,14 +33,24 @@ type Condition struct {
 	ID    ledger.TransactionID // for IDEquals
 }
 
-// IsSatisfiedBy evaluates the condition on the key's entry.
+// IsOnPrefix reports whether Key is a prefix.
+func (c *Condition) IsOnPrefix() bool {
+	return c.Kind == PrefixExists || c.Kind == PrefixAbsent
+}
+
+// HasPrefixCondition reports whether any condition is on a prefix.
+func (r *Request) HasPrefixCondition() bool {
+	return slices.ContainsFunc(r.Conditions, func(condition Condition) bool { return condition.IsOnPrefix() })
+}
+
+// IsSatisfiedBy evaluates the condition on the key's entry or, for a prefix, on that of any key that exists under it.
 func (c *Condition) IsSatisfiedBy(entry Entry) bool {
 	switch c.Kind {
 	case ValueEquals:
 		return entry.HasValue() && bytes.Equal(entry.Value, c.Value)
 	case IDEquals:
 		return entry.HasValue() && entry.ID == c.ID
-	case KeyExists:
+	case KeyExists, PrefixExists:
 		return entry.HasValue()
 	default:
 		return !entry.HasValue()
@@ -132,7 +145,7 @@ func (r *Request) AppendContent(buffer []byte) []byte {
 			buffer = codec.AppendBytes(buffer, condition.Value)
 		case IDEquals:
 			buffer = AppendID(buffer, condition.ID)
-		case KeyExists, KeyAbsent:
+		case KeyExists, KeyAbsent, PrefixExists, PrefixAbsent:
 		}
 	}
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
@@ -158,7 +171,7 @@ func readCondition(decoder *codec.Decoder) (condition Condition) {
 		condition.Value = decoder.ReadBytes()
 	case IDEquals:
 		condition.ID = ReadID(decoder)
-	case KeyExists, KeyAbsent:
+	case KeyExists, KeyAbsent, PrefixExists, PrefixAbsent:
 	default:
 		decoder.Fail("unknown condition kind %d", condition.Kind)
 	}

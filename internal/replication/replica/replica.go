@@ -193,6 +193,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		SaltSeed:        saltSeed,
 		Genesis:         r.genesis,
 		Committed:       r.store,
+		ScanKeys:        r.store.ScanKeys,
 		Scheduler:       options.Scheduler,
 		Timer:           options.Timer,
 		Propose:         r.consensus.Propose,

@@ -68,6 +68,8 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 		s.queue.removeFirstRequest(job)
 	case attempt.requests[0].needsBulkJob:
 		s.queue.demoteFirstSubmission(job)
+	case state.suspendForPrefix(ready):
+		return
 	default:
 		s.answerRequest(builder, job.origin, request, &attempt.requests[0])
 		state.addEvaluatedCost(job.priority, attempt.requests[0].cost)
@@ -184,7 +186,9 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 	for index := range request.Conditions {
 		condition := &request.Conditions[index]
 		holds := request.conditionHolds[index]
-		if write := s.writes.findEntry(layerKey{condition.Key, request.conditionHashes[index]}); write != nil {
+		if condition.IsOnPrefix() {
+			holds = s.prefixes.satisfiesCondition(condition)
+		} else if write := s.writes.findEntry(layerKey{condition.Key, request.conditionHashes[index]}); write != nil {
 			holds = write.value.satisfiesCondition(condition)
 		}
 		if !holds {
@@ -208,6 +212,7 @@ func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.
 		next.value.hash = ledger.HashEntry(write.Key, id.Version, write.Value)
 		s.digest.AddHash(next.value.hash)
 	}
+	s.prefixes.applyWrite(write.Key, write.Delete)
 	if transaction.IsSystemKey(write.Key) {
 		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
 	}

@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,7 +18,7 @@ import (
 // referenceStore executes requests one at a time, without speculation. It is
 // both the committed store and the check of every batch that reaches it.
 type referenceStore struct {
-	smallReadCount, largeReadCount int
+	smallReadCount, largeReadCount, scanCount int
 
 	salts    []uint64
 	genesis  *ledger.Genesis
@@ -70,6 +72,32 @@ func (r *referenceStore) GetSmallEntry(key, _ []byte) (entry transaction.Entry, 
 		entry.Value, omittedBytes = nil, len(entry.Value)
 	}
 	return entry, omittedBytes, nil
+}
+
+// ScanKeys passes three rows at most, so that random tests have incomplete loads.
+func (r *referenceStore) ScanKeys(prefix, start string, _ int) (keys []string, end string, _ error) {
+	r.scanCount++
+	rowCount := 0
+	for _, key := range slices.Sorted(maps.Keys(r.entries)) {
+		if key < start || !strings.HasPrefix(key, prefix) {
+			continue
+		}
+		if rowCount++; rowCount > 3 {
+			return keys, key, nil
+		} else if r.entries[key].HasValue() {
+			keys = append(keys, key)
+		}
+	}
+	return keys, prefix + "\xff", nil
+}
+
+func (r *referenceStore) findEntryWithPrefix(prefix string) transaction.Entry {
+	for key, entry := range r.entries {
+		if entry.HasValue() && strings.HasPrefix(key, prefix) {
+			return entry
+		}
+	}
+	return transaction.Entry{}
 }
 
 func (r *referenceStore) GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {
@@ -135,7 +163,11 @@ func (r *referenceStore) applyBatch(t *testing.T, batch *transaction.Batch) {
 
 func (r *referenceStore) findFailedCondition(request *transaction.Request) int {
 	for index, condition := range request.Conditions {
-		if !condition.IsSatisfiedBy(r.entries[string(condition.Key)]) {
+		entry := r.entries[string(condition.Key)]
+		if condition.IsOnPrefix() {
+			entry = r.findEntryWithPrefix(string(condition.Key))
+		}
+		if !condition.IsSatisfiedBy(entry) {
 			return index
 		}
 	}

@@ -15,7 +15,7 @@
 //     only when its batch has committed.
 //  5. The sequencer records no sizes, boundaries or tree leaves. Replicas derive
 //     them from committed records, so a rollback has none to undo.
-//  6. A queued request is prefetched once, or twice if a small job finds that it needs a large value.
+//  6. A queued request is prefetched once, or twice if a small job finds that it needs a large value, or a prefix with many deleted keys.
 //  7. A speculation evaluates requests under one cluster version, since an upgrade may change
 //     the keys of the request table. It ends with its upgrade record, and the caller rolls it back.
 package sequencer
@@ -93,6 +93,9 @@ type CommittedState interface {
 type Options struct {
 	Genesis   *ledger.Genesis
 	Committed CommittedState
+	// ScanKeys reads the same state, under the same rules. It returns all keys that exist from start up
+	// to end, which is above start. It does bounded work, and reads no further than prefix.
+	ScanKeys  func(prefix, start string, keyLimit int) (keys []string, end string, err error)
 	Scheduler stage.Scheduler
 	Timer     stage.Timer
 	// BatchInterval is the minimum time between small batches. It adds latency, so
@@ -240,6 +243,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	}
 	state.evictAppliedBatches(appliedIndex)
 	defer s.startPrefetches()
+	defer s.startRangeLoads()
 
 	state.advanceCost = 0
 	if state.isBulkPaced = false; len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 {

@@ -54,7 +54,7 @@ func newTestLeader(t *testing.T, seed uint64, snapshotInterval ledger.Version) *
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: newReferenceStore(genesis), now: time.Unix(1000, 0), term: 2, commitIndex: 1,
 		committed: map[requestKey]transaction.Outcome{}, proposed: map[ledger.TransactionID]requestKey{}, results: map[forward.CorrelationID]transaction.Result{},
 	}
-	l.sequencer = New(Options{Genesis: genesis, Committed: l.store, Scheduler: l, Propose: l.proposeBatch, Reply: l.checkReply})
+	l.sequencer = New(Options{Genesis: genesis, Committed: l.store, ScanKeys: l.store.ScanKeys, Scheduler: l, Propose: l.proposeBatch, Reply: l.checkReply})
 	l.rollBack()
 	return l
 }
@@ -253,6 +253,10 @@ func (l *testLeader) requireDrained() {
 }
 
 func TestSequencerMatchesSerialExecution(t *testing.T) {
+	checkRandomSchedules(t, (*testLeader).generateRequest)
+}
+
+func checkRandomSchedules(t *testing.T, generateRequest func(l *testLeader, keyCount int) transaction.Request) {
 	resultCounts := map[transaction.ResultCode]int{}
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -261,7 +265,7 @@ func TestSequencerMatchesSerialExecution(t *testing.T) {
 			submitRandomGroup := func() {
 				requests := make([]transaction.Request, 1+l.random.IntN(1<<l.random.IntN(6)))
 				for index := range requests {
-					requests[index] = l.generateRequest(keyCount)
+					requests[index] = generateRequest(l, keyCount)
 				}
 				l.submitGroup(requests...)
 			}

@@ -30,6 +30,7 @@ type speculation struct {
 	decisions layerTable[speculativeDecision]
 	// Eviction keeps the writes and decisions that are pinned.
 	keyPinCounts, requestPinCounts map[string]int
+	prefixes                       prefixState
 
 	lastVersion ledger.Version
 	time        ledger.Timestamp

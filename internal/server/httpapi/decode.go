@@ -31,6 +31,7 @@ const (
 	fieldValueBase64
 	fieldTransactionID
 	fieldExists
+	fieldPrefix
 	fieldDelete = fieldTransactionID
 	// firstAdditionField is the index of additionFields in writeFields.
 	firstAdditionField = fieldDelete + 1
@@ -41,7 +42,7 @@ var (
 		fieldClientID: "client_id", fieldRequestNumber: "request_number", fieldConditions: "conditions", fieldWrites: "writes",
 		fieldSession: "session", fieldAfter: "after", fieldFirstLedger: "first_ledger", fieldLegacyOutbox: "legacy_outbox",
 	}
-	conditionFields = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldTransactionID: "transaction_id", fieldExists: "exists"}
+	conditionFields = []string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldTransactionID: "transaction_id", fieldExists: "exists", fieldPrefix: "prefix"}
 	writeFields     = append([]string{fieldKey: "key", fieldValue: "value", fieldValueBase64: "value_base64", fieldDelete: "delete"}, additionFields...)
 	multiGetFields  = []string{"keys"}
 )
@@ -117,8 +118,13 @@ func (d *decoder) buildSessionID(label, secret []byte) ([]byte, *service.Error) 
 
 func (d *decoder) readCondition() *service.Error {
 	var condition transaction.Condition
+	var prefix []byte
 	predicateCount := 0
 	failure := d.readOperation(conditionFields, &condition.Key, func(fieldIndex int) (failure *service.Error) {
+		if fieldIndex == fieldPrefix {
+			prefix, failure = d.readCheckedString(service.CheckKey)
+			return failure
+		}
 		predicateCount++
 		switch fieldIndex {
 		case fieldValue, fieldValueBase64:
@@ -139,8 +145,16 @@ func (d *decoder) readCondition() *service.Error {
 	if failure != nil {
 		return failure
 	}
-	if predicateCount != 1 {
+	switch {
+	case predicateCount != 1:
 		return service.NewError(service.CodeInvalidRequest, ": has %d of value, value_base64, transaction_id and exists, expected exactly one", predicateCount)
+	case prefix == nil:
+	case condition.Key == nil && condition.Kind == transaction.KeyExists:
+		condition = transaction.Condition{Kind: transaction.PrefixExists, Key: prefix}
+	case condition.Key == nil && condition.Kind == transaction.KeyAbsent:
+		condition = transaction.Condition{Kind: transaction.PrefixAbsent, Key: prefix}
+	default:
+		return service.NewError(service.CodeInvalidRequest, ": has prefix, expected exists as its only other field")
 	}
 	d.conditions = append(d.conditions, condition)
 	return nil
@@ -188,7 +202,8 @@ func (d *decoder) readOperation(fieldNames []string, key *[]byte, readField func
 		*key, failure = d.readCheckedString(service.CheckKey)
 		return failure
 	})
-	if failure == nil && !fields.hasField(fieldKey) {
+	hasPrefix := fields.hasField(fieldPrefix) && fieldNames[fieldPrefix] == conditionFields[fieldPrefix]
+	if failure == nil && !fields.hasField(fieldKey) && !hasPrefix {
 		return service.NewError(service.CodeInvalidRequest, ".key: is required")
 	}
 	return failure

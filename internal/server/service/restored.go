@@ -50,6 +50,10 @@ func (s *Service) checkRestoredConditions(call *Call, request *transaction.Reque
 
 // evaluateConditionBefore reads the ledger only for a key that record does not write.
 func (s *Service) evaluateConditionBefore(call *Call, condition *transaction.Condition, record *ledger.Record) (bool, error) {
+	if condition.IsOnPrefix() {
+		exists, err := s.hasPrefixBefore(call, condition.Key, record)
+		return exists == (condition.Kind == transaction.PrefixExists), err
+	}
 	index := slices.IndexFunc(record.Writes, func(write ledger.Write) bool { return bytes.Equal(write.Key, condition.Key) })
 	if index < 0 {
 		page, err := s.ledger.GetItemsAsOf(call, [][]byte{condition.Key}, MaxPageBytes, record.ID)

@@ -94,7 +94,7 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 			continue
 		}
 		if failure = checkTransactionRights(call.principal, &requests[0]); failure == nil && isCurrent {
-			if failure = s.checkAdditionSupport(call, &requests[0]); failure == nil {
+			if failure = s.checkFeatureSupport(call, &requests[0]); failure == nil {
 				failure = s.resolveIdentity(call, &requests[0])
 			}
 			if failure == nil {

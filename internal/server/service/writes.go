@@ -23,7 +23,7 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		if failure := s.authorizeWith(call, func(principal *access.Principal) *Error { return checkTransactionRights(principal, &request) }); failure != nil {
 			return transaction.Result{}, failure
 		}
-		if failure := s.checkAdditionSupport(call, &request); failure != nil {
+		if failure := s.checkFeatureSupport(call, &request); failure != nil {
 			return transaction.Result{}, failure
 		}
 		if s.attributeRequests(call, requests[:]) {

@@ -217,3 +217,9 @@ func FuzzParseValue(f *testing.F) {
 		}
 	})
 }
+
+func TestPrefixConditionsCoverTheWholeGroup(t *testing.T) {
+	conditions, used := []condition{{Kind: conditionPrefixExists}, {Kind: conditionPrefixAbsent}}, groupState{keysPerGroup - 1: {Writer: 1}}
+	require.Equal(t, 0, findFailedCondition(groupState{}, conditions))
+	require.Equal(t, 1, findFailedCondition(used, conditions))
+}

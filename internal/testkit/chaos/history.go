@@ -63,6 +63,9 @@ const (
 	conditionID     conditionKind = "transaction_id"
 	conditionExists conditionKind = "exists"
 	conditionAbsent conditionKind = "absent"
+	// These concern all keys of the group.
+	conditionPrefixExists conditionKind = "prefix_exists"
+	conditionPrefixAbsent conditionKind = "prefix_absent"
 )
 
 type condition struct {

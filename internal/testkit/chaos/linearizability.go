@@ -54,6 +54,8 @@ func findFailedCondition(state groupState, conditions []condition) int {
 			return actual.Writer != next.Expected.Writer
 		case conditionID:
 			return actual.ID != next.Expected.ID
+		case conditionPrefixExists, conditionPrefixAbsent:
+			return (state != groupState{}) != (next.Kind == conditionPrefixExists)
 		default:
 			return (actual.Writer != 0) != (next.Kind == conditionExists)
 		}

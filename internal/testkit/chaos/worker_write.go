@@ -22,15 +22,18 @@ const (
 	maxResponseBytes   = 64 << 10
 )
 
-// beginWrite draws a transaction. One in ten has a condition that never holds.
+// beginWrite draws a transaction. Some have a condition that never holds.
 func (w *worker) beginWrite(kind operationKind, group int) *operation {
 	begun := w.history.beginOperation(&operation{Kind: kind, ClientIndex: w.index, Group: group})
 	for _, keyIndex := range w.drawKeys(keysPerGroup - 1) {
 		begun.Writes = append(begun.Writes, write{KeyIndex: keyIndex, Delete: w.random.IntN(5) == 0})
 	}
-	if w.random.IntN(10) == 0 {
+	switch {
+	case w.random.IntN(5) == 0:
+		w.drawPrefixCondition(begun)
+	case w.random.IntN(10) == 0:
 		begun.Conditions = []condition{{Kind: conditionValue, Expected: entry{Writer: begun.Number}}}
-	} else if w.random.IntN(3) > 0 {
+	case w.random.IntN(3) > 0:
 		for _, keyIndex := range w.drawKeys(2) {
 			next := condition{KeyIndex: keyIndex, Kind: conditionAbsent, Expected: w.knownStates[group][keyIndex]}
 			if next.Expected.Writer != 0 {
@@ -42,15 +45,30 @@ func (w *worker) beginWrite(kind operationKind, group int) *operation {
 	return begun
 }
 
+// drawPrefixCondition makes begun require an empty group or a used one. Some of the latter empty it, so that both results occur.
+func (w *worker) drawPrefixCondition(begun *operation) {
+	if begun.Conditions = []condition{{Kind: conditionPrefixAbsent}}; w.random.IntN(2) == 0 {
+		return
+	}
+	if begun.Conditions[0].Kind = conditionPrefixExists; w.random.IntN(2) == 0 {
+		begun.Writes = nil
+		for keyIndex := range keysPerGroup {
+			begun.Writes = append(begun.Writes, write{KeyIndex: keyIndex, Delete: true})
+		}
+	}
+}
+
 func (o *operation) buildTransaction() client.Transaction {
 	built := client.Transaction{RequestID: client.RequestID{ClientID: fmt.Sprintf("chaos-%d", o.ClientIndex), Number: uint64(o.Number)}}
 	for _, next := range o.Conditions {
 		key := formatKey(o.Group, next.KeyIndex)
 		built.Conditions = append(built.Conditions, map[conditionKind]client.Condition{
-			conditionValue:  client.RequireValue(key, formatValue(next.Expected.Writer)),
-			conditionID:     client.RequireTransactionID(key, next.Expected.ID),
-			conditionExists: client.RequireExists(key),
-			conditionAbsent: client.RequireAbsent(key),
+			conditionValue:        client.RequireValue(key, formatValue(next.Expected.Writer)),
+			conditionID:           client.RequireTransactionID(key, next.Expected.ID),
+			conditionExists:       client.RequireExists(key),
+			conditionAbsent:       client.RequireAbsent(key),
+			conditionPrefixExists: client.RequirePrefixExists(formatGroupPrefix(o.Group)),
+			conditionPrefixAbsent: client.RequirePrefixAbsent(formatGroupPrefix(o.Group)),
 		}[next.Kind])
 	}
 	for _, next := range o.Writes {

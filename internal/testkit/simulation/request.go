@@ -49,6 +49,16 @@ func IfAbsent(key string) RequestPart {
 	return addCondition(transaction.Condition{Kind: transaction.KeyAbsent, Key: []byte(key)})
 }
 
+// IfPrefixExists requires that some key begins with prefix.
+func IfPrefixExists(prefix string) RequestPart {
+	return addCondition(transaction.Condition{Kind: transaction.PrefixExists, Key: []byte(prefix)})
+}
+
+// IfPrefixAbsent requires that no key begins with prefix.
+func IfPrefixAbsent(prefix string) RequestPart {
+	return addCondition(transaction.Condition{Kind: transaction.PrefixAbsent, Key: []byte(prefix)})
+}
+
 func addWrite(write transaction.Write) RequestPart {
 	return func(request *transaction.Request) { request.Writes = append(request.Writes, write) }
 }

@@ -57,7 +57,7 @@ func RunFullDiskSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{fillsDisks: true})
 }
 
-type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, runsOutboxes, expiresRows bool }
+type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, runsOutboxes, expiresRows, placesHolds bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (SeedResult, error) {
 	return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSchedule(reporter, seed, trace, tasks) })
@@ -100,6 +100,7 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 	if tasks.expiresRows {
 		config.RequestLimits, clients.DatesClientIDs, clients.ClientCount = expiryRequestLimits, true, clients.ClientCount+3
 	}
+	clients.PlacesHolds = tasks.placesHolds
 	if tasks.replacesDisks {
 		config.ChunkSizeBytes, config.FlushBytes, config.WALRetentionBytes, config.WALSegmentBytes, clients.BulkCount = 1<<10, 1, 1, 8<<10, 0
 	}

@@ -45,6 +45,10 @@ func TestRandomSessions(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 2), RunSessionSeed)
 }
 
+func TestRandomHolds(t *testing.T) {
+	checkSeeds(t, max(*seedCount/4, 2), RunHoldSeed)
+}
+
 func TestRandomExpiry(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunExpirySeed)
 }

@@ -27,6 +27,8 @@ type workloadConfig struct {
 	BulkCount int
 	// DatesClientIDs applies to every second client.
 	DatesClientIDs bool
+	// PlacesHolds makes most requests those of drawHoldRequest.
+	PlacesHolds bool
 }
 
 // workload starts operations in an open loop. Every value is unique, so any leak names its request.
@@ -156,6 +158,9 @@ func (w *workload) drawRequest(clientID string, number uint64) transaction.Reque
 	random := w.cluster.random
 	w.valueCount++
 	value := fmt.Sprintf("v%d", w.valueCount) + strings.Repeat(".", random.IntN(w.MaxPaddingBytes+1))
+	if w.PlacesHolds && w.cluster.supportsSessions() && random.IntN(4) != 0 {
+		return w.drawHoldRequest(clientID, number, value)
+	}
 	var keys []string
 	for range drawElement(random, 1, 1, 2, 3) {
 		if key := w.drawKey(); !slices.Contains(keys, key) {

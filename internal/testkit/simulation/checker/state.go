@@ -28,9 +28,21 @@ func hasValue(entry transaction.Entry) bool {
 	return entry.ID.Version != 0 && !entry.Deleted
 }
 
+func (s state) hasPrefix(prefix string, version ledger.Version) bool {
+	for key := range s {
+		if strings.HasPrefix(key, prefix) && hasValue(s.getEntry([]byte(key), version)) {
+			return true
+		}
+	}
+	return false
+}
+
 // findFailedCondition returns the index of the first condition that does not hold at version, or -1.
 func (s state) findFailedCondition(conditions []transaction.Condition, version ledger.Version) int {
 	return slices.IndexFunc(conditions, func(condition transaction.Condition) bool {
+		if condition.Kind == transaction.PrefixExists || condition.Kind == transaction.PrefixAbsent {
+			return s.hasPrefix(string(condition.Key), version) != (condition.Kind == transaction.PrefixExists)
+		}
 		entry := s.getEntry(condition.Key, version)
 		if !hasValue(entry) {
 			return condition.Kind != transaction.KeyAbsent

@@ -1,0 +1,38 @@
+//go:build process
+
+package tests
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+)
+
+func TestConformanceOfPrefixConditions(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write:hold/", "--grant", "write:container/")
+		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
+		newHandoff := func(prefix string, exists bool) conformance.Entry {
+			return formatEntry(`{"conditions":[{"prefix":%q,"exists":%t}],"writes":[{"key":"container/C1","value":"truck"}]}`, prefix, exists)
+		}
+		d.putValue("hold/C10/customs", nil)
+		d.runCommand(newCommit(newHandoff("hold/C1/", false), newHandoff("hold/C1", true)))
+		d.requireFailure(newCommit(newHandoff("hold/C1/", true)), "condition_failed", "refused")
+		d.requireFailure(newCommit(newHandoff("hold", true)), "permission_denied", "not_submitted")
+
+		d.openOutbox(filepath.Join(t.TempDir(), "outbox"))
+		d.appendEntries(newPutEntry("hold/C1/customs", nil), newHandoff("hold/C1/", false),
+			formatEntry(`{"writes":[{"key":"hold/C1/customs","delete":true}]}`), newHandoff("hold/C1/", false))
+		var codes []string
+		for _, result := range d.runCommand(flushCommand) {
+			codes = append(codes, result.Code)
+		}
+		require.Equal(t, []string{"", "condition_failed", "", ""}, codes)
+	})
+}
