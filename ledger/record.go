@@ -140,10 +140,7 @@ func (r *Record) DecodeBody(body []byte) error {
 	r.readPrefix(&decoder)
 	switch r.Kind {
 	case KindTransaction:
-		r.Salt = decoder.ReadUint64()
-		r.Principal = decoder.ReadBytes()
-		r.ClientID = decoder.ReadBytes()
-		r.RequestNumber = decoder.ReadUvarint()
+		r.readRequestID(&decoder)
 		count := decoder.ReadCount(minWriteBytes)
 		for r.Writes = slices.Grow(r.Writes, min(count, maxPreallocatedWrites)); count > 0; count-- {
 			r.Writes = append(r.Writes, readWrite(&decoder))
@@ -178,6 +175,26 @@ func (r *Record) DecodePrefix(body []byte) error {
 		return fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
 	}
 	return nil
+}
+
+// DecodeRequestID is DecodePrefix that also sets the salt, the principal and the request ID of a transaction. They alias body.
+func (r *Record) DecodeRequestID(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	if r.readPrefix(&decoder); r.Kind == KindTransaction {
+		r.readRequestID(&decoder)
+	}
+	decoder.ReadRemainder()
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("%w: decode record: %w", ErrCorrupt, err)
+	}
+	return nil
+}
+
+func (r *Record) readRequestID(decoder *codec.Decoder) {
+	r.Salt = decoder.ReadUint64()
+	r.Principal = decoder.ReadBytes()
+	r.ClientID = decoder.ReadBytes()
+	r.RequestNumber = decoder.ReadUvarint()
 }
 
 func (r *Record) readPrefix(decoder *codec.Decoder) {

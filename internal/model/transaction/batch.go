@@ -8,7 +8,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const batchFormatVersion = 1
+const (
+	batchFormatVersion = 1
+	// derivedBatchFormatVersion is that of a batch with DerivesDecisions.
+	derivedBatchFormatVersion = 2
+)
 
 // Decision is one row for the request table. A refusal exists only in this
 // form: it has no record, key, value or version.
@@ -17,6 +21,14 @@ type Decision struct {
 	Client  []byte
 	Number  uint64
 	Outcome Outcome
+}
+
+func (d *Decision) appendEncoding(buffer []byte) []byte {
+	return AppendOutcome(codec.AppendUvarint(codec.AppendBytes(buffer, d.Client), d.Number), d.Outcome)
+}
+
+func readDecision(decoder *codec.Decoder) Decision {
+	return Decision{Client: decoder.ReadBytes(), Number: decoder.ReadUvarint(), Outcome: ReadOutcome(decoder)}
 }
 
 // BatchHeader is the fence that every replica checks before it applies a batch.
@@ -38,6 +50,8 @@ type Batch struct {
 	// Frames holds RecordCount ledger frames, exactly as chunks store them.
 	Frames    []byte
 	Decisions []Decision
+	// DerivesDecisions omits from the encoding what the records state too. It needs cluster version 3.
+	DerivesDecisions bool
 }
 
 // Encode returns the Raft entry payload.
@@ -48,27 +62,34 @@ func (b *Batch) Encode() []byte {
 
 // AppendEncoding appends the result of Encode.
 func (b *Batch) AppendEncoding(buffer []byte) []byte {
-	buffer = append(buffer, batchFormatVersion)
+	if b.DerivesDecisions {
+		buffer = append(buffer, derivedBatchFormatVersion)
+	} else {
+		buffer = append(buffer, batchFormatVersion)
+	}
 	buffer = AppendID(buffer, ledger.TransactionID{Term: b.Term, Version: b.FirstVersion})
 	buffer = codec.AppendUvarint(buffer, b.RecordCount)
 	buffer = codec.AppendUvarint(buffer, b.Time)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, b.RequestsSignature), b.RequestsFlush)
 	buffer = codec.AppendBytes(buffer, b.Frames)
 	buffer = codec.AppendUvarint(buffer, len(b.Decisions))
-	for _, decision := range b.Decisions {
-		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, decision.Client), decision.Number)
-		buffer = AppendOutcome(buffer, decision.Outcome)
+	if b.DerivesDecisions {
+		return b.appendDerivedDecisions(buffer)
+	}
+	for index := range b.Decisions {
+		buffer = b.Decisions[index].appendEncoding(buffer)
 	}
 	return buffer
 }
 
 // Decode replaces b with the batch in payload. The byte slices of b then alias
-// payload, and the array behind b.Decisions is reused.
+// payload or new memory, and the array behind b.Decisions is reused.
 func (b *Batch) Decode(payload []byte) error {
 	const minDecisionBytes = 13
 	decoder := codec.NewDecoder(payload)
-	if formatVersion := decoder.ReadUint8(); formatVersion != batchFormatVersion {
-		decoder.Fail("batch format version is %d, expected %d", formatVersion, batchFormatVersion)
+	formatVersion := decoder.ReadUint8()
+	if b.DerivesDecisions = formatVersion == derivedBatchFormatVersion; !b.DerivesDecisions && formatVersion != batchFormatVersion {
+		decoder.Fail("batch format version is %d, expected %d or %d", formatVersion, batchFormatVersion, derivedBatchFormatVersion)
 	}
 	firstID := ReadID(&decoder)
 	b.BatchHeader = BatchHeader{
@@ -81,8 +102,12 @@ func (b *Batch) Decode(payload []byte) error {
 	}
 	b.Frames = decoder.ReadBytes()
 	b.Decisions = b.Decisions[:0]
-	for count := decoder.ReadCount(minDecisionBytes); count > 0; count-- {
-		b.Decisions = append(b.Decisions, Decision{Client: decoder.ReadBytes(), Number: decoder.ReadUvarint(), Outcome: ReadOutcome(&decoder)})
+	if b.DerivesDecisions {
+		b.readDerivedDecisions(&decoder)
+	} else {
+		for count := decoder.ReadCount(minDecisionBytes); count > 0; count-- {
+			b.Decisions = append(b.Decisions, readDecision(&decoder))
+		}
 	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode batch: %w", err)

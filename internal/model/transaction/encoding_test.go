@@ -50,8 +50,8 @@ func FuzzDecodeBatch(f *testing.F) {
 func TestDecodeBatchRefusesNewerFormat(t *testing.T) {
 	var batch Batch
 	payload := batch.Encode()
-	payload[0]++
-	require.ErrorContains(t, batch.Decode(payload), "batch format version is 2")
+	payload[0] = derivedBatchFormatVersion + 1
+	require.ErrorContains(t, batch.Decode(payload), "batch format version is 3")
 }
 
 func TestConditionIsSatisfiedBy(t *testing.T) {

@@ -41,7 +41,7 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 		pending: &pendingBatch{waiters: make([]waiter, 0, requestCount)},
 	}
 	if s.clusterVersion >= ledger.ClusterVersion3 {
-		b.timeBound = ledger.NewTimeBound(s.time, s.latestTime)
+		b.timeBound, b.batch.DerivesDecisions = ledger.NewTimeBound(s.time, s.latestTime), true
 	}
 	switch {
 	case s.checkpointNote != nil:
