@@ -103,5 +103,9 @@ func (r *Replica) applyClusterVersion(version ledger.ClusterVersion) error {
 		r.options.Logger.Info("cluster version changed", "cluster_version", version)
 	}
 	r.applier.clusterVersion = version
-	return r.options.MinVersion.RaiseMinClusterVersion(version)
+	err := r.options.MinVersion.RaiseMinClusterVersion(version)
+	if err == nil && version >= ledger.ClusterVersion3 {
+		r.log.EnableInlineMarkers()
+	}
+	return err
 }

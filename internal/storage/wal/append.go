@@ -37,14 +37,19 @@ func (l *Log) Append(updates []Update) (Sequence, error) {
 	}
 	header.salt, header.sequence, header.hardState = target.salt, state.sequence, state.hardState
 	header.encodeInto(group)
-	encodeEndMarker(group[groupBytes:], target.salt, state.sequence)
+	if l.hasInlineMarkers.Load() && target.encodeInlineMarker(group[:groupBytes], header) {
+		group = group[:groupBytes]
+	} else {
+		encodeEndMarker(group[groupBytes:], target.salt, state.sequence)
+	}
 	offset := target.usedBytes
 	if err := writeAndSync(target.file, group, offset); err != nil {
 		return 0, l.refuseWrites(fmt.Errorf("append %d bytes to %s at offset %d: %w",
 			len(group), l.getSegmentPath(target.number), offset, err))
 	}
+	target.checksums.recordWrite(group, offset)
 	if target != active {
-		if err := active.overwriteEndMarker(make([]byte, blockBytes)); err != nil {
+		if err := active.eraseEndMarker(); err != nil {
 			return 0, l.refuseWrites(fmt.Errorf("erase the end marker of %s: %w", l.getSegmentPath(active.number), err))
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // an end marker in the next block, which the next group overwrites. A log that does not end with its
 // marker has a torn or damaged last write.
 //
-// The marker is a group header with the inverted salt and the sequence number of the group before it.
+// The marker is a group header with the inverted salt and the sequence number of the group before it. inline_marker.go has a form without a block.
 //
 // endMarkerTag follows each copy of the manifest, where damage to a segment cannot erase it, and announces the marker.
 // Earlier releases ignore both. They replace the manifest before their first append, which removes the tag.
@@ -24,11 +24,13 @@ func encodeEndMarker(block []byte, salt uint64, lastSequence Sequence) {
 	groupHeader{salt: ^salt, sequence: lastSequence}.encodeInto(block)
 }
 
-// overwriteEndMarker durably replaces the block after the last group, if the segment has both.
-func (s *segment) overwriteEndMarker(block []byte) error {
+// eraseEndMarker durably zeroes the block after the last group, if the segment has both.
+func (s *segment) eraseEndMarker() error {
 	if s.usedBytes == 0 || s.usedBytes+blockBytes > s.sizeBytes {
 		return nil
 	}
+	block := make([]byte, blockBytes)
+	s.checksums.recordWrite(block, s.usedBytes)
 	return writeAndSync(s.file, block, s.usedBytes)
 }
 

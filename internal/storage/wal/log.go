@@ -137,7 +137,8 @@ type logState struct {
 // Log is a write-ahead log of Raft entries.
 type Log struct {
 	// unreadableCount is the number of calls of canDropUnreadableSegment that poll a segment or verify the store.
-	unreadableCount atomic.Int32
+	unreadableCount  atomic.Int32
+	hasInlineMarkers atomic.Bool
 
 	options Options
 	// groupBuffer is reused by Append.

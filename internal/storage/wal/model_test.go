@@ -96,6 +96,7 @@ func (m *modelTest) reopenLog() {
 	m.log, recovery = openLog(m.t, newTestOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.recordCrashImage))))
 	require.NoError(m.t, recovery.Damage)
 	require.Equal(m.t, readContents(m.t, m.storage, m.expected), readContents(m.t, m.log, recovery))
+	m.log.EnableInlineMarkers()
 }
 
 // writeTornGroup appends a group and then corrupts one of its blocks.

@@ -30,6 +30,8 @@ type replay struct {
 	// last is the header of the last group of the prefix, at lastOffset in the active segment.
 	last       groupHeader
 	lastOffset int64
+	// hasInlineMarker is set if that group marks the end of the log itself.
+	hasInlineMarker bool
 	// newest is the readable header with the highest sequence number.
 	newest groupHeader
 	// droppedOffsets locates the headers that are not in the prefix.
@@ -105,7 +107,8 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 		return 0, err
 	}
 	header, ok := decodeGroupHeader(block)
-	if !ok && offset == segment.usedBytes && resemblesGroupHeader(block, segment.salt, r.last.sequence+1) {
+	// The block after an inline marker is stale, and may hold any value.
+	if !ok && offset == segment.usedBytes && (!r.hasInlineMarker || offset == 0) && resemblesGroupHeader(block, segment.salt, r.last.sequence+1) {
 		r.hasDroppedTail = true
 	}
 	if ok {
@@ -153,6 +156,11 @@ func (r *replay) scanGroup(segment *segment, offset int64) (int64, error) {
 	}
 	r.last, r.lastOffset, r.hasDroppedTail = header, offset, false
 	r.endMarkers.addGroup(header, offset+sizeBytes)
+	nextBlock, err := r.reader.Peek(blockBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	r.hasInlineMarker = r.endMarkers.addInlineMarker(r.buffer, nextBlock, blockAddress{segment.salt, offset + sizeBytes})
 	r.log.activeIndex = len(r.log.segments) - 1
 	segment.recordGroup(header.sequence, offset+sizeBytes)
 	r.log.index.addGroup(payload.records, segment, offset)
@@ -222,7 +230,7 @@ func (r *replay) syncPrefix() error {
 			if _, err := segment.file.ReadAt(group, r.lastOffset); err != nil {
 				return err
 			}
-			if r.log.state.damage == "" {
+			if r.log.state.damage == "" && !r.hasInlineMarker {
 				group = appendEndMarkerBlock(group)
 				encodeEndMarker(group[len(group)-blockBytes:], segment.salt, r.last.sequence)
 				segment.sizeBytes = max(segment.sizeBytes, segment.usedBytes+blockBytes)

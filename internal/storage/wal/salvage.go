@@ -261,8 +261,12 @@ func (s *salvager) scanSegment(source *segment) error {
 			}
 			group.groupPayload, group.isIntact = payload, err == nil
 			s.endMarkers.addGroup(header, end)
+			endsWithMarker = s.endMarkers.addInlineMarker(content[offset:end], content[end:], blockAddress{source.salt, end})
 		}
 		s.groups, nextSequence, offset = append(s.groups, group), header.sequence+1, end-blockBytes
+		if endsWithMarker {
+			nextSequence = 0 // The next block is stale, and may hold any value.
+		}
 		// A later group reveals an earlier loss by its sequence number. Only a manifest gives the order of the segments.
 		if s.mayHideGroups = s.mayHideGroups && !s.hasManifest; lostOffset < offset {
 			lostOffset = -1

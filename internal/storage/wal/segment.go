@@ -44,6 +44,8 @@ type segment struct {
 	isSummarized bool
 	// isUnreadable makes Trim delete the file instead of reusing it as a spare.
 	isUnreadable bool
+	// checksums describes the file, and so outlasts this use.
+	checksums blockChecksums
 }
 
 // newSegment starts a new use of file, in which its existing contents are invalid.
@@ -57,7 +59,9 @@ func newSegment(file vfs.File, number uint64, sizeBytes int64) *segment {
 }
 
 func (s *segment) recycleFile() *segment {
-	return newSegment(s.file, s.number, s.sizeBytes)
+	recycled := newSegment(s.file, s.number, s.sizeBytes)
+	recycled.checksums = s.checksums
+	return recycled
 }
 
 // recordGroup accounts for a group that ends at endOffset.

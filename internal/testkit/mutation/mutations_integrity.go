@@ -16,7 +16,7 @@ func init() {
 		newMutation("end-marker-is-not-announced", wal, "TestZerosFromThePaddingOfAnyGroupAreReported", "Should be true",
 			replaceText("storage/wal/manifest.go", "append(envelope, endMarkerTag...)", "envelope")),
 		newMutation("upgraded-log-lacks-end-marker", wal, "TestOpenMarksTheEndOfALogOfAnEarlierRelease", "an intact log after 1 starts",
-			replaceText("storage/wal/replay.go", `if r.log.state.damage == "" {`, "if false {")),
+			replaceText("storage/wal/replay.go", `if r.log.state.damage == "" &&`, "if false &&")),
 		newMutation("manifest-omits-first-group", wal, "TestErasureOfAllGroupsIsReported", "Should be true",
 			replaceText("storage/wal/append.go", "target == active && offset == 0", "offset < 0")),
 		newMutation("full-segment-keeps-end-marker", wal, "TestErasedLastGroupIsReported", "Should be true",
