@@ -119,7 +119,8 @@ func (s *archiveService) describeReplica(current *instance) archive.Replica {
 			return current.waitForVersion(ctx, current.replica.GetStore().GetPosition().LastID.Version)
 		},
 		GetChain:         func() []ledger.Handover { return current.getStatus().Chain },
-		ListLiveMembers:  s.listLiveVoters,
+		ListLiveMembers:  s.node.listLiveVoters,
+		GetExemptLeader:  current.getExemptLeader,
 		CollectStatement: s.collectStatement,
 		ReportDamage: func(err error) {
 			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
@@ -138,8 +139,16 @@ func (s *archiveService) collectStatement(ctx context.Context, index cluster.Log
 	}
 }
 
-func (s *archiveService) listLiveVoters() (ids []ledger.NodeID) {
-	for _, member := range s.node.listMemberStatuses() {
+// getExemptLeader returns the argument of cluster.OrderForBulkWork. Release 0.2.0 orders the members by ID alone, and all must agree.
+func (i *instance) getExemptLeader() ledger.NodeID {
+	if status := i.getStatus(); status.ClusterVersion >= ledger.ClusterVersion3 {
+		return status.LeaderID
+	}
+	return 0
+}
+
+func (n *Node) listLiveVoters() (ids []ledger.NodeID) {
+	for _, member := range n.listMemberStatuses() {
 		if member.Connected && !member.IsLearner {
 			ids = append(ids, member.ID)
 		}

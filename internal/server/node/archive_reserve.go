@@ -65,7 +65,7 @@ func (s *archiveService) reclaimSpace(ctx context.Context) error {
 		GetCheckpointVersion: func() ledger.Version { return state.CheckpointVersion },
 		GetClusterVersion:    n.GetClusterVersion,
 		GetChain:             func() []ledger.Handover { return state.Chain },
-		ListLiveMembers:      s.listLiveVoters,
+		ListLiveMembers:      s.node.listLiveVoters,
 		ReportDamage:         func(error) {}, // The next replica finds it again.
 	}, state.LastPrunableVersion)
 	return chunks.Close()

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/history"
@@ -141,13 +143,14 @@ func (r indexedReplica) SubmitRequest(ctx context.Context, request transaction.R
 	return results[0]
 }
 
-func (r indexedReplica) CountPrecedingVoters() (count int) {
-	for _, member := range r.node.listMemberStatuses() {
-		if member.Connected && !member.IsLearner && member.ID > r.node.config.NodeID || member.IsLearner && member.ID == r.node.config.NodeID {
-			count++
-		}
+// CountPrecedingVoters counts from the end of cluster.OrderForBulkWork. A learner follows the voters with higher IDs, and is never first.
+func (r indexedReplica) CountPrecedingVoters() int {
+	voterIDs, ownID := r.node.listLiveVoters(), r.node.config.NodeID
+	index, isVoter := slices.BinarySearch(voterIDs, ownID)
+	if !isVoter {
+		return len(voterIDs) - index + 1
 	}
-	return count
+	return len(voterIDs) - 1 - slices.Index(cluster.OrderForBulkWork(voterIDs, r.current.getExemptLeader()), ownID)
 }
 
 func (r indexedReplica) PrepareLocation() error {

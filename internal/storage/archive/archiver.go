@@ -107,6 +107,8 @@ type Replica struct {
 	CollectStatement func(ctx context.Context, index cluster.LogIndex, holderID ledger.NodeID) ([]byte, error)
 	// ListLiveMembers returns this node and the members that it is connected to, in ascending order.
 	ListLiveMembers func() []ledger.NodeID
+	// GetExemptLeader, unless nil, returns the member that should do no bulk work, or 0.
+	GetExemptLeader func() ledger.NodeID
 	// ReportDamage starts the repair of a local chunk, if err calls for one.
 	ReportDamage func(err error)
 }
@@ -392,8 +394,23 @@ func (s *session) getVerifier() (*ledger.Verifier, error) {
 	return ledger.NewVerifier(s.options.Genesis, s.GetChain()...)
 }
 
-// getRank returns the number of live members with a lower ID.
+func (s *session) getExemptLeader() ledger.NodeID {
+	if s.GetExemptLeader == nil {
+		return 0
+	}
+	return s.GetExemptLeader()
+}
+
+// getRank returns the number of live members whose turn to upload precedes this node's.
 func (s *session) getRank() int {
-	rank, _ := slices.BinarySearch(s.ListLiveMembers(), s.options.Signer.GetNodeID())
+	return s.computeRank(s.getExemptLeader())
+}
+
+func (s *session) computeRank(leaderID ledger.NodeID) int {
+	members, ownID := s.ListLiveMembers(), s.options.Signer.GetNodeID()
+	rank, isListed := slices.BinarySearch(members, ownID)
+	if isListed {
+		return slices.Index(cluster.OrderForBulkWork(members, leaderID), ownID)
+	}
 	return rank
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -16,7 +17,7 @@ import (
 // attester attests every archived chunk in order, and uploads one that is missing before the end of the archive.
 // The lag does not depend on it.
 //
-// The member that uploaded a chunk, or else the live member with the lowest ID, reads the object back. The others wait for
+// The member that uploaded a chunk, or else the first live member, reads the object back. The others wait for
 // that attestation, each for a longer time, and one whose wait ends continues until the first member has caught up.
 type attester struct {
 	*session
@@ -101,7 +102,7 @@ func (a *attester) shouldReadBack(ctx context.Context, next ledger.ChunkName) bo
 
 // hasFirstMemberCaughtUp reports whether next is the only chunk that waits, for this node and for the first live member.
 func (a *attester) hasFirstMemberCaughtUp(ctx context.Context, next ledger.ChunkName) bool {
-	members := a.ListLiveMembers()
+	members := cluster.OrderForBulkWork(a.ListLiveMembers(), a.getExemptLeader())
 	if _, hasBacklog := a.Chunks.FindSealedChunk(next.LastVersion + 1); hasBacklog || len(members) == 0 {
 		return false
 	}

@@ -56,6 +56,7 @@ type runningCluster struct {
 	stopFunctions []func()
 	signedVersion atomic.Uint64
 	isConnected   [3]atomic.Bool
+	leaderID      atomic.Uint64
 	// observed measures the lag from outside the nodes.
 	observed lagMeter
 	peakLag  time.Duration
@@ -80,6 +81,7 @@ func (c *runningCluster) startNode(index int) {
 	replica.ListLiveMembers = func() []ledger.NodeID {
 		return slices.DeleteFunc([]ledger.NodeID{1, 2, 3}, func(id ledger.NodeID) bool { return !c.isConnected[id-1].Load() })
 	}
+	replica.GetExemptLeader = func() ledger.NodeID { return ledger.NodeID(c.leaderID.Load()) }
 	node.startArchiver(options, replica)
 	c.isConnected[index].Store(true)
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -168,5 +170,23 @@ func TestSuccessorDoesNotRepeatPacedUploads(t *testing.T) {
 		require.Positive(t, c.buckets[1].chunkCount.Swap(0))
 		c.commitDuring(20*time.Second, 5)
 		require.Zero(t, c.buckets[1].chunkCount.Load()+c.buckets[2].chunkCount.Load())
+	})
+}
+
+func TestUploadsLeaveTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRunningCluster(t, 500*time.Millisecond)
+		for _, turn := range []struct{ leaderID, uploaderID uint64 }{{3, 1}, {1, 2}, {2, 1}, {1, 2}, {3, 1}} {
+			c.leaderID.Store(turn.leaderID)
+			c.commitDuring(2*time.Second, 60)
+			for _, bucket := range c.buckets {
+				bucket.chunkCount.Store(0)
+			}
+			c.commitDuring(4*time.Second, 60)
+			for index, bucket := range c.buckets {
+				require.Equal(t, uint64(index+1) == turn.uploaderID, bucket.chunkCount.Load() > 0, "node %d uploads under leader %d", index+1, turn.leaderID)
+			}
+		}
+		require.Less(t, c.peakLag, defaultMaxLag)
 	})
 }

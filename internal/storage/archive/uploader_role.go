@@ -11,7 +11,7 @@ import (
 
 // uploaderRole says whether this node uploads the new chunks and increments.
 //
-// The live member with the lowest ID always does, and another one once the archive stalls. A member keeps the role
+// The first live member of cluster.OrderForBulkWork always does, and another one once the archive stalls. A member keeps the role
 // until it sees another's upload, so a restarted first member causes no stall while it catches up. Two uploaders waste a transfer and nothing else.
 type uploaderRole struct {
 	isActive atomic.Bool
@@ -20,6 +20,9 @@ type uploaderRole struct {
 	// lastVersions is a ring of the last versions of this node's latest uploads, including those in progress.
 	lastVersions [4 * maxConcurrentUploadCount]ledger.Version
 	uploadCount  int
+	// leaderID and isFirst are the arguments of the last observeLeader.
+	leaderID ledger.NodeID
+	isFirst  bool
 	// incrementCount counts the latest advances of the archive by other members' increments.
 	incrementCount atomic.Int32
 }
@@ -51,8 +54,21 @@ func (r *uploaderRole) observeUpload(last ledger.Version) {
 	}
 }
 
+// observeLeader ends the role of a first member that a change of the leader has displaced. Its successor
+// is not catching up, and under load both would upload the same chunks without ever seeing each other's.
+func (r *uploaderRole) observeLeader(leaderID ledger.NodeID, isFirst bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if leaderID != r.leaderID && r.isFirst && !isFirst {
+		r.isActive.Store(false)
+	}
+	r.leaderID, r.isFirst = leaderID, isFirst
+}
+
 func (s *session) shouldUpload() bool {
-	rank := s.getRank()
+	leaderID := s.getExemptLeader()
+	rank := s.computeRank(leaderID)
+	s.role.observeLeader(leaderID, rank == 0)
 	return rank == 0 || s.role.isActive.Load() || s.measureBacklog().isTakeoverDue(rank, s.getStandbyDelay(rank), s.role.incrementCount.Load() >= minIdleIncrementCount)
 }
 
