@@ -23,7 +23,7 @@ const (
 	// Backlog reads the WAL for a lagging follower. The WAL grows while one lags,
 	// so on Maintenance each read would wait for a new segment.
 	Backlog
-	// Prefetch reads the committed store for the sequencer, in parallel.
+	// Prefetch reads the committed store for the sequencer or for an entry node's requests, in parallel.
 	Prefetch
 	// Count is the number of stages.
 	Count

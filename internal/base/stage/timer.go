@@ -7,8 +7,10 @@ type Step uint8
 
 // The steps. Each is measured once per message, batch or sync, and never per request.
 const (
+	// StepLookup reads the committed state for some requests, on the entry node.
+	StepLookup Step = iota
 	// StepForward is the wait of a message's oldest request on the entry node, while a leader is known.
-	StepForward Step = iota
+	StepForward
 	// StepPrefetch reads the committed state for one message.
 	StepPrefetch
 	// StepBatching is the wait of a prefetched message until it is evaluated.
@@ -27,7 +29,7 @@ const (
 	StepCount
 )
 
-var stepNames = [StepCount]string{"forward", "prefetch", "batching", "evaluation", "wal_sync", "replication", "round_trip", "apply"}
+var stepNames = [StepCount]string{"lookup", "forward", "prefetch", "batching", "evaluation", "wal_sync", "replication", "round_trip", "apply"}
 
 func (s Step) String() string {
 	return stepNames[s]

@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/detector"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 	maxSendInterval   = time.Millisecond
 	// PacingInterval does not delay maxPacedRequests new requests.
 	maxPacedRequests = 6
+
+	// roundTripSampleCount is the inverse of the weight of one sample in the mean round trip.
+	roundTripSampleCount = 32
 )
 
 // Forwarder holds a node's unanswered submissions. It belongs to the loop.
@@ -68,6 +72,9 @@ type Forwarder struct {
 	// the maximum since the last reply, postpones that, so retries cannot hide a stalled leader.
 	transmittedAt    time.Time
 	largestSentBytes int
+
+	roundTrip       time.Duration
+	answeredVersion ledger.Version
 }
 
 // NewForwarder returns an empty Forwarder. random must be unique to this process start.
@@ -127,7 +134,7 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 	for f.firstUnsent != nil {
 		submission := f.firstUnsent.Value.(*Submission)
 		f.firstUnsent = f.firstUnsent.Next()
-		submission.resendAt = now.Add(submission.resendInterval)
+		submission.lastSentAt, submission.resendAt = now, now.Add(submission.resendInterval)
 		requests = submission.appendUnanswered(requests)
 		messageBytes += submission.sizeBytes
 		// The leader evaluates a message when it has read all of its keys, so a bulk submission shares none.
@@ -157,15 +164,21 @@ func (f *Forwarder) isSendDeferred(now time.Time) bool {
 }
 
 // HandleReplies records answers. Duplicates and late answers are ignored.
-func (f *Forwarder) HandleReplies(replies []Reply) {
+func (f *Forwarder) HandleReplies(now time.Time, replies []Reply) {
 	for _, reply := range replies {
 		submission, index := f.submissions[reply.CorrelationID.Submission], reply.CorrelationID.Index
 		if submission == nil || index < 0 || index >= len(submission.results) || submission.results[index].Code != 0 {
 			continue
 		}
 		submission.results[index] = reply.Result
+		if reply.Result.Code == transaction.Committed {
+			f.answeredVersion = max(f.answeredVersion, reply.Result.ID.Version)
+		}
 		if submission.unansweredCount--; submission.unansweredCount == 0 {
 			f.removeSubmission(submission)
+			if !submission.cost.IsBulk() && !submission.lastSentAt.IsZero() {
+				f.roundTrip += (now.Sub(submission.lastSentAt) - f.roundTrip) / roundTripSampleCount
+			}
 			f.Timer.FinishStep(stage.StepRoundTrip, submission.sentAt)
 			submission.onComplete()
 		}
@@ -282,4 +295,14 @@ func (f *Forwarder) removeSubmission(submission *Submission) {
 // GetHeldCount returns the number of requests in unanswered submissions.
 func (f *Forwarder) GetHeldCount() int {
 	return f.heldRequests
+}
+
+// GetRoundTrip returns the recent mean time from the sending of a small submission to its answer.
+func (f *Forwarder) GetRoundTrip() time.Duration {
+	return f.roundTrip
+}
+
+// GetAnsweredVersion returns the highest version that an answer has reported committed.
+func (f *Forwarder) GetAnsweredVersion() ledger.Version {
+	return f.answeredVersion
 }

@@ -57,7 +57,7 @@ func collectRequests(forwarder *Forwarder, now time.Time) []Request {
 
 func answerRequests(forwarder *Forwarder, code transaction.ResultCode, requests ...Request) {
 	for _, request := range requests {
-		forwarder.HandleReplies([]Reply{{CorrelationID: request.CorrelationID, Result: transaction.Result{Code: code}}})
+		forwarder.HandleReplies(time.Time{}, []Reply{{CorrelationID: request.CorrelationID, Result: transaction.Result{Code: code}}})
 	}
 }
 

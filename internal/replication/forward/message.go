@@ -43,6 +43,8 @@ type Request struct {
 	Origin       transaction.Origin
 	// Content is the output of transaction.Request.AppendContent.
 	Content []byte
+	// Findings, unless empty, holds what the entry node has read for Content. Package lookup encodes it.
+	Findings []byte
 }
 
 // AppendClientKey appends the request table's key for the client. That of a reserved ID starts with a byte that no principal has.
@@ -62,7 +64,9 @@ const (
 	originMask  = 3 << originShift
 	// flagCredential adds Credential.CertificateSHA256, which may be empty, after that.
 	flagCredential = 1 << 4
-	knownFlags     = flagCredential | flagWaitAccepted | flagOrdered | originMask
+	// flagFindings adds Findings after that.
+	flagFindings = 1 << 5
+	knownFlags   = flagFindings | flagCredential | flagWaitAccepted | flagOrdered | originMask
 )
 
 func (r *Request) appendEncoding(buffer []byte) []byte {
@@ -76,6 +80,9 @@ func (r *Request) appendEncoding(buffer []byte) []byte {
 	if r.Credential.IsStated {
 		flags |= flagCredential
 	}
+	if len(r.Findings) > 0 {
+		flags |= flagFindings
+	}
 	buffer = codec.AppendBool(append(appendCorrelationID(buffer, r.CorrelationID), flags), r.Reserved)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
 	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
@@ -85,6 +92,9 @@ func (r *Request) appendEncoding(buffer []byte) []byte {
 	}
 	if r.Credential.IsStated {
 		buffer = codec.AppendBytes(buffer, r.Credential.CertificateSHA256)
+	}
+	if len(r.Findings) > 0 {
+		buffer = codec.AppendBytes(buffer, r.Findings)
 	}
 	return buffer
 }
@@ -110,6 +120,11 @@ func readRequest(decoder *codec.Decoder) Request {
 	}
 	if flags&flagCredential != 0 {
 		request.Credential = transaction.Credential{IsStated: true, CertificateSHA256: string(decoder.ReadBytes())}
+	}
+	if flags&flagFindings != 0 {
+		if request.Findings = decoder.ReadBytes(); len(request.Findings) == 0 {
+			decoder.Fail("findings are empty")
+		}
 	}
 	return request
 }
@@ -145,7 +160,7 @@ func EncodeRequests(requests []Request) []byte {
 
 // GetSizeBytes returns the size of the request's variable-length fields.
 func (r *Request) GetSizeBytes() int {
-	return len(r.Principal) + len(r.ClientID) + len(r.Content) + len(r.Credential.CertificateSHA256)
+	return len(r.Principal) + len(r.ClientID) + len(r.Content) + len(r.Findings) + len(r.Credential.CertificateSHA256)
 }
 
 // Reply is the leader's answer to one Request.

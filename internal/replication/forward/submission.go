@@ -30,6 +30,7 @@ type Submission struct {
 	// resendAt is zero until the first send.
 	resendAt       time.Time
 	resendInterval time.Duration
+	lastSentAt     time.Time
 	// sentAt is a time of Forwarder.Timer. Only the last submission of a message has it.
 	sentAt time.Time
 }
@@ -67,6 +68,21 @@ func NewSubmission(requests []transaction.Request, results []transaction.Result,
 		s.cost += request.EstimateCost()
 	}
 	return s
+}
+
+// GetRequests returns the requests, whose Findings the owner may set before Forwarder.AddSubmission. Their Content never changes.
+func (s *Submission) GetRequests() []Request {
+	return s.requests
+}
+
+// GetCost returns the estimated cost of all requests.
+func (s *Submission) GetCost() transaction.Cost {
+	return s.cost
+}
+
+// GetDeadline returns the time by which the submission completes.
+func (s *Submission) GetDeadline() time.Time {
+	return s.deadline
 }
 
 // Reject completes the submission, with code for every unanswered request.

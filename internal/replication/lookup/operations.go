@@ -1,4 +1,3 @@
-// Package lookup reads the committed state that the conditions and writes of a request depend on.
 package lookup
 
 import (

@@ -100,6 +100,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 		return err
 	}
 	result.position = r.store.GetPosition()
+	r.history.AddState(getLookupState(&result.position))
 	if flush != nil {
 		result.flushes = append(result.flushes, flush)
 	}

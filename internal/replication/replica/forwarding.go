@@ -33,7 +33,7 @@ func (r *Replica) Submit(submission *forward.Submission) {
 		submission.Reject(transaction.Unavailable)
 		return
 	}
-	r.forwarder.AddSubmission(submission)
+	r.prepareSubmission(submission)
 }
 
 // CancelSubmission ends submission as at its deadline. It may already be complete.
@@ -52,6 +52,7 @@ func (r *Replica) reportStarvation() {
 
 func (r *Replica) advanceForwarder() {
 	r.reportStarvation()
+	r.wakeBy(r.preparer.Advance())
 	if r.routing.reachability == detector.Unreachable {
 		r.forwarder.AbandonAll()
 	}

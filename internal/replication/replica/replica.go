@@ -23,6 +23,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/sequencer"
@@ -78,6 +79,10 @@ type Options struct {
 	MinVersion cluster.MinClusterVersion
 	Scheduler  stage.Scheduler
 	Timer      stage.Timer
+	// LookupCounters may be nil.
+	LookupCounters *lookup.Counters
+	// IsStateUnconfirmed, unless nil, reports whether the store serves rows whose comparison with the voters is outstanding. It must not block.
+	IsStateUnconfirmed func() bool
 	// Random must be unpredictable, and seeded differently at each start.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -105,6 +110,9 @@ type Replica struct {
 	detector  *detector.Detector
 	sequencer *sequencer.Sequencer
 	forwarder *forward.Forwarder
+	preparer  *lookup.Preparer
+	// history is written by the Apply stage and by the sequencer.
+	history lookup.History
 
 	now     time.Time
 	wakeAt  time.Time
@@ -194,6 +202,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		Genesis:         r.genesis,
 		Committed:       r.store,
 		ScanKeys:        r.store.ScanKeys,
+		Validator:       r.openLookups(),
 		Scheduler:       options.Scheduler,
 		Timer:           options.Timer,
 		Propose:         r.consensus.Propose,
@@ -256,6 +265,7 @@ func (r *Replica) DescribeRejoin() cluster.RejoinNode {
 func (r *Replica) Stop() {
 	r.isVerificationCanceled.Store(true)
 	r.stopped = true
+	r.preparer.ForwardAll()
 	r.forwarder.AbandonAll()
 	r.reads.failAll(errStopped)
 	r.completeChanges(errStopped, func(*MemberChange) bool { return true })

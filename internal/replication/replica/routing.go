@@ -58,7 +58,7 @@ func (r *Replica) describeRefusal() string {
 
 func (r *Replica) handleReplies(replies []forward.Reply) {
 	r.detector.RecordWriteReply()
-	r.forwarder.HandleReplies(replies)
+	r.forwarder.HandleReplies(r.now, replies)
 }
 
 func (r *Replica) sendToLeader(message []byte) {

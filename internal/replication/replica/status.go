@@ -54,7 +54,7 @@ func (r *Replica) GetStatus() Status {
 		Membership:     r.verifier.GetMembership(),
 		Chain:          r.applied.Chain,
 		IsChanging:     r.applied.PendingMembership != nil || !r.isMembershipSettled(),
-		HeldRequests:   r.forwarder.GetHeldCount(),
+		HeldRequests:   r.preparer.GetHeldCount() + r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
 		RelayID:        r.routing.usedRoute.RelayID,
 		LeaderTimeout:  r.detector.GetLeaderTimeout(),

@@ -57,12 +57,3 @@ func (r *entryReader) getOutcome(client []byte, number uint64) (transaction.Requ
 	defer r.CountBlockingRead()
 	return r.committed.GetOutcome(client, number)
 }
-
-func (r *entryReader) announceKeys(request *transaction.Request) {
-	for index := range request.Conditions {
-		r.AnnounceKey(request.Conditions[index].Key, request.Conditions[index].Value)
-	}
-	for index := range request.Writes {
-		r.AnnounceKey(request.Writes[index].Key, nil)
-	}
-}

@@ -11,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -64,7 +65,9 @@ type preparedRequest struct {
 	// Set for RequestNew, as of the committed state.
 	conditionHolds []bool
 	recordWrites   []ledger.Write
-	additions      []preparedAddition
+	// isResolved is that of lookup.Results.
+	isResolved []bool
+	additions  []preparedAddition
 	// principalVersion is 0 if loadPrincipal had no need to read it.
 	principalVersion ledger.Version
 	// needsBulkJob means that the fields above are incomplete: the request needs large stored values that its job may not read.
@@ -119,7 +122,7 @@ func (s *Sequencer) startPrefetch(job *job) {
 		task, start, end := &attempt.buffers.tasks[index], index*taskRequests, min((index+1)*taskRequests, len(job.requests))
 		*task = prefetchTask{
 			requests: job.requests[start:end], prepared: attempt.requests[start:end], systemVersion: systemVersion,
-			genesis: s.options.Genesis, clusterVersion: state.clusterVersion,
+			validator: &s.options.Validator, genesis: s.options.Genesis, clusterVersion: state.clusterVersion,
 			reader:     entryReader{Reader: task.reader.Reader, committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, isFirstRequest: index == 0},
 			completion: completion, arrays: task.arrays,
 		}
@@ -204,15 +207,37 @@ func applyRestoreRule(state transaction.RequestState, request *forward.Request, 
 	return state
 }
 
+// announceKeys takes the valid findings, and announces the keys of the other operations to reader.
+func (p *preparedRequest) announceKeys(findings []byte, validator *lookup.Validator, reader *entryReader) {
+	if p.state != transaction.RequestNew {
+		return
+	}
+	validator.ApplyFindings(findings, &p.Request, &lookup.Results{ConditionHolds: p.conditionHolds, LinkedWrites: p.recordWrites, IsResolved: p.isResolved})
+	for index := range p.Conditions {
+		if !p.isResolved[index] {
+			reader.AnnounceKey(p.Conditions[index].Key, p.Conditions[index].Value)
+		}
+	}
+	for index := range p.Writes {
+		if !p.isResolved[len(p.Conditions)+index] {
+			reader.AnnounceKey(p.Writes[index].Key, nil)
+		}
+	}
+}
+
 func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {
 	for index := range p.Conditions {
-		p.conditionHashes[index] = newLayerKey(p.Conditions[index].Key).hash
+		if p.conditionHashes[index] = newLayerKey(p.Conditions[index].Key).hash; p.isResolved[index] {
+			continue
+		}
 		if p.conditionHolds[index], err = reader.TestCondition(&p.Conditions[index]); err != nil {
 			return err
 		}
 	}
-	for index, write := range p.Writes {
-		p.writeHashes[index] = newLayerKey(write.Key).hash
+	for index := range p.Writes {
+		if p.writeHashes[index] = newLayerKey(p.Writes[index].Key).hash; p.isResolved[len(p.Conditions)+index] {
+			continue
+		}
 		if p.recordWrites[index], err = reader.LinkWrite(&p.Writes[index]); err != nil {
 			return err
 		}

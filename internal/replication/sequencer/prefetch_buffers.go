@@ -45,6 +45,7 @@ type requestArrays struct {
 	writes         []transaction.Write
 	recordWrites   []ledger.Write
 	hashes         []uint64
+	isResolved     []bool
 }
 
 // resetRequests gives each prepared request its key and its part of the arrays.
@@ -57,7 +58,7 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 	}
 	conditions, conditionHolds := resizeBuffer(&a.conditions, conditionCount), resizeBuffer(&a.conditionHolds, conditionCount)
 	writes, recordWrites := resizeBuffer(&a.writes, writeCount), resizeBuffer(&a.recordWrites, writeCount)
-	hashes := resizeBuffer(&a.hashes, conditionCount+writeCount)
+	hashes, isResolved := resizeBuffer(&a.hashes, conditionCount+writeCount), resizeBuffer(&a.isResolved, conditionCount+writeCount)
 	// The speculative layer retains the keys.
 	keys := make([]byte, 0, keyBytes)
 	for index, size := range a.sizes {
@@ -68,6 +69,7 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 			key:     newLayerKey(keys), keyNumber: requests[index].Number, cost: size.GetCost(),
 			conditionHolds: cutPrefix(&conditionHolds, size.ConditionCount), conditionHashes: cutPrefix(&hashes, size.ConditionCount),
 			recordWrites: cutPrefix(&recordWrites, size.WriteCount), writeHashes: cutPrefix(&hashes, size.WriteCount),
+			isResolved: cutPrefix(&isResolved, size.ConditionCount+size.WriteCount),
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 // prefetchTask prepares some requests of a prefetch, on the Prefetch stage.
 type prefetchTask struct {
 	reader         entryReader
+	validator      *lookup.Validator
 	requests       []forward.Request
 	prepared       []preparedRequest
 	systemVersion  ledger.Version
@@ -29,7 +30,7 @@ func (t *prefetchTask) startReads() stage.Event {
 		if err := t.prepared[index].loadOutcome(&t.requests[index], t.genesis, &t.reader); err != nil {
 			return t.reportError(index, err)
 		}
-		t.reader.announceKeys(&t.prepared[index].Request)
+		t.prepared[index].announceKeys(t.requests[index].Findings, t.validator, &t.reader)
 	}
 	return t.reader.StartReads(t.loadEntries)
 }

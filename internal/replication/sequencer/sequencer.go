@@ -8,7 +8,8 @@
 //
 //  1. Everything that depends on an uncommitted write lives in one speculation
 //     value. RollBack drops that value and changes the Fence.
-//  2. A prefetch is used only under the Fence that it was started with.
+//  2. A prefetch is used only under the Fence that it was started with. The findings of an
+//     entry node are validated within a prefetch, and count as its reads.
 //  3. Evaluation, version allocation and Propose happen in one call on the
 //     loop that also steps Raft, so no term change can come between them.
 //  4. An answer that depends on speculative state, a refusal too, is released
@@ -95,7 +96,9 @@ type Options struct {
 	Committed CommittedState
 	// ScanKeys reads the same state, under the same rules. It returns all keys that exist from start up
 	// to end, which is above start. It does bounded work, and reads no further than prefix.
-	ScanKeys  func(prefix, start string, keyLimit int) (keys []string, end string, err error)
+	ScanKeys func(prefix, start string, keyLimit int) (keys []string, end string, err error)
+	// Validator checks the findings of entry nodes. The sequencer adds its proposals to its History. The zero value suits requests without findings.
+	Validator lookup.Validator
 	Scheduler stage.Scheduler
 	Timer     stage.Timer
 	// BatchInterval is the minimum time between small batches. It adds latency, so
@@ -144,6 +147,9 @@ type Sequencer struct {
 
 // New returns an inactive Sequencer.
 func New(options Options) *Sequencer {
+	if options.Validator.History == nil {
+		options.Validator.History = new(lookup.History)
+	}
 	return &Sequencer{options: options, salts: rand.NewChaCha8(options.SaltSeed), largeValueSlots: make(chan struct{}, maxLargeValueReads)}
 }
 
@@ -326,6 +332,8 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	}
 	s.hasConcurrentRequests = len(builder.batch.Decisions) > 1
 	state.addProposedBatch(builder.pending, index, len(payload), now)
+	// A follower may apply the batch before this node does.
+	s.options.Validator.History.AddState(lookup.State{Log: cluster.LogPosition{Term: s.fence.Term, Index: index}, LastVersion: state.lastVersion, Digest: state.digest})
 	s.options.Timer.FinishStep(stage.StepEvaluation, startedAt)
 	builder.pending.proposedAt = s.options.Timer.StartStep()
 	// An ID is disclosed only now. A dropped proposal's versions are reused.

@@ -6,12 +6,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 )
 
 // commitMetrics holds the time in each step of a commit.
 type commitMetrics struct {
 	*prometheus.HistogramVec
-	steps [stage.StepCount]prometheus.Observer
+	steps   [stage.StepCount]prometheus.Observer
+	lookups lookup.Counters
 }
 
 func newCommitMetrics() *commitMetrics {
@@ -27,4 +29,14 @@ func newCommitMetrics() *commitMetrics {
 
 func (m *commitMetrics) recordStep(step stage.Step, duration time.Duration) {
 	m.steps[step].Observe(duration.Seconds())
+}
+
+func (m *commitMetrics) listLookupCollectors() (collectors []prometheus.Collector) {
+	for outcome := range lookup.OutcomeCount {
+		collectors = append(collectors, prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Namespace: "ledgerkv", Name: "entry_lookups_total", ConstLabels: prometheus.Labels{"outcome": outcome.String()},
+			Help: "Requests whose keys this node has read or skipped as an entry node, and those whose findings it has accepted or rejected as the leader.",
+		}, func() float64 { return float64(m.lookups[outcome].Load()) }))
+	}
+	return collectors
 }

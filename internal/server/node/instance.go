@@ -62,14 +62,15 @@ type instance struct {
 
 func (n *Node) getStoreOptions() store.Options {
 	return store.Options{
-		FS:            n.fileSystem,
-		UnpacedFS:     n.fileSystem.Unwrap(),
-		Governor:      n.governor,
-		DataDirectory: n.options.DataDirectory,
-		Genesis:       n.config.Genesis,
-		CacheBytes:    n.config.GetCacheBytes(),
-		OpenThrottle:  n.openThrottle,
-		Logger:        n.logger,
+		FS:               n.fileSystem,
+		UnpacedFS:        n.fileSystem.Unwrap(),
+		Governor:         n.governor,
+		DataDirectory:    n.options.DataDirectory,
+		Genesis:          n.config.Genesis,
+		CacheBytes:       n.config.GetCacheBytes(),
+		OpenThrottle:     n.openThrottle,
+		OnUnhashedTables: n.recordUnhashedTables,
+		Logger:           n.logger,
 	}
 }
 
@@ -121,6 +122,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
 	options.Scheduler, options.Timer = current.runner, n.recordStep
+	options.LookupCounters, options.IsStateUnconfirmed = &n.commitMetrics.lookups, n.repairs.scrubs.isStateUnconfirmed.Load
 	options.IsMemberLost, options.Clock = current.isLostAndRemovable, n.ledgerClock
 	current.replica, err = replica.Open(options, time.Now())
 	if err != nil {

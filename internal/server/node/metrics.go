@@ -38,6 +38,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
 	registry.MustRegister(n.repairs.metrics.listCollectors()...)
 	registry.MustRegister(storeCollector{n}, n.admission, n.commitMetrics)
+	registry.MustRegister(n.commitMetrics.listLookupCollectors()...)
 	registry.MustRegister(n.fileMetrics...)
 	registry.MustRegister(n.security.listCollectors()...)
 	registry.MustRegister(n.ledger.listCollectors()...)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,9 @@ const (
 // scrubKinds are the passes that a node makes over its own files.
 var scrubKinds = []string{kindChunk, kindSnapshot, kindStore}
 
+// unconfirmedTime is the scrubPosition.ComparedAt of a store with rows that neither its own hashes nor a majority vouch for. The comparison is then due.
+var unconfirmedTime = time.Unix(0, 0)
+
 // scrubPosition lets the passes continue after a restart. Losing it only starts them over.
 type scrubPosition struct {
 	FormatVersion int `json:"format_version"`
@@ -47,6 +51,8 @@ type scrubPosition struct {
 // scrubProgress holds the scrubPosition of a process, with monotonic times. It is safe for concurrent use.
 type scrubProgress struct {
 	loadOnce sync.Once
+	// isStateUnconfirmed is set while position.ComparedAt is unconfirmedTime.
+	isStateUnconfirmed atomic.Bool
 
 	mutex     sync.Mutex
 	position  scrubPosition
@@ -82,6 +88,7 @@ func (p *scrubProgress) updatePosition(update func(*scrubPosition)) {
 	defer p.mutex.Unlock()
 	update(&p.position)
 	p.isChanged = true
+	p.isStateUnconfirmed.Store(p.position.ComparedAt.Equal(unconfirmedTime))
 }
 
 func (p *scrubProgress) setComparedAt(comparedAt time.Time) {
@@ -119,6 +126,19 @@ func (p *scrubProgress) saveFile(path string, maxChunkVersion ledger.Version) er
 		return err
 	}
 	return durable.ReplaceFile(vfs.Default, path, content)
+}
+
+// recordUnhashedTables implements store.Options.OnUnhashedTables. A store must open on a full disk, and the scrub then saves the position.
+func (n *Node) recordUnhashedTables() error {
+	path := n.getDataPath(datadir.ScrubFileName)
+	n.repairs.scrubs.loadFile(path)
+	n.repairs.scrubs.setComparedAt(unconfirmedTime)
+	err := n.repairs.scrubs.saveFile(path, 0)
+	if durable.IsDiskFull(err) {
+		n.repairs.scrubs.setComparedAt(unconfirmedTime)
+		return nil
+	}
+	return err
 }
 
 func (m *maintainer) saveScrubPosition() {

@@ -60,7 +60,7 @@ func (n *Node) newConfirmer(leaderID ledger.NodeID, onMissingWitness func(source
 		AskPeer:     cosign.NewAskFunc(n.getFromConnectedPeer),
 		GetVoterIDs: n.getVoterIDs,
 		OnUnconfirmed: func(sourceID ledger.NodeID, hasMissingWitness bool) error {
-			n.repairs.scrubs.setComparedAt(time.Unix(0, 0))
+			n.repairs.scrubs.setComparedAt(unconfirmedTime)
 			if hasMissingWitness {
 				return onMissingWitness(sourceID)
 			}

@@ -22,6 +22,7 @@ type View struct {
 	tables         []*table
 	index          *rangeIndex
 	counters       *counters
+	hasHashTrees   bool
 	referenceCount atomic.Int64
 	// cached is the result of GetCachedView, and nil in that view itself.
 	cached *View
@@ -29,7 +30,7 @@ type View struct {
 
 func (e *Engine) newView(listed layout) *View {
 	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters}
-	view.index = buildRangeIndex(view.runs)
+	view.index, view.hasHashTrees = buildRangeIndex(view.runs), haveHashTrees(view.tables)
 	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters}
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {

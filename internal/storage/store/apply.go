@@ -128,7 +128,7 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 	flush := &Flush{fillTime: time.Since(s.active.createdAt), metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.frozen, s.active = append(s.frozen, s.active), newMemtable()
+	s.frozen, s.active = append(s.frozen, s.active), newMemtable(s.applied.LastID.Version)
 	s.publishStateLocked()
 	return flush
 }

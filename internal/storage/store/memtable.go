@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 type memtable struct {
 	// createdAt serves only to pace the flush.
 	createdAt time.Time
+	// baseVersion is the last version before its writes.
+	baseVersion ledger.Version
 	*writeIndex
 	// rows holds encoded inactive client rows and term rows, by database key. Store.mutex guards it.
 	rows map[string][]byte
@@ -29,8 +33,8 @@ type memtable struct {
 	indexedCount uint32
 }
 
-func newMemtable() *memtable {
-	return &memtable{createdAt: time.Now(), writeIndex: newWriteIndex(), rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
+func newMemtable(baseVersion ledger.Version) *memtable {
+	return &memtable{createdAt: time.Now(), baseVersion: baseVersion, writeIndex: newWriteIndex(), rows: map[string][]byte{}, scanIndex: btree.NewMap[string, uint32](scanIndexDegree)}
 }
 
 // scanWindow is the keys that a scan needs: the lowest keyCount from start on that have prefix.

@@ -17,7 +17,7 @@ import (
 )
 
 func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
-	random, table := rand.New(rand.NewPCG(31, 0)), newMemtable()
+	random, table := rand.New(rand.NewPCG(31, 0)), newMemtable(0)
 	lastWrites := map[string]uint32{}
 	var previous *btree.Map[string, uint32]
 	var previousValues []uint32

@@ -66,6 +66,8 @@ type Options struct {
 	CheckCancellation func() error
 	// OpenThrottle, if set, is called while Open verifies a store whose tables have no hash. Its error ends Open.
 	OpenThrottle pacing.Throttle
+	// OnUnhashedTables, if set, is called before that verification, after which Open hashes the tables as they are. Its error ends Open.
+	OnUnhashedTables func() error
 	// IsDigestMismatchRecorded lets Open accept such a store although it would fail with a DigestMismatchError.
 	// The caller has recorded that error, and serves no row until the voters have confirmed the state.
 	IsDigestMismatchRecorded bool
@@ -280,7 +282,7 @@ func (s *Store) loadDurableState() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applied, s.active, s.requests = s.durable.progress, newMemtable(), requests
+	s.applied, s.active, s.requests = s.durable.progress, newMemtable(s.durable.LastID.Version), requests
 	s.publishStateLocked()
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	return nil

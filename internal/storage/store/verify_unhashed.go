@@ -42,6 +42,11 @@ func (s *Store) verifyUnhashedRows(view *engine.View, isManifestHashed bool) err
 	if err != nil {
 		return err
 	}
+	if s.options.OnUnhashedTables != nil {
+		if err := s.options.OnUnhashedTables(); err != nil {
+			return err
+		}
+	}
 	logger, startedAt := s.options.Logger, time.Now()
 	logger.Info("the store has tables from before release 0.2.0; verifying its state digest once before it opens", "key_count", point.KeyCount)
 	reader := &StateReader{options: s.options, point: point, view: view}

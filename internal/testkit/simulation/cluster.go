@@ -20,6 +20,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/checker"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
@@ -104,6 +105,8 @@ type Cluster struct {
 	Genesis  *ledger.Genesis
 	Checker  *checker.Checker
 	Coverage Coverage
+	// Lookups is shared by all nodes.
+	Lookups lookup.Counters
 
 	// maxWallClockOffset is the highest offset that any node's clock has had.
 	maxWallClockOffset time.Duration

@@ -115,6 +115,7 @@ func (p *process) getReplicaOptions() replica.Options {
 		MaxContactInterval: c.config.MaxContactInterval,
 		GetCrowding:        func() float64 { return c.config.Crowding },
 		Clock:              n.clock,
+		LookupCounters:     &c.Lookups,
 		SyncMarker:         syncMarker,
 		HasJoined:          n.hasJoined,
 		OnJoined: func() error {

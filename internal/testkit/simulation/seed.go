@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/testkit/simulation/memdisk"
@@ -173,6 +174,9 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		c.finishUpgrade()
 	}
 	c.CheckInvariants()
+	for outcome := range lookup.OutcomeCount {
+		c.Coverage["lookup "+outcome.String()] = int(c.Lookups[outcome].Load())
+	}
 	if tasks.expiresRows {
 		c.Coverage["write after an expired delete"] = c.Checker.ExpiredLinkCount
 	}

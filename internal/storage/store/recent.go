@@ -1,0 +1,31 @@
+package store
+
+import "hubbard.example/ledgerkv/ledger"
+
+// CheckKeyUnchanged reports whether key has no applied write after version. It reads
+// only the memtables, so isKnown is false if some of the writes after version have left them.
+func (s *Store) CheckKeyUnchanged(key []byte, version ledger.Version) (isUnchanged, isKnown bool) {
+	state := s.visible.Load()
+	if version >= state.LastID.Version {
+		return true, true
+	}
+	if version < state.memtables[len(state.memtables)-1].baseVersion {
+		return false, false
+	}
+	keyHash := hashKey(aliasString(key))
+	for index, table := range state.memtables {
+		writes := state.getWrites(index)
+		if ordinal := table.findOrdinal(aliasString(key), keyHash, writes.count); ordinal != 0 {
+			return writes.getEntry(ordinal-1).ID.Version <= version, true
+		}
+		if table.baseVersion <= version {
+			break
+		}
+	}
+	return true, true
+}
+
+// IsAuthenticated reports whether a hash tree covers every stored row, which is false while a table from before release 0.2.0 remains.
+func (s *Store) IsAuthenticated() bool {
+	return s.database.HasHashTrees()
+}
