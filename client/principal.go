@@ -62,11 +62,18 @@ func NewCertificateCredential(certificate *x509.Certificate) Credential {
 	return Credential{CertificateSHA256: hex.EncodeToString(hash[:])}
 }
 
+// RateLimit bounds what each node serves a principal. A rate of 0 is no bound. A request above it gets ErrOverloaded, which the client retries.
+type RateLimit struct {
+	RequestsPerSecond uint64 `json:"requests_per_second,omitzero"`
+	BytesPerSecond    uint64 `json:"bytes_per_second,omitzero"`
+}
+
 // Principal is a party that may use the cluster.
 type Principal struct {
 	Name        string       `json:"name"`
 	Grants      []Grant      `json:"grants"`
 	Credentials []Credential `json:"credentials"`
+	RateLimit   RateLimit    `json:"rate_limit,omitzero"`
 	Revoked     bool         `json:"revoked"`
 	// TransactionID is the last change.
 	TransactionID TransactionID `json:"transaction_id,omitzero"`

@@ -564,6 +564,39 @@ paths:
         "409": {$ref: "#/components/responses/PrincipalConflict"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/usage:
+    get:
+      operationId: getUsage
+      tags: [node]
+      summary: List the busiest principals and keys of this node
+      description: |
+        Needs any right. The caller sees itself, the principals that it manages, and the keys on which it has `audit` or `admin`.
+        With `audit` on the empty prefix it sees every principal. For the cluster, add up the reports of all members.
+      parameters:
+        - name: by
+          in: query
+          description: The count by which the rows are selected and ordered.
+          schema: {type: string, enum: [requests, refusals, bytes], default: requests}
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The totals of the last 30 to 60 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node_id, window_seconds, principals, keys]
+                properties:
+                  node_id: {type: integer}
+                  window_seconds: {type: number}
+                  principals: {type: array, items: {$ref: "#/components/schemas/UsageRow"}}
+                  keys: {type: array, items: {$ref: "#/components/schemas/UsageRow"}}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/whoami:
     get:
       operationId: getOwnPrincipal
@@ -1385,6 +1418,7 @@ components:
         name: {type: string}
         grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
+        rate_limit: {$ref: "#/components/schemas/RateLimit"}
         revoked: {type: boolean}
         read_at: {$ref: "#/components/schemas/TransactionID"}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
@@ -1400,11 +1434,28 @@ components:
         name: {type: string, description: Equal to the name in the path.}
         grants: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Grant"}}
         credentials: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Credential"}}
+        rate_limit: {$ref: "#/components/schemas/RateLimit"}
         revoked: {type: boolean, enum: [false]}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
       examples:
         - grants: [{prefix: container/, rights: [read, write]}]
           credentials: [{token_sha256: 2080a5eb577a8590a96ada2b5ac1115657b7573e70bf78cb435f986664f8e2a3}]
+    RateLimit:
+      type: object
+      description: What each node serves the principal before it answers `overloaded`. An absent rate, or 0, is no limit. Needs cluster version 3.
+      additionalProperties: false
+      properties:
+        requests_per_second: {type: integer, minimum: 0}
+        bytes_per_second: {type: integer, minimum: 0}
+    UsageRow:
+      type: object
+      description: The counts of a principal are exact. Those of a key are lower bounds, and its name is cut off at 128 bytes.
+      required: [name, requests, refusals, bytes]
+      properties:
+        name: {type: string}
+        requests: {type: integer}
+        refusals: {type: integer}
+        bytes: {type: integer}
     Grant:
       type: object
       description: Rights on the keys that begin with `prefix`. No right implies another.

@@ -284,5 +284,9 @@ func checkPrincipalOperations(c apiChecker) (tokenWithoutRights string) {
 	c.checkCall(apiCall{request: "DELETE /v1/principals/absent", status: 404, code: "not_found"})
 	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/principals?start_after=admin&limit=5"}).Items, 2)
 	c.checkCall(apiCall{request: "GET /v1/whoami"})
+	_, limited := formatPrincipal("")
+	c.checkCall(apiCall{request: "PUT /v1/principals/limited", body: `{"rate_limit": {"requests_per_second": 5},` + limited[1:]})
+	require.Contains(c.t, c.checkCall(apiCall{request: "GET /v1/principals/limited"}).body, `"rate_limit":{"requests_per_second":5}`)
+	require.Contains(c.t, c.checkCall(apiCall{request: "GET /v1/usage?by=bytes&limit=3"}).body, `"name":"admin"`)
 	return tokenWithoutRights
 }

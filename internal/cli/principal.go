@@ -99,9 +99,14 @@ status and the metrics.`,
 		Args: checkPrincipalName,
 	}
 	flags, grants, issuer := addClientFlags(command, defaultRequestTimeout), addGrantsFlag(command), addIssueFlags(command)
+	limitFlags := addRateLimitFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		principal := client.Principal{Name: arguments[0], Grants: *grants}
+		if err := limitFlags.applyFlags(&principal.RateLimit); err != nil {
+			return err
+		}
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
-			err := issuer.issueCredential(command, flags, connection, printer, client.Principal{Name: arguments[0], Grants: *grants}, false)
+			err := issuer.issueCredential(command, flags, connection, printer, principal, false)
 			if errors.Is(err, client.ErrPrincipalConflict) {
 				err = fmt.Errorf(`%w; "principal update" and "principal rotate" change an existing principal`, err)
 			}
@@ -146,19 +151,24 @@ func getActivePrincipal(command *cobra.Command, connection *client.Client, name 
 
 func newPrincipalUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "update NAME [--grant RIGHTS[:PREFIX] ...] [--drop-old-credentials]",
-		Short:   "Replace a principal's grants, or end a rotation",
-		Example: "  ledgerkv principal update gate-17 --grant read:container/",
-		Args:    checkPrincipalName,
+		Use:   "update NAME [--grant RIGHTS[:PREFIX] ...] [--drop-old-credentials]",
+		Short: "Replace a principal's grants, limit its rate, or end a rotation",
+		Example: `  ledgerkv principal update gate-17 --grant read:container/
+  ledgerkv principal update gate-17 --requests-per-second 50 --bytes-per-second 64KiB`,
+		Args: checkPrincipalName,
 	}
 	flags, grants := addClientFlags(command, defaultRequestTimeout), addGrantsFlag(command)
 	dropsGrants := command.Flags().Bool("drop-grants", false, "remove every grant, which suspends the principal")
 	dropsCredentials := command.Flags().Bool("drop-old-credentials", false, "keep only the newest credential")
-	command.MarkFlagsOneRequired("grant", "drop-grants", "drop-old-credentials")
+	limitFlags := addRateLimitFlags(command)
+	command.MarkFlagsOneRequired("grant", "drop-grants", "drop-old-credentials", "requests-per-second", "bytes-per-second")
 	command.MarkFlagsMutuallyExclusive("grant", "drop-grants")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
 			principal, err := getActivePrincipal(command, connection, arguments[0])
+			if err == nil {
+				err = limitFlags.applyFlags(&principal.RateLimit)
+			}
 			if err != nil {
 				return err
 			}
@@ -247,7 +257,7 @@ func (p *resultPrinter) printPrincipals(principals ...client.Principal) error {
 		return nil
 	}
 	table := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tCHANGED\tCREDENTIALS\tGRANTS")
+	fmt.Fprintln(table, "NAME\tCHANGED\tCREDENTIALS\tGRANTS\tRATE LIMIT")
 	for _, principal := range principals {
 		var credentials []string
 		for _, credential := range principal.Credentials {
@@ -256,8 +266,8 @@ func (p *resultPrinter) printPrincipals(principals ...client.Principal) error {
 		if principal.Revoked {
 			credentials = []string{"revoked"}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", cmp.Or(quoteField(principal.Name), "-"), principal.TransactionID,
-			cmp.Or(strings.Join(credentials, " "), "-"), cmp.Or((*grantsFlag)(&principal.Grants).String(), "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", cmp.Or(quoteField(principal.Name), "-"), principal.TransactionID,
+			cmp.Or(strings.Join(credentials, " "), "-"), cmp.Or((*grantsFlag)(&principal.Grants).String(), "-"), describeRateLimit(principal.RateLimit))
 	}
 	return table.Flush()
 }

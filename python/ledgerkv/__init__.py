@@ -33,6 +33,7 @@ from ._model import (
 )
 from ._outbox import Outbox, OutboxEntry, OutboxResult, OutboxStatus
 from ._outbox_log import OutboxFileError
+from ._usage import Usage, UsageRow
 
 __all__ = [
     "Add",
@@ -67,6 +68,8 @@ __all__ = [
     "Transaction",
     "TransactionId",
     "UnknownOutcomeError",
+    "Usage",
+    "UsageRow",
     "Write",
     "load_credentials",
 ]

@@ -40,6 +40,7 @@ from ._model import (
 )
 from ._request_ids import RequestIdAllocator
 from ._transport import WHOAMI_REQUEST, Request, Transport
+from ._usage import Usage, UsageMetric, fetch_usage
 from ._writes import EncodedWrite, commit_request, probe_cluster
 
 BULK_KEY_COUNT = 32
@@ -330,6 +331,11 @@ class Client:
         receipt = self._read_json(f"/v1/transactions/{urllib.parse.quote(str(transaction_id), safe='')}/receipt", {}, encode_receipt, is_bulk=True)
         self.advance_session_token(transaction_id)
         return receipt
+
+    def get_usage(self, *, by: UsageMetric = "requests", limit: int = 10) -> Usage:
+        """Returns the busiest principals and keys that the caller may see, added up over the nodes at get_endpoints()."""
+        member_ids = self._read_json("/v1/status", {}, lambda body: [int(member["id"]) for member in body["members"]])
+        return fetch_usage(self._transport, member_ids, by, limit)
 
     def _date_request_id(self, unsent_id: RequestId, deadline: float) -> RequestId:
         try:

@@ -133,6 +133,8 @@ class Driver:
                 print_message(key=list(watch_events(client, command))[-1].get_cursor())
             case "get_receipt":
                 print_message(value=client.get_receipt(TransactionId.parse_text(command["position"])))
+            case "get_usage":
+                print_message(value=json.dumps(dataclasses.asdict(client.get_usage(by=key, limit=command["number"]))).encode())
             case "get_endpoints":
                 for url in client.get_endpoints():
                     print_message(key=url)

@@ -60,11 +60,19 @@ func (c Credential) validate() error {
 	return nil
 }
 
+// RateLimit bounds what each node serves a principal. A rate of 0 is no bound.
+type RateLimit struct {
+	RequestsPerSecond uint64 `json:"requests_per_second,omitzero"`
+	BytesPerSecond    uint64 `json:"bytes_per_second,omitzero"`
+}
+
 // Record is the value of a principal's key.
 type Record struct {
 	Name        string       `json:"name"`
 	Grants      []Grant      `json:"grants"`
 	Credentials []Credential `json:"credentials"`
+	// RateLimit is zero below cluster version 3: a node of release 0.2.0 takes a record with an unknown field for revoked.
+	RateLimit RateLimit `json:"rate_limit,omitzero"`
 	// Revoked is final, so a name in the ledger and in a request ID means one
 	// party forever. A revoked record has no grant and no credential.
 	Revoked bool `json:"revoked"`
@@ -139,7 +147,7 @@ func DecodeRecord(value []byte) (Record, error) {
 
 // IsEqual reports whether both records have the same stored form.
 func (r *Record) IsEqual(other *Record) bool {
-	return r.Name == other.Name && r.Revoked == other.Revoked && slices.Equal(r.Grants, other.Grants) && slices.Equal(r.Credentials, other.Credentials)
+	return r.Name == other.Name && r.Revoked == other.Revoked && r.RateLimit == other.RateLimit && slices.Equal(r.Grants, other.Grants) && slices.Equal(r.Credentials, other.Credentials)
 }
 
 // HasRight reports whether some grant, for any prefix, has one of rights.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/strictjson"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/usage"
 )
 
 const (
@@ -144,6 +146,7 @@ func (e *exchange) closeAfterResponse() {
 // readBody reads the request body into e.body. It reserves memory once the first
 // bytes have arrived, so a declared length alone takes nothing from other clients.
 func (e *exchange) readBody() *service.Error {
+	defer e.call.Trace.EndStage(usage.StageReceive)
 	reader := getBodyReader(e.RequestCtx)
 	// The extra byte detects a chunked body above the limit.
 	endOffset := e.route.maxBodyBytes + 1
@@ -290,7 +293,7 @@ func (e *exchange) setError(failure *service.Error, hasOutcome bool) {
 	status := httpStatuses[failure.Code]
 	e.SetStatusCode(status)
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		e.Response.Header.Set(fasthttp.HeaderRetryAfter, "1")
+		e.Response.Header.Set(fasthttp.HeaderRetryAfter, strconv.Itoa(int(failure.RetryAfter/time.Second)+1))
 	}
 	if failure.Code == service.CodeUnauthenticated {
 		e.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, `Bearer realm="ledgerkv"`)

@@ -10,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/usage"
 	"hubbard.example/ledgerkv/internal/server/watch"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -53,6 +54,7 @@ type query struct {
 	limit        int
 	hasLimit     bool
 	changedAfter ledger.TransactionID
+	metric       usage.Metric
 	// filter and afterLedgerID belong to a watch. filter has every prefix.
 	filter        watch.Filter
 	afterLedgerID string
@@ -148,6 +150,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 	case parameterRootAt:
 		q.hasRootAt = true
 		q.rootVersion, failure = parseRootAt(value)
+	case parameterBy:
+		q.metric, failure = parseMetric(value)
 	case parameterPartition:
 		q.filter.Partition, failure = parsePartition(value)
 	case parameterAsOf, parameterBefore, parameterAfter:

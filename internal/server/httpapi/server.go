@@ -21,6 +21,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/usage"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -134,7 +135,6 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 		s.handleProtocolError(ctx, errTooManyLargeHeaders)
 		return
 	}
-	startTime := time.Now()
 	e := s.acquireExchange(ctx)
 	failure := s.dispatchRequest(e)
 	metrics, isWrite := s.metrics.unmatched, !ctx.IsGet() && !ctx.IsHead() && !ctx.IsOptions()
@@ -143,12 +143,13 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	}
 	if failure != nil {
 		e.setError(failure, isWrite)
-	} else if s.rebalancer.shouldCloseConnection(ctx.ConnID(), ctx.ConnTime(), startTime) {
+	} else if s.rebalancer.shouldCloseConnection(ctx.ConnID(), ctx.ConnTime(), e.call.Trace.StartedAt) {
 		e.closeAfterResponse()
 	}
+	s.recordUsage(e, failure)
 	e.finishResponse()
 	s.setResponseDeadline(ctx)
-	metrics.recordRequest(ctx.Response.StatusCode(), time.Since(startTime))
+	metrics.recordRequest(ctx.Response.StatusCode(), e.call.Trace.GetElapsed())
 	if ctx.Response.IsBodyStream() && !ctx.Request.Header.IsHTTP11() {
 		s.sendCloseDelimited(ctx)
 	}
@@ -210,6 +211,9 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 		e.markAuthenticated()
 		s.advertiseMembers(e)
 		failure = cmp.Or(e.applyRequestScope(s.service), failure)
+	}
+	if e.call.Trace.EndStage(usage.StageAuthorize); failure == nil && e.route.pattern != streamPattern {
+		failure = s.service.ApplyRateLimit(e.call, min(max(e.Request.Header.ContentLength(), 0), e.route.maxBodyBytes))
 	}
 	if failure != nil {
 		return failure

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/usage"
 )
 
 // executeGroups submits one pending group at a time and queues its results.
@@ -51,18 +52,24 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *serv
 	const typicalResultBytes = 64
 	var output encoder
 	output.Buf = make([]byte, 0, group.GetLineCount()*typicalResultBytes)
-	committedCount := 0
+	committedCount, refusalCount, lineBytes := 0, 0, group.sizeBytes-group.GetLineCount()*lineOverheadBytes
 	s.call.RestartTimeout(s.timeout)
+	if stopReason == nil {
+		stopReason = s.server.service.ApplyStreamRateLimit(s.call, group.GetLineCount(), lineBytes)
+	}
 	stopReason = s.server.service.ExecuteGroup(s.call, &group.Group, stopReason, func(writes []transaction.Write, result transaction.Result, failure *service.Error) {
 		if failure == nil {
 			output.writeResult(writes, result)
 			committedCount++
 			return
 		}
+		refusalCount += countRefusal(failure)
 		output.writeError(failure, true)
 		s.server.metrics.streamLines.WithLabelValues(failure.Code.Name).Inc()
-		s.server.refusals.recordFailure(failure, s.connection, "/v1/transactions/stream")
+		s.server.refusals.recordFailure(failure, s.connection, streamPattern)
 	})
+	s.call.Trace.EndStage(usage.StageRespond)
+	s.server.service.RecordUsage(s.call, group.GetLineCount(), refusalCount, lineBytes+len(output.Buf))
 	s.server.metrics.streamLines.WithLabelValues(string(transaction.StatusCommitted)).Add(float64(committedCount))
 	s.updateState(func() {
 		s.results = append(s.results, output.Buf...)

@@ -2,10 +2,10 @@ package service
 
 import (
 	"context"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/usage"
 )
 
 // maxInlineBytes is the largest body that is decoded or encoded without a worker.
@@ -92,6 +92,7 @@ func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request,
 	if len(requests) == 0 {
 		return
 	}
+	call.clientID, call.requestNumber = requests[0].ClientID, requests[0].Number
 	var cost transaction.Cost
 	for index := range requests {
 		cost += requests[index].EstimateCost()
@@ -100,7 +101,8 @@ func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request,
 	if cost.IsBulk() {
 		resource = admission.BulkWrites
 	}
-	if call.client.Acquire(call, resource, int(cost)) != nil {
+	err := call.client.Acquire(call, resource, int(cost))
+	if call.Trace.EndStage(usage.StageAdmit); err != nil {
 		for index := range results {
 			results[index] = transaction.Result{Code: transaction.Overloaded}
 		}
@@ -111,8 +113,12 @@ func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request,
 	if isSmallWrite {
 		call.client.StartSmallWrite()
 	}
-	submittedAt := time.Now()
+	submittedAt := call.Trace.GetTime()
 	s.backend.SubmitRequests(call, requests, results, waitAccepted)
+	call.Trace.EndStage(usage.StageCommit)
+	for index := range requests {
+		s.recordWrittenKeys(call, &requests[index], results[index])
+	}
 	if isSmallWrite && results[0].Code == transaction.Committed {
 		call.client.RecordSmallCommit(submittedAt)
 	}

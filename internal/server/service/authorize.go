@@ -82,8 +82,7 @@ func (s *Service) authorizeWith(call *Call, check func(*access.Principal) *Error
 // the key with the same bytes, which covers every key that begins with it except
 // the system keys.
 func (s *Service) authorizeKey(call *Call, rights access.Rights, keys ...[]byte) *Error {
-	call.hasAuthorizedKeys = true
-	return s.authorizeWith(call, func(principal *access.Principal) *Error {
+	failure := s.authorizeWith(call, func(principal *access.Principal) *Error {
 		for _, key := range keys {
 			if !principal.Allows(rights, key) {
 				return newKeyRefusal(principal, rights, key)
@@ -91,6 +90,12 @@ func (s *Service) authorizeKey(call *Call, rights access.Rights, keys ...[]byte)
 		}
 		return nil
 	})
+	// A read at a time authorizes its keys twice.
+	if failure == nil && !call.hasAuthorizedKeys {
+		s.recordReadKeys(call, keys)
+	}
+	call.hasAuthorizedKeys = true
+	return failure
 }
 
 func newKeyRefusal(principal *access.Principal, rights access.Rights, key []byte) *Error {

@@ -7,6 +7,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/usage"
 )
 
 // Call is the context of one request: its deadline, its client and the resources
@@ -19,6 +20,8 @@ type Call struct {
 	// CredentialFailure is why the request has no valid credential, or nil.
 	CredentialFailure *Error
 	Scope             RequestScope
+	// Trace begins at Start.
+	Trace usage.Trace
 	// GetBufferedBytes returns the memory of the request and of the response so far.
 	GetBufferedBytes func() int
 
@@ -35,6 +38,13 @@ type Call struct {
 	// expectedPrincipal, unless empty, is the only name as which the call may execute.
 	expectedPrincipal string
 
+	// isCharged is set once the rate limit has admitted the request, and with it chargedBytes.
+	isCharged    bool
+	chargedBytes int
+	// clientID and requestNumber are those of the submitted request.
+	clientID      []byte
+	requestNumber uint64
+
 	keys     [1][]byte
 	requests [1]transaction.Request
 	results  [1]transaction.Result
@@ -43,6 +53,7 @@ type Call struct {
 // Start begins a request that ends with client. RestartTimeout gives it its deadline.
 func (c *Call) Start(client *admission.Client) {
 	c.client, c.memory = client, client.NewReservation()
+	c.Trace = usage.Trace{StartedAt: time.Now()}
 	client.StartRequest("")
 }
 
@@ -60,6 +71,7 @@ func (c *Call) Finish() {
 	c.Credentials, c.CredentialFailure = [2]access.Credential{}, nil
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
 	c.Scope, c.lines, c.expectedPrincipal = RequestScope{}, lineHistory{}, ""
+	c.isCharged, c.chargedBytes, c.clientID, c.requestNumber = false, 0, nil, 0
 	c.keys[0] = nil
 	c.SetTask(nil)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/iofault"
@@ -86,6 +87,8 @@ type Error struct {
 	// Principal is set if the credential belongs to another principal than the request expects.
 	Principal *string
 	part      Part
+	// RetryAfter, unless 0, is the time until a rate limit admits the request.
+	RetryAfter time.Duration
 	// ReadAt is set if a read found no key.
 	ReadAt *ledger.TransactionID
 }

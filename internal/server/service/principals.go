@@ -142,6 +142,11 @@ func (s *Service) PutPrincipal(call *Call, name string, body *PrincipalChange) (
 	if err != nil {
 		return ledger.TransactionID{}, NewError(CodeInvalidRequest, "body: %v", err)
 	}
+	if body.RateLimit != (access.RateLimit{}) {
+		if failure := s.requireClusterVersion3(call, "rate_limit"); failure != nil {
+			return ledger.TransactionID{}, failure
+		}
+	}
 	return s.changePrincipal(call, body)
 }
 

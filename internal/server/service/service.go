@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/usage"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -41,6 +42,8 @@ type Service struct {
 	members            MemberBackend
 	backups            BackupBackend
 	genesis            *ledger.Genesis
+	usage              *usage.Tracker
+	slowLog            *usage.SlowLog
 	principals         *access.Table
 	logger             *slog.Logger
 	getLocalPrincipals func() *access.Table
@@ -62,6 +65,8 @@ func New(options Options) *Service {
 		members:            options.Members,
 		backups:            options.Backups,
 		genesis:            options.Genesis,
+		usage:              usage.NewTracker(),
+		slowLog:            usage.NewSlowLog(options.Logger),
 		principals:         options.Principals,
 		getLocalPrincipals: options.GetLocalPrincipals,
 		getMajorityTime:    options.GetMajorityTime,

@@ -34,6 +34,7 @@ const (
 	Watch        Operation = "watch"         // Key as a prefix, Position, Watch, Number of transactions; their writes
 	GetCursor    Operation = "get_cursor"    // as Watch; the cursor of the last transaction as a Key
 	GetReceipt   Operation = "get_receipt"   // Position; the JSON as a Value
+	GetUsage     Operation = "get_usage"     // Key as the metric, Number as the limit; the JSON of client.Usage as a Value
 	GetEndpoints Operation = "get_endpoints" // each URL as a Key, sorted
 	OpenOutbox   Operation = "open_outbox"   // Key as the directory; the last Sequence and Reference
 	Append       Operation = "append"        // Entries

@@ -134,6 +134,14 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 		result, err := d.client.Commit(ctx, *d.updateFailure.Transaction)
 		d.printMessage(conformance.Message{TransactionID: result.TransactionID.String()})
 		return err
+	case conformance.GetUsage:
+		usage, err := d.client.GetUsage(ctx, client.UsageOptions{By: client.UsageMetric(command.Key), Limit: int(command.Number)})
+		if err != nil {
+			return err
+		}
+		content, err := json.Marshal(usage)
+		d.printMessage(conformance.Message{Value: content})
+		return err
 	case conformance.GetEndpoints:
 		for _, url := range d.client.GetEndpoints() {
 			d.printMessage(conformance.Message{Key: url})
