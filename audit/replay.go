@@ -43,7 +43,8 @@ type ReplayResult struct {
 //
 // It checks each snapshot's digest, and each write's previous version and replaced
 // hash against the key's preceding write. Together these imply that the digests
-// are those of the real states. The writes are checked in key order, so entries
+// are those of the real states. It also checks that no transaction violates a ledger.Rule.
+// The writes are checked in key order, so entries
 // can be visited before an error is returned.
 func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
 	runDirectory, err := os.MkdirTemp(options.TemporaryDirectory, "ledgerkv-replay-")
@@ -54,13 +55,23 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 
 	sorter := newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
 	var horizons horizonList
-	if result, err = sortWrites(ctx, s, options.To, sorter, &horizons); err != nil {
+	var rules ruleChecker
+	if result, err = sortWrites(ctx, s, options.To, sorter, &horizons, &rules); err != nil {
 		return ReplayResult{}, err
 	}
 	var state keyState
+	checkRules := func(lastVersion ledger.Version) error {
+		if version, err := rules.findViolation(state.Key, lastVersion); err != nil {
+			return locateError(ctx, s, version, err)
+		}
+		return nil
+	}
 	visitLiveEntry := func() error {
 		if !state.exists {
 			return nil
+		}
+		if err := checkRules(result.LastID.Version); err != nil {
+			return err
 		}
 		result.KeyCount++
 		return visit(&state.Entry)
@@ -71,6 +82,17 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 				return err
 			}
 			state = keyState{Entry: Entry{Key: append(state.Key[:0], write.Key...), Value: state.Value[:0]}}
+		}
+		switch {
+		case rules.isProbe(write.Key):
+			rules.addProbe(write.Key, id.Version)
+			return nil
+		case !state.exists:
+			rules.createdAt = id.Version
+		case write.Delete:
+			if err := checkRules(id.Version); err != nil {
+				return err
+			}
 		}
 		if err := state.applyWrite(id, write, horizons); err != nil {
 			return locateError(ctx, s, id.Version, fmt.Errorf("write of key %.200q: %w", write.Key, err))
@@ -84,8 +106,8 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	return result, err
 }
 
-// sortWrites adds the writes through version to to sorter and horizons, and checks the snapshots.
-func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter, horizons *horizonList) (result ReplayResult, err error) {
+// sortWrites adds the writes through version to to sorter, horizons and rules, and checks the snapshots.
+func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter, horizons *horizonList, rules *ruleChecker) (result ReplayResult, err error) {
 	var copiedParent *ledger.Parent
 	var transactionCount uint64
 	coverage, err := source.readSignedRecords(ctx, recordSelector{versions: Range{To: to}}, func(record *ledger.Record, location Location) (err error) {
@@ -102,7 +124,11 @@ func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *w
 			return &CheckError{Location: location, Err: err}
 		}
 		if record.Kind != ledger.KindSnapshot {
-			return sorter.addWrites(record)
+			probes, err := rules.listProbes(record)
+			if err != nil {
+				return &CheckError{Location: location, Err: err}
+			}
+			return errors.Join(sorter.addWrites(record), sorter.addWrites(&ledger.Record{ID: record.ID, Writes: probes}))
 		}
 		recorded, err := parseStateDigest(record)
 		if err == nil {

@@ -35,6 +35,12 @@ const (
 	ErrIntegerOverflow Code = "integer_overflow"
 	// ErrOutOfBounds is an Addition whose sum is below its Min or above its Max.
 	ErrOutOfBounds Code = "out_of_bounds"
+	// ErrAlreadyExists is a put of a key that has a value, by a principal with only RightCreate on it; see Error.WriteIndex.
+	ErrAlreadyExists Code = "already_exists"
+	// ErrRuleViolated is a write that a Rule forbids; see Error.WriteIndex.
+	ErrRuleViolated Code = "rule_violated"
+	// ErrRulesConflict is a change of the rules that names another version than the current one.
+	ErrRulesConflict Code = "rules_conflict"
 	// ErrUpgradeRequired is a request that needs a higher cluster version, or nodes of a later release.
 	ErrUpgradeRequired Code = "upgrade_required"
 	// ErrInvalidRequest is a malformed request.
@@ -112,7 +118,7 @@ type Error struct {
 	Transaction *Transaction
 	// ConditionIndex is the first failed condition, for ErrConditionFailed.
 	ConditionIndex int
-	// WriteIndex is the first failed Addition, for ErrNotAnInteger, ErrIntegerOverflow and ErrOutOfBounds.
+	// WriteIndex is the first refused write, for ErrAlreadyExists, ErrRuleViolated, ErrNotAnInteger, ErrIntegerOverflow and ErrOutOfBounds.
 	WriteIndex int
 	// ReadAt is the version at which the key was absent, for ErrNotFound.
 	ReadAt TransactionID

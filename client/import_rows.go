@@ -176,20 +176,20 @@ func (t *Transaction) checkLimits() error {
 // checkRights anticipates permission_denied. A file that is corrected after a
 // partial run is a new import, and would execute the earlier rows again.
 func (r *ImportRow) checkRights(principal *Principal) (err error) {
-	requireRight := func(right Right, key string) {
+	requireRight := func(right Right, key string, acceptsCreate bool) {
 		isGranted := func(grant Grant) bool {
-			return strings.HasPrefix(key, grant.Prefix) && slices.Contains(grant.Rights, right)
+			return strings.HasPrefix(key, grant.Prefix) && (slices.Contains(grant.Rights, right) || acceptsCreate && slices.Contains(grant.Rights, RightCreate))
 		}
 		if err == nil && !slices.ContainsFunc(principal.Grants, isGranted) {
 			err = fmt.Errorf("line %d: %w", r.Line, newError(ErrPermissionDenied, "principal %q lacks the right %s on %.80q", principal.Name, right, key))
 		}
 	}
 	for _, condition := range r.Transaction.Conditions {
-		requireRight(RightRead, condition.key)
+		requireRight(RightRead, condition.key, condition.kind == keyAbsent)
 	}
 	for _, write := range r.Transaction.Writes {
-		if requireRight(RightWrite, write.Key); write.Add != nil {
-			requireRight(RightRead, write.Key)
+		if requireRight(RightWrite, write.Key, !write.Delete && write.Add == nil); write.Add != nil {
+			requireRight(RightRead, write.Key, false)
 		}
 	}
 	return err

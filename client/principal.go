@@ -30,6 +30,8 @@ const (
 	RightWrite Right = "write"
 	RightAudit Right = "audit"
 	RightAdmin Right = "admin"
+	// RightCreate allows only a put of a key without a value. It needs cluster version 3.
+	RightCreate Right = "create"
 )
 
 // Grant gives rights on the keys that begin with Prefix.

@@ -701,6 +701,48 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/rules:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getRules
+      tags: [principals]
+      summary: List the rules that the cluster enforces
+      description: Needs `admin` or `audit` on the empty prefix. It is linearizable.
+      responses:
+        "200":
+          description: All rules.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RuleSet"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: putRules
+      tags: [principals]
+      summary: Replace all rules
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RuleSet"}
+            example: {rules: [{name: customs-hold, write: "container/{id}", requires_absent: "hold/{id}/"}]}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409":
+          description: "`rules_conflict`: `transaction_id` is not the current version. `upgrade_required`: the cluster version is below 3."
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Error"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/cluster-version:
     put:
       operationId: finalizeUpgrade
@@ -1108,7 +1150,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     ConditionFailed:
-      description: "`condition_failed`, `not_an_integer`, `integer_overflow`, `out_of_bounds` or `request_superseded`. Nothing was written, and with a request ID no delayed copy commits either. `out_of_order` means that the request in `after` is not decided. `upgrade_required` needs a newer cluster version or client, and was not submitted."
+      description: "`condition_failed`, `not_an_integer`, `integer_overflow`, `out_of_bounds`, `already_exists`, `rule_violated` or `request_superseded`. Nothing was written, and with a request ID no delayed copy commits either. `out_of_order` means that the request in `after` is not decided. `upgrade_required` needs a newer cluster version or client, and was not submitted."
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -1216,6 +1258,23 @@ components:
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
         exists: {type: boolean}
         prefix: {$ref: "#/components/schemas/Key"}
+    RuleSet:
+      type: object
+      description: "`transaction_id` wrote the rules. In a request it is the version to replace. It is absent if the ledger has never had rules."
+      required: [rules]
+      properties:
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        rules:
+          type: array
+          maxItems: 32
+          items:
+            type: object
+            description: Refuses a write of a key that matches `write` while a key exists under `requires_absent`.
+            required: [name, write, requires_absent]
+            properties:
+              name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$'}
+              write: {type: string, maxLength: 256, description: "A prefix and then `{id}`, which stands for the rest of the key up to its next slash."}
+              requires_absent: {type: string, maxLength: 256, description: "A prefix with `{id}/` that ends in a slash."}
     Integer:
       description: A signed 64-bit integer, as a number or as a decimal string.
       oneOf: [{type: integer, format: int64}, {type: string, pattern: '^(0|-?[1-9][0-9]*)$'}]
@@ -1264,7 +1323,7 @@ components:
           properties:
             code:
               type: string
-              enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
+              enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, already_exists, rule_violated, rules_conflict, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
                 request_timeout, timeout, quorum_lost, request_expired, request_superseded, out_of_order, ledger_restored, history_unavailable, time_uncertain, wrong_ledger, internal]
             message: {type: string}
@@ -1275,7 +1334,7 @@ components:
             principal: {type: string, description: "If the header `Ledger-Principal` was wrong, the principal of the credential."}
             transaction_id: {$ref: "#/components/schemas/TransactionID"}
             last_request_number: {$ref: "#/components/schemas/ExactNumber"}
-            write_index: {type: integer, description: The write whose `add` refused the transaction.}
+            write_index: {type: integer, description: "The first write that refused the transaction: by its `add`, by the right `create`, or by a rule."}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
         outcome:
           type: string
@@ -1463,7 +1522,7 @@ components:
       required: [prefix, rights]
       properties:
         prefix: {type: string}
-        rights: {type: array, minItems: 1, items: {type: string, enum: [read, write, audit, admin]}}
+        rights: {type: array, minItems: 1, items: {type: string, enum: [read, write, create, audit, admin]}}
     Credential:
       type: object
       description: Exactly one field. None is a secret.

@@ -36,3 +36,32 @@ func TestConformanceOfPrefixConditions(t *testing.T) {
 		require.Equal(t, []string{"", "condition_failed", "", ""}, codes)
 	})
 }
+
+func TestConformanceOfRulesAndTheRightCreate(t *testing.T) {
+	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write:container/", "--grant", "create:event/")
+		admin := startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory})
+		gate := startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
+		newRule := func(name, write string) conformance.Command {
+			return conformance.Command{Operation: conformance.AddRule, Key: name, Rule: []string{write, "hold/{id}/"}}
+		}
+		admin.runCommand(newRule("first", "container/{id}"))
+		require.Equal(t, []conformance.Message{{Key: "first"}, {Key: "second"}}, admin.runCommand(newRule("second", "truck/{id}")))
+		admin.requireFailure(newRule("third", "truck/"), "invalid_request", "refused")
+
+		admin.putValue("hold/C1/customs", nil)
+		gate.requireFailure(newCommit(newPutEntry("container/C1", nil)), "rule_violated", "refused")
+		gate.putValue("event/1", nil)
+		gate.requireFailure(newCommit(newPutEntry("event/1", nil)), "already_exists", "refused")
+		gate.requireFailure(newCommit(formatEntry(`{"writes":[{"key":"event/1","delete":true}]}`)), "permission_denied", "not_submitted")
+
+		gate.openOutbox(filepath.Join(t.TempDir(), "outbox"))
+		gate.appendEntries(newPutEntry("container/C1", nil), newPutEntry("container/C10", nil), newPutEntry("event/2", nil), newPutEntry("event/2", nil))
+		var codes []string
+		for _, result := range gate.runCommand(flushCommand) {
+			codes = append(codes, result.Code)
+		}
+		require.Equal(t, []string{"rule_violated", "", "", "already_exists"}, codes)
+	})
+}

@@ -19,6 +19,7 @@ from genesis import Genesis, parse_genesis
 from proofs import verify_consistency, verify_receipt
 from records import Kind, Record, Transaction
 from replay import Replay
+from rules import RuleChecker
 from trust import Checkpoint, check_signers, verify_kept_checkpoint
 
 MAXIMUM_INPUT_SIZE = 16 << 20
@@ -143,8 +144,12 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     position.file = str(arguments.path)
     with report_as_usage_error("LEDGER_DIR"):
         check_ledger_directory(arguments.path)
-    replay = Replay(genesis, all_kept, link)
+    rules = RuleChecker()
+    replay = Replay(genesis, all_kept, link, rules)
     DirectoryVerifier(replay, position).verify_directory(arguments.path)
+    if rules.seen_patterns:
+        replay = Replay(genesis, all_kept, link, RuleChecker(rules.seen_patterns))
+        DirectoryVerifier(replay, position).verify_directory(arguments.path)
     signed_version = max(replay.signed_tree.size, kept.tree_size if kept else 0)
     unsigned_kinds = [kind for _, kind in replay.unsigned_leaves][signed_version - replay.signed_tree.size :]
     unsigned_count = unsigned_kinds.count(Kind.TRANSACTION)

@@ -17,6 +17,7 @@ from records import (
     decode_record,
     parse_transaction_id,
 )
+from rules import RuleChecker
 from trust import Checkpoint, TrustChain
 
 BLOCK_SIZE = 64
@@ -60,7 +61,7 @@ class RestoredRecords:
 class Replay:
     """What follows from versions 1 through tree.size. Memory grows only with the unsigned tail."""
 
-    def __init__(self, genesis: Genesis, kept: list[Checkpoint], link: Parent | None) -> None:
+    def __init__(self, genesis: Genesis, kept: list[Checkpoint], link: Parent | None, rules: RuleChecker) -> None:
         """link is the parent field of a ledger that was restored from this one."""
         self.genesis = genesis
         self.first_version = genesis.parent.first_version if genesis.parent else 1
@@ -77,6 +78,7 @@ class Replay:
         self.transaction_count = 0
         self._kept = kept
         self._link = link
+        self._rules = rules
         self._state_digest = 0
         self._knows_state_digest = size == 0
         self._trust_chain = TrustChain(genesis)
@@ -159,6 +161,7 @@ class Replay:
     def _apply_transaction(self, version: int, transaction: Transaction) -> None:
         self.discarded_count += self._link is not None and version > self._link.version
         self.transaction_count += 1
+        self._rules.apply_transaction(transaction)
         for write in transaction.writes:
             added_hash = 0 if write.value is None else compute_entry_hash(version, write.key, write.value)
             self._state_digest = (self._state_digest - (write.replaced_hash or 0) + added_hash) % DIGEST_MODULUS

@@ -110,7 +110,7 @@ func convertFailureToJSON(failure *client.Error) any {
 	switch failure.Code {
 	case client.ErrConditionFailed:
 		detail["condition_index"] = failure.ConditionIndex
-	case client.ErrNotAnInteger, client.ErrIntegerOverflow, client.ErrOutOfBounds:
+	case client.ErrAlreadyExists, client.ErrRuleViolated, client.ErrNotAnInteger, client.ErrIntegerOverflow, client.ErrOutOfBounds:
 		detail["write_index"] = failure.WriteIndex
 	default:
 	}

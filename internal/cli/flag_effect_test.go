@@ -117,6 +117,7 @@ func TestConnectionFlagsReachEveryRequest(t *testing.T) {
 		"get": "a", "put": "a 1", "add": "a 1", "delete": "a", "history": "a", "import": "-", "receipt get": "2.3", "backup": t.TempDir(),
 		"checkpoint": "--trust " + filepath.Join(clusterDirectory, "trust.json"), "bench": "--keys 10 --terminals 1 --rate 1",
 		"member add": addition, "member replace": "1" + addition, "member remove": "1",
+		"rule add": "a --write a/{id} --requires-absent b/{id}/", "rule remove": "a",
 		"principal add": "a", "principal rotate": "a", "principal revoke": "a", "principal update": "a --drop-grants",
 	}
 	settings := map[string]string{"endpoints": server.URL, "ledger-id": ledgerID, "token-file": tokenPath, "ca-file": authorityPath}

@@ -72,7 +72,7 @@ func (f *grantsFlag) String() string {
 
 func addGrantsFlag(command *cobra.Command) *grantsFlag {
 	grants := &grantsFlag{}
-	command.Flags().Var(grants, "grant", "some of read,write,audit,admin on the keys that begin with PREFIX, or on every key; repeatable")
+	command.Flags().Var(grants, "grant", "some of read,write,create,audit,admin on the keys that begin with PREFIX, or on every key; repeatable")
 	return grants
 }
 

@@ -34,6 +34,7 @@ from ._model import (
     RequestId,
     RequireAbsent,
     RequireTransactionId,
+    RuleSet,
     Transaction,
     TransactionId,
     Write,
@@ -336,6 +337,18 @@ class Client:
         """Returns the busiest principals and keys that the caller may see, added up over the nodes at get_endpoints()."""
         member_ids = self._read_json("/v1/status", {}, lambda body: [int(member["id"]) for member in body["members"]])
         return fetch_usage(self._transport, member_ids, by, limit)
+
+    def get_rules(self) -> RuleSet:
+        """Needs the right admin or audit on every key."""
+        return self._read_json("/v1/rules", {}, _codec.decode_rules)
+
+    def put_rules(self, rule_set: RuleSet) -> TransactionId:
+        """Replaces the version rule_set.transaction_id of all rules, or fails with the code rules_conflict. The call may be repeated."""
+        request = Request("/v1/rules", LatencyClass.BULK, _codec.encode_json(_codec.encode_rules(rule_set)), is_write=True, method="PUT")
+        try:
+            return _codec.decode_json(Call(self._transport, request, time.monotonic() + self._timeout).execute_request().body, _codec.decode_transaction_id)
+        except LedgerError as failure:
+            raise attribute_to_write(failure, None) from None
 
     def _date_request_id(self, unsent_id: RequestId, deadline: float) -> RequestId:
         try:

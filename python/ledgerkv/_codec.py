@@ -27,6 +27,8 @@ from ._model import (
     RequirePrefixExists,
     RequireTransactionId,
     RequireValue,
+    Rule,
+    RuleSet,
     Transaction,
     TransactionId,
     Write,
@@ -235,3 +237,16 @@ def decode_event(body: JsonObject, ledger_id: str | None = None) -> Event:
     time = datetime.fromisoformat(body["time"].replace("Z", "+00:00"))
     time_bound = timedelta(milliseconds=body["time_bound_ms"]) if "time_bound_ms" in body else None
     return Event(decode_transaction_id(body), time, body.get("principal", ""), request_id, [_decode_committed_write(write) for write in body["writes"]], time_bound, ledger_id)
+
+
+def encode_rules(rule_set: RuleSet) -> JsonObject:
+    rules = [check_type("rule", rule, Rule) for rule in check_type("rule_set", rule_set, RuleSet).rules]
+    body: JsonObject = {"rules": [{name: check_string(name, getattr(rule, name)) for name in ("name", "write", "requires_absent")} for rule in rules]}
+    if rule_set.transaction_id is not None:
+        body["transaction_id"] = format_transaction_id(rule_set.transaction_id)
+    return body
+
+
+def decode_rules(body: JsonObject) -> RuleSet:
+    rules = [Rule(rule["name"], rule["write"], rule["requires_absent"]) for rule in body["rules"]]
+    return RuleSet(rules, decode_transaction_id(body) if "transaction_id" in body else None)

@@ -196,3 +196,20 @@ class Progress:
     def get_cursor(self) -> Cursor:
         """Returns the position that resumes a watch after this event."""
         return Cursor(self.transaction_id, self.ledger_id)
+
+
+@dataclass(frozen=True)
+class Rule:
+    """Refuses a write of a key that matches write, such as container/{id}, while a key exists under requires_absent, such as hold/{id}/."""
+
+    name: str
+    write: str
+    requires_absent: str
+
+
+@dataclass(frozen=True)
+class RuleSet:
+    """All rules of a ledger. transaction_id wrote them, and is None if the ledger has never had rules."""
+
+    rules: Sequence[Rule]
+    transaction_id: TransactionId | None = None

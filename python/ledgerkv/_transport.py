@@ -23,7 +23,7 @@ from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
 
 @dataclass
 class Request:
-    """The content of every attempt of one call. With a body it is a POST."""
+    """The content of every attempt of one call."""
 
     target: str
     latency_class: LatencyClass
@@ -36,6 +36,8 @@ class Request:
     """Ends the call with the first attempt that the link may have failed to carry."""
     needs_sessions: bool = False
     """Is set if the body has a field that release 0.2.0 rejects."""
+    method: str = "POST"
+    """Applies only with a body. Without one, the request is a GET."""
 
 
 STREAM_PATH = "/v1/transactions/stream"
@@ -140,7 +142,7 @@ class Transport:
                 self.principal_name = name
 
     def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
-        head = f"{'GET' if request.body is None else 'POST'} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
+        head = f"{'GET' if request.body is None else request.method} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
         head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n{request.header_lines}"
         if self.discovery:
             head += f"Ledger-Members: {endpoint.members_tag}\r\n"

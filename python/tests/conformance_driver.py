@@ -24,6 +24,8 @@ from ledgerkv import (
     OutboxResult,
     Position,
     Put,
+    Rule,
+    RuleSet,
     TransactionId,
     load_credentials,
 )
@@ -138,6 +140,11 @@ class Driver:
             case "get_endpoints":
                 for url in client.get_endpoints():
                     print_message(key=url)
+            case "add_rule":
+                current = client.get_rules()
+                client.put_rules(RuleSet([*current.rules, Rule(key, *command["rule"])], current.transaction_id))
+                for rule in client.get_rules().rules:
+                    print_message(key=rule.name)
             case "open_outbox":
                 self.outbox = Outbox(client, key)
                 status = self.outbox.get_status()

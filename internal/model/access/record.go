@@ -165,8 +165,8 @@ func (r *Record) allowsPrefix(rights Rights, prefix string) bool {
 // IncludesGrants reports whether r allows everything that other allows.
 func (r *Record) IncludesGrants(other *Record) bool {
 	for _, grant := range other.Grants {
-		for right := Read; right <= Admin; right <<= 1 {
-			if grant.Rights&right != 0 && !r.allowsPrefix(right, grant.Prefix) {
+		for right := Read; right <= Create; right <<= 1 {
+			if grant.Rights&right != 0 && !r.allowsPrefix(right, grant.Prefix) && (right != Create || !r.allowsPrefix(Write, grant.Prefix)) {
 				return false
 			}
 		}

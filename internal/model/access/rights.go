@@ -20,11 +20,14 @@ const (
 	Write
 	Audit
 	Admin
+	// Create allows a put of a key without a value, as Write does too. A record can have it from cluster version 3 on.
+	Create
 
+	// AllRights allows everything, and is valid at every cluster version.
 	AllRights = Read | Write | Audit | Admin
 )
 
-var rightNames = []string{"read", "write", "audit", "admin"}
+var rightNames = []string{"read", "write", "audit", "admin", "create"}
 
 // ParseRights returns the set with the given names.
 func ParseRights(names []string) (Rights, error) {

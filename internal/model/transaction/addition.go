@@ -17,15 +17,19 @@ type Addition struct {
 	Delta, Min, Max int64
 }
 
-// AddFailure is the reason why an Addition refuses its request. Zero is success.
-type AddFailure uint8
+// WriteFailure is the reason why a write, such as an Addition, refuses its request. Zero is success.
+type WriteFailure uint8
 
 // The failures. Their numbers are stored in the request table.
 const (
-	NotAnInteger AddFailure = iota + 1
+	NotAnInteger WriteFailure = iota + 1
 	IntegerOverflow
 	BelowMinimum
 	AboveMaximum
+	// AlreadyExists is a write of Request.CreateOnly whose key has a value.
+	AlreadyExists
+	// RuleViolated is a write that a ledger.Rule forbids.
+	RuleViolated
 )
 
 // ParseInteger accepts only what strconv.FormatInt produces, so that equal integers are equal values.
@@ -39,7 +43,7 @@ func ParseInteger(text []byte) (_ int64, isInteger bool) {
 }
 
 // ComputeSum evaluates the addition on the key's entry.
-func (a *Addition) ComputeSum(entry Entry) (int64, AddFailure) {
+func (a *Addition) ComputeSum(entry Entry) (int64, WriteFailure) {
 	current, isInteger := int64(0), true
 	if entry.HasValue() {
 		current, isInteger = ParseInteger(entry.Value)
@@ -77,18 +81,18 @@ func (r *Request) HasAddition() bool {
 	return slices.ContainsFunc(r.Writes, func(write Write) bool { return write.Add != nil })
 }
 
-// An addition is an implicit condition of its request. Its index has the
-// failure above addFailureShift, so it differs from that of every stated condition.
-const addFailureShift = 16
+// The check of a write is an implicit condition of its request. Its index has the
+// failure above writeFailureShift, so it differs from that of every stated condition.
+const writeFailureShift = 16
 
 // GetConditionIndex returns the Outcome.ConditionIndex of this failure of a write.
-func (f AddFailure) GetConditionIndex(writeIndex int) int {
-	return int(f)<<addFailureShift | writeIndex
+func (f WriteFailure) GetConditionIndex(writeIndex int) int {
+	return int(f)<<writeFailureShift | writeIndex
 }
 
 // SplitConditionIndex reverses GetConditionIndex. The failure is zero for a stated condition.
-func SplitConditionIndex(conditionIndex uint32) (_ AddFailure, writeIndex uint32) {
-	return AddFailure(conditionIndex >> addFailureShift), conditionIndex & (1<<addFailureShift - 1)
+func SplitConditionIndex(conditionIndex uint32) (_ WriteFailure, writeIndex uint32) {
+	return WriteFailure(conditionIndex >> writeFailureShift), conditionIndex & (1<<writeFailureShift - 1)
 }
 
 // Sums holds the result of each addition of a request, in the order of its

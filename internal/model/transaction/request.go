@@ -94,6 +94,9 @@ type Request struct {
 	IsLegacyOutboxEntry bool
 	Conditions          []Condition
 	Writes              []Write
+	// CreateOnly holds the puts that must not replace a value, because Principal has only the right create on their keys.
+	// It is no part of the content, so a retry after a change of rights is the same request. It needs cluster version 3.
+	CreateOnly WriteSet
 }
 
 // Order relates a request to the others of its client ID. It needs cluster version 3.

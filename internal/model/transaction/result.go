@@ -28,7 +28,7 @@ type Outcome struct {
 	Fingerprint Fingerprint
 	// ID is zero if the request was refused.
 	ID ledger.TransactionID
-	// ConditionIndex is the first failed condition of a refused request, or AddFailure.GetConditionIndex.
+	// ConditionIndex is the first failed condition of a refused request, or WriteFailure.GetConditionIndex.
 	ConditionIndex uint32
 }
 

@@ -41,6 +41,7 @@ type Request struct {
 	Number       uint64
 	Order        transaction.Order
 	Origin       transaction.Origin
+	CreateOnly   transaction.WriteSet
 	// Content is the output of transaction.Request.AppendContent.
 	Content []byte
 	// Findings, unless empty, holds what the entry node has read for Content. Package lookup encodes it.
@@ -66,7 +67,9 @@ const (
 	flagCredential = 1 << 4
 	// flagFindings adds Findings after that.
 	flagFindings = 1 << 5
-	knownFlags   = flagFindings | flagCredential | flagWaitAccepted | flagOrdered | originMask
+	// flagCreateOnly adds CreateOnly after that.
+	flagCreateOnly = 1 << 6
+	knownFlags     = flagCreateOnly | flagFindings | flagCredential | flagWaitAccepted | flagOrdered | originMask
 )
 
 func (r *Request) appendEncoding(buffer []byte) []byte {
@@ -83,6 +86,9 @@ func (r *Request) appendEncoding(buffer []byte) []byte {
 	if len(r.Findings) > 0 {
 		flags |= flagFindings
 	}
+	if len(r.CreateOnly) > 0 {
+		flags |= flagCreateOnly
+	}
 	buffer = codec.AppendBool(append(appendCorrelationID(buffer, r.CorrelationID), flags), r.Reserved)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Principal), r.ClientID)
 	buffer = codec.AppendUvarint(buffer, r.AuthorizedAt)
@@ -95,6 +101,9 @@ func (r *Request) appendEncoding(buffer []byte) []byte {
 	}
 	if len(r.Findings) > 0 {
 		buffer = codec.AppendBytes(buffer, r.Findings)
+	}
+	if len(r.CreateOnly) > 0 {
+		buffer = codec.AppendBytes(buffer, []byte(r.CreateOnly))
 	}
 	return buffer
 }
@@ -124,6 +133,11 @@ func readRequest(decoder *codec.Decoder) Request {
 	if flags&flagFindings != 0 {
 		if request.Findings = decoder.ReadBytes(); len(request.Findings) == 0 {
 			decoder.Fail("findings are empty")
+		}
+	}
+	if flags&flagCreateOnly != 0 {
+		if request.CreateOnly = decoder.ReadBytes(); len(request.CreateOnly) == 0 {
+			decoder.Fail("the set of create-only writes is empty")
 		}
 	}
 	return request

@@ -12,7 +12,7 @@ func FuzzDecodeRequests(f *testing.F) {
 	sample := []Request{
 		{CorrelationID: CorrelationID{Submission: 1 << 63, Index: 999}, WaitAccepted: true, Principal: []byte("principal"), ClientID: []byte("client"), Number: 7, Content: []byte{0, 0}, Findings: []byte{1}},
 		{Principal: []byte{}, ClientID: []byte{}, Content: []byte{}, Credential: transaction.Credential{IsStated: true, CertificateSHA256: "2080"}},
-		{Reserved: true, Principal: []byte{}, ClientID: []byte{}, Content: []byte{}},
+		{Reserved: true, CreateOnly: transaction.WriteSet{0, 2}, Principal: []byte{}, ClientID: []byte{}, Content: []byte{}},
 	}
 	codectest.FuzzDecoder(f, sample, func(requests []Request) []byte { return EncodeRequests(requests)[1:] }, DecodeRequests)
 }

@@ -62,6 +62,7 @@ func NewSubmission(requests []transaction.Request, results []transaction.Result,
 			Number:       request.Number,
 			Order:        request.Order,
 			Origin:       request.Origin,
+			CreateOnly:   request.CreateOnly,
 			Content:      buffer[contentOffset:],
 		}
 		s.sizeBytes += len(buffer)

@@ -10,7 +10,7 @@ import (
 type preparedAddition struct {
 	writeIndex int
 	sum        int64
-	failure    transaction.AddFailure
+	failure    transaction.WriteFailure
 }
 
 // loadAdditions runs on the Prefetch stage. An omitted large value is empty, and thus no integer.

@@ -140,6 +140,7 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 			s.options.Reply(origin, reply)
 			return
 		}
+		prepared.CreateOnly = request.CreateOnly
 		decision = builder.decideRequest(prepared, request.Origin == transaction.OriginEarlier || request.Number < lastNumber)
 		builder.setLastNumber(prepared, max(lastNumber, request.Number))
 	}
@@ -181,7 +182,7 @@ func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint)
 }
 
 // findFailedCondition returns the index of the first condition that does not
-// hold in the speculative state, or -1. Additions are its last conditions. It changes no state, so a refusal needs no undo.
+// hold in the speculative state, or -1. The checks of the writes are its last conditions. It changes no state, so a refusal needs no undo.
 func (s *speculation) findFailedCondition(request *preparedRequest) int {
 	for index := range request.Conditions {
 		condition := &request.Conditions[index]
@@ -194,6 +195,9 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 		if !holds {
 			return index
 		}
+	}
+	if index := s.findRefusedWrite(request); index >= 0 {
+		return index
 	}
 	return s.resolveAdditions(request)
 }
@@ -215,5 +219,8 @@ func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.
 	s.prefixes.applyWrite(write.Key, write.Delete)
 	if transaction.IsSystemKey(write.Key) {
 		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
+		if string(write.Key) == ledger.RulesKey {
+			s.rules.setRules(write.Value)
+		}
 	}
 }

@@ -73,6 +73,8 @@ type preparedRequest struct {
 	// needsBulkJob means that the fields above are incomplete: the request needs large stored values that its job may not read.
 	needsBulkJob bool
 
+	// prefixCursor is an index among the conditions and then the writes, for findUnknownPrefix.
+	prefixCursor int
 	// sums is set once the request is executed.
 	sums transaction.Sums
 }

@@ -95,10 +95,20 @@ func (p *prefixState) satisfiesCondition(condition *transaction.Condition) bool 
 }
 
 // findUnknownPrefix returns a prefix that the evaluation of request needs and the index lacks, or nil.
-func (s *speculation) findUnknownPrefix(request *preparedRequest) []byte {
-	for index := range request.Conditions {
-		if condition := &request.Conditions[index]; condition.IsOnPrefix() && s.prefixes.index.FindPresence(condition.Key) == keyrange.Unknown {
-			return condition.Key
+// It starts at the operation that last lacked one, so that a request with many loads is not searched from its start after each.
+func (s *speculation) findUnknownPrefix(request *preparedRequest) (prefix []byte) {
+	conditionCount, operationCount := len(request.Conditions), len(request.Conditions)+len(request.Writes)
+	for range operationCount {
+		if index := request.prefixCursor; index >= conditionCount {
+			prefix = s.rules.findPrefix(request.Writes[index-conditionCount].Key, &s.prefixes.index, keyrange.Unknown)
+		} else if condition := &request.Conditions[index]; condition.IsOnPrefix() && s.prefixes.index.FindPresence(condition.Key) == keyrange.Unknown {
+			prefix = condition.Key
+		}
+		if prefix != nil {
+			return prefix
+		}
+		if request.prefixCursor++; request.prefixCursor == operationCount {
+			request.prefixCursor = 0
 		}
 	}
 	return nil

@@ -124,6 +124,8 @@ type Base struct {
 	Time           ledger.Timestamp
 	Digest         ledger.StateDigest
 	ClusterVersion ledger.ClusterVersion
+	// Rules is the value of ledger.RulesKey, or nil.
+	Rules []byte
 }
 
 // Sequencer belongs to the loop.
@@ -178,6 +180,7 @@ func (s *Sequencer) RollBack(term ledger.Term) {
 func (s *Sequencer) Activate(base Base) {
 	s.speculation = newSpeculation(base)
 	s.speculation.salts = s.salts
+	s.speculation.rules.setRules(base.Rules)
 }
 
 // Enqueue accepts the requests of one message, to be executed in order. It ignores those that are still queued.

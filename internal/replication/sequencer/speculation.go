@@ -31,6 +31,7 @@ type speculation struct {
 	// Eviction keeps the writes and decisions that are pinned.
 	keyPinCounts, requestPinCounts map[string]int
 	prefixes                       prefixState
+	rules                          ruleState
 
 	lastVersion ledger.Version
 	time        ledger.Timestamp

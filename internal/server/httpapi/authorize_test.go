@@ -81,7 +81,7 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 		if strings.HasPrefix(route.pattern, "/v1/backup") {
 			require.Equal(t, service.OperationBackUp, route.operation, route.pattern)
 		} else if route.method != http.MethodGet && route.pattern != "/v1/reads" {
-			require.Contains(t, []access.Rights{access.Write, access.Admin}, route.operation.Rights, route.pattern)
+			require.Contains(t, []access.Rights{access.Write | access.Create, access.Admin}, route.operation.Rights, route.pattern)
 		}
 		if strings.HasPrefix(route.pattern, "/v1/principals") || strings.HasPrefix(route.pattern, "/v1/profiles") {
 			require.Equal(t, access.Admin, route.operation.Rights, route.pattern)
@@ -108,7 +108,7 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 				return
 			}
 			insufficientNames := []string{"no-rights"}
-			if otherRights := access.AllRights &^ route.operation.Rights; otherRights != 0 {
+			if otherRights := (access.AllRights | access.Create) &^ route.operation.Rights; otherRights != 0 {
 				f.applyRecord(newTokenRecord("other-rights", access.Grant{Rights: otherRights}))
 				insufficientNames = append(insufficientNames, "other-rights")
 			}

@@ -57,6 +57,8 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/v1/principals/{name}", parameters: timeoutParameters, operation: service.OperationManagePrincipals, handle: (*Server).handleGetPrincipal},
 		{method: http.MethodPut, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handlePutPrincipal},
 		{method: http.MethodDelete, pattern: "/v1/principals/{name}", parameters: timeoutParameters, maxBodyBytes: maxPrincipalBodyBytes, isWrite: true, operation: service.OperationManagePrincipals, handle: (*Server).handleRevokePrincipal},
+		{method: http.MethodGet, pattern: "/v1/rules", parameters: timeoutParameters, operation: service.OperationReadRules, handle: (*Server).handleGetRules},
+		{method: http.MethodPut, pattern: "/v1/rules", parameters: timeoutParameters, maxBodyBytes: maxRulesBodyBytes, isWrite: true, operation: service.OperationChangeRules, handle: (*Server).handlePutRules},
 		{method: http.MethodGet, pattern: "/v1/members", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleListMembers},
 		{method: http.MethodPut, pattern: "/v1/members/{id}", parameters: timeoutParameters, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleAddMember},
 		{method: http.MethodDelete, pattern: "/v1/members/{id}", parameters: []string{parameterTimeout, parameterDiskLost}, maxBodyBytes: maxMemberBodyBytes, isWrite: true, operation: service.OperationChangeCluster, handle: (*Server).handleRemoveMember},

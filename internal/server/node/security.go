@@ -217,6 +217,9 @@ func (n *Node) countUserKeys(keyCount uint64) uint64 {
 	if n.getExpiry().ManifestVersion != 0 {
 		keyCount -= min(keyCount, 1)
 	}
+	if current := n.instance.Load(); current != nil && current.replica.GetStore().GetRules() != nil {
+		keyCount -= min(keyCount, 1)
+	}
 	if !n.getDeclarations().id.IsZero() {
 		keyCount -= min(keyCount, 1)
 	}

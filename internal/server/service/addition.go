@@ -11,19 +11,21 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// addRefusals has the error of each failure. The request table holds no value, so no message names one.
-var addRefusals = map[transaction.AddFailure]Error{
-	transaction.NotAnInteger:    {Code: CodeNotAnInteger, Message: "the key's value is not a decimal 64-bit integer, such as 17 or -4"},
-	transaction.IntegerOverflow: {Code: CodeIntegerOverflow, Message: "the sum is outside the range -2^63 to 2^63-1"},
-	transaction.BelowMinimum:    {Code: CodeOutOfBounds, Message: "the sum is below min"},
-	transaction.AboveMaximum:    {Code: CodeOutOfBounds, Message: "the sum is above max"},
+// writeRefusals has the error of each failure. The request table holds no value, so no message names one.
+var writeRefusals = map[transaction.WriteFailure]Error{
+	transaction.NotAnInteger:    {Code: CodeNotAnInteger, Message: ".add: the key's value is not a decimal 64-bit integer, such as 17 or -4"},
+	transaction.IntegerOverflow: {Code: CodeIntegerOverflow, Message: ".add: the sum is outside the range -2^63 to 2^63-1"},
+	transaction.BelowMinimum:    {Code: CodeOutOfBounds, Message: ".add: the sum is below min"},
+	transaction.AboveMaximum:    {Code: CodeOutOfBounds, Message: ".add: the sum is above max"},
+	transaction.AlreadyExists:   {Code: CodeAlreadyExists, Message: ": the key exists, and the right create allows no overwrite"},
+	transaction.RuleViolated:    {Code: CodeRuleViolated, Message: ": a rule forbids this write while a key exists under a related prefix"},
 }
 
 // newRefusal returns the error of a result with the code ConditionFailed.
 func newRefusal(conditionIndex uint32) *Error {
-	addFailure, writeIndex := transaction.SplitConditionIndex(conditionIndex)
-	if refusal, isAddition := addRefusals[addFailure]; isAddition {
-		failure := NewError(refusal.Code, "writes[%d].add: %s", writeIndex, refusal.Message)
+	writeFailure, writeIndex := transaction.SplitConditionIndex(conditionIndex)
+	if refusal, isWrite := writeRefusals[writeFailure]; isWrite {
+		failure := NewError(refusal.Code, "writes[%d]%s", writeIndex, refusal.Message)
 		failure.WriteIndex = &writeIndex
 		return failure
 	}

@@ -103,18 +103,25 @@ func newKeyRefusal(principal *access.Principal, rights access.Rights, key []byte
 }
 
 // checkTransactionRights requires Write on each written key, and Read on the key
-// of each condition and addition, whose outcome discloses something of the value.
+// of each condition and addition, whose outcome discloses something of the value. Create suffices for a put, which
+// it then adds to request.CreateOnly, and for a condition that the key is absent, which discloses no more than such a put.
 func checkTransactionRights(principal *access.Principal, request *transaction.Request) *Error {
+	request.CreateOnly = nil
 	for index := range request.Conditions {
-		if key := request.Conditions[index].Key; !principal.Allows(access.Read, key) {
+		if key := request.Conditions[index].Key; !principal.Allows(access.Read, key) && (request.Conditions[index].Kind != transaction.KeyAbsent || !principal.Allows(access.Create, key)) {
 			return newKeyRefusal(principal, access.Read, key).AddPrefix("condition: ")
 		}
 	}
 	for index := range request.Writes {
-		if key := request.Writes[index].Key; !principal.Allows(access.Write, key) {
-			return newKeyRefusal(principal, access.Write, key)
-		} else if request.Writes[index].Add != nil && !principal.Allows(access.Read, key) {
-			return newKeyRefusal(principal, access.Read, key).AddPrefix("add: ")
+		switch write := &request.Writes[index]; {
+		case principal.Allows(access.Write, write.Key):
+			if write.Add != nil && !principal.Allows(access.Read, write.Key) {
+				return newKeyRefusal(principal, access.Read, write.Key).AddPrefix("add: ")
+			}
+		case !write.Delete && write.Add == nil && principal.Allows(access.Create, write.Key):
+			request.CreateOnly.AddIndex(index)
+		default:
+			return newKeyRefusal(principal, access.Write, write.Key)
 		}
 	}
 	return nil

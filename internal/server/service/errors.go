@@ -33,6 +33,8 @@ var (
 	CodeNotAnInteger       = &Code{"not_an_integer", outcomeRefused}
 	CodeIntegerOverflow    = &Code{"integer_overflow", outcomeRefused}
 	CodeOutOfBounds        = &Code{"out_of_bounds", outcomeRefused}
+	CodeAlreadyExists      = &Code{"already_exists", outcomeRefused}
+	CodeRuleViolated       = &Code{"rule_violated", outcomeRefused}
 	CodeRequestSuperseded  = &Code{"request_superseded", outcomeRefused}
 	CodeInvalidRequest     = &Code{"invalid_request", outcomeRefused}
 	CodeTooLarge           = &Code{"too_large", outcomeRefused}
@@ -41,6 +43,7 @@ var (
 	CodeUnauthenticated    = &Code{"unauthenticated", outcomeNotSubmitted}
 	CodePermissionDenied   = &Code{"permission_denied", outcomeNotSubmitted}
 	CodePrincipalConflict  = &Code{"principal_conflict", outcomeNotSubmitted}
+	CodeRulesConflict      = &Code{"rules_conflict", outcomeNotSubmitted}
 	CodeChangeRefused      = &Code{"change_refused", outcomeNotSubmitted}
 	CodeRequestConflict    = &Code{"request_conflict", outcomeNotSubmitted}
 	CodeNotFound           = &Code{"not_found", outcomeNotSubmitted}
@@ -78,7 +81,7 @@ type Error struct {
 	Message string
 	// ConditionIndex is set for CodeConditionFailed.
 	ConditionIndex uint32
-	// WriteIndex is set if an addition refused the request.
+	// WriteIndex is set if a write refused the request.
 	WriteIndex *uint32
 	// CommittedID is set for CodeRequestExpired if the request ID has committed, with content that is no longer known.
 	CommittedID ledger.TransactionID

@@ -38,12 +38,14 @@ const ledgerReadRights = access.Read | access.Audit
 var (
 	OperationCheckHealth      = &Operation{Scope: ScopePublic}
 	OperationInspectNode      = &Operation{Scope: ScopeLocal}
-	OperationInspectCluster   = &Operation{Scope: ScopeAnyPrefix, Rights: access.AllRights}
+	OperationInspectCluster   = &Operation{Scope: ScopeAnyPrefix, Rights: access.AllRights | access.Create}
 	OperationRead             = &Operation{Scope: ScopeKeys, Rights: access.Read}
-	OperationWrite            = &Operation{Scope: ScopeKeys, Rights: access.Write}
+	OperationWrite            = &Operation{Scope: ScopeKeys, Rights: access.Write | access.Create}
 	OperationReadLedger       = &Operation{Scope: ScopeKeys, Rights: ledgerReadRights}
 	OperationGetReceipt       = &Operation{Scope: ScopeKeys, Rights: access.AllRights}
 	OperationManagePrincipals = &Operation{Scope: ScopeAnyPrefix, Rights: access.Admin}
+	OperationReadRules        = &Operation{Scope: ScopeAllKeys, Rights: access.Audit | access.Admin}
+	OperationChangeRules      = &Operation{Scope: ScopeAllKeys, Rights: access.Admin}
 	OperationChangeCluster    = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true}
 	OperationRejoin           = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true, worksWithoutLeader: true}
 	OperationProfileNode      = &Operation{Scope: ScopeAllKeys, Rights: access.Admin}

@@ -147,6 +147,11 @@ func (s *Service) PutPrincipal(call *Call, name string, body *PrincipalChange) (
 			return ledger.TransactionID{}, failure
 		}
 	}
+	if body.HasRight(access.Create) {
+		if failure := s.requireClusterVersion3(call, "the right create"); failure != nil {
+			return ledger.TransactionID{}, failure
+		}
+	}
 	return s.changePrincipal(call, body)
 }
 

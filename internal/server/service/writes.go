@@ -18,7 +18,6 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		return transaction.Result{}, NewError(CodeInvalidRequest, "query parameter wait=accepted needs a request ID: client_id and request_number").SetPart(PartQuery)
 	}
 	call.hasAuthorizedKeys = true
-	requests := [1]transaction.Request{request}
 	for {
 		if failure := s.authorizeWith(call, func(principal *access.Principal) *Error { return checkTransactionRights(principal, &request) }); failure != nil {
 			return transaction.Result{}, failure
@@ -26,7 +25,7 @@ func (s *Service) SubmitTransaction(call *Call, request transaction.Request, wai
 		if failure := s.checkFeatureSupport(call, &request); failure != nil {
 			return transaction.Result{}, failure
 		}
-		if s.attributeRequests(call, requests[:]) {
+		if requests := ([1]transaction.Request{request}); s.attributeRequests(call, requests[:]) {
 			if result := s.submitRequest(call, requests[0], waitAccepted); result.Code != transaction.PrincipalChanged {
 				return s.completeResult(call, &request, result)
 			}

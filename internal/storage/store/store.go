@@ -122,6 +122,9 @@ func (o Options) getPath(name string) string {
 // Store is the committed state. One goroutine applies entries, one writes
 // flushes, and any number read. Byte slices that it returns must not be modified.
 type Store struct {
+	// rules is the result of GetRules.
+	rules atomic.Pointer[[]byte]
+
 	options       Options
 	directoryLock io.Closer
 	snapshots     *snapshot.Directory

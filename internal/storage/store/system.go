@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -11,10 +12,22 @@ import (
 // through which it has now received all of them. It must copy what it retains.
 type SystemObserver func(items []transaction.Item, version ledger.Version)
 
-// reportStoredSystemKeys gives the observer the state that the store opened with.
+// GetRules returns the applied value of ledger.RulesKey, or nil. It never waits for the disk.
+func (s *Store) GetRules() []byte {
+	if value := s.rules.Load(); value != nil {
+		return *value
+	}
+	return nil
+}
+
+// reportStoredSystemKeys loads the rules, and gives the observer the state that the store opened with.
 func (s *Store) reportStoredSystemKeys() error {
-	if s.options.SystemObserver == nil {
-		return nil
+	rules, err := s.GetItems([][]byte{[]byte(ledger.RulesKey)}, math.MaxInt)
+	if len(rules.Items) > 0 {
+		s.rules.Store(&rules.Items[0].Value)
+	}
+	if err != nil || s.options.SystemObserver == nil {
+		return err
 	}
 	page, err := s.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.SystemKeyPrefix), Limit: math.MaxInt, MaxBytes: math.MaxInt})
 	if err == nil {
@@ -25,14 +38,16 @@ func (s *Store) reportStoredSystemKeys() error {
 
 // reportStagedSystemKeys runs before any read can observe the batch.
 func (s *Store) reportStagedSystemKeys(staged *stagedBatch) {
-	if s.options.SystemObserver == nil {
-		return
-	}
 	var items []transaction.Item
 	for index := range staged.writes {
 		if write := &staged.writes[index]; transaction.IsSystemKey(write.key) {
 			items = append(items, transaction.Item{Key: []byte(write.key), Value: write.entry.Value, ID: write.entry.ID})
+			if write.key == ledger.RulesKey {
+				s.rules.Store(new(bytes.Clone(write.entry.Value)))
+			}
 		}
 	}
-	s.options.SystemObserver(items, staged.LastID.Version)
+	if s.options.SystemObserver != nil {
+		s.options.SystemObserver(items, staged.LastID.Version)
+	}
 }

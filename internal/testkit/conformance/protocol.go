@@ -36,6 +36,7 @@ const (
 	GetReceipt   Operation = "get_receipt"   // Position; the JSON as a Value
 	GetUsage     Operation = "get_usage"     // Key as the metric, Number as the limit; the JSON of client.Usage as a Value
 	GetEndpoints Operation = "get_endpoints" // each URL as a Key, sorted
+	AddRule      Operation = "add_rule"      // Key as its name, Rule; the name of each rule afterwards as a Key
 	OpenOutbox   Operation = "open_outbox"   // Key as the directory; the last Sequence and Reference
 	Append       Operation = "append"        // Entries
 	Flush        Operation = "flush"         // a result per entry
@@ -49,11 +50,13 @@ type Command struct {
 	Key       string    `json:"key"`
 	Session   bool      `json:"session"`
 	// Position is a transaction ID, an RFC 3339 time or empty.
-	Position string       `json:"position"`
-	Number   uint64       `json:"number"`
-	Entries  []Entry      `json:"entries,omitempty"`
-	Scan     ScanOptions  `json:"scan"`
-	Watch    WatchOptions `json:"watch"`
+	Position string  `json:"position"`
+	Number   uint64  `json:"number"`
+	Entries  []Entry `json:"entries,omitempty"`
+	// Rule has the patterns write and requires_absent.
+	Rule  []string     `json:"rule,omitempty"`
+	Scan  ScanOptions  `json:"scan"`
+	Watch WatchOptions `json:"watch"`
 }
 
 // WatchOptions replaces Key and Position with Prefixes and Cursor, unless those are empty. A PartitionCount of 0 selects every key.

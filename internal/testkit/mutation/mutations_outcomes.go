@@ -20,7 +20,7 @@ func init() {
 	register("import-sends-inverted-bounds", "./client", "TestImportSendsNothingIfARowIsInvalid", "min is 2",
 		"client/import_rows.go", "*add.Min > *add.Max", "false")
 	register("import-omits-read-right", "./tests", "TestImportChecksTheReadRightOfAnAddition", "not_found",
-		"client/import_rows.go", "requireRight(RightRead, write.Key)", "")
+		"client/import_rows.go", "requireRight(RightRead, write.Key, false)", "")
 	register("own-id-overtakes-stopped-row", "./tests", "TestImportExecutesEachRowOnceAcrossRestores", "not_found",
 		"client/import.go", "index < len(batch) && !r.isAccepted", "index < len(batch) && false")
 	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",

@@ -22,3 +22,22 @@ func init() {
 			replaceText(path, "load.fence != s.fence {", "s.speculation == nil {")),
 	)
 }
+
+// These mutations change how the leader enforces the rules and the right create.
+func init() {
+	const path = "replication/sequencer/rules.go"
+	registerMutations(
+		newSimulationMutation("rules/ignores-deletes", "TestRandomHolds", "P1: condition",
+			replaceText(path, "|| s.rules.findPrefix(", "|| !request.Writes[index].Delete && s.rules.findPrefix(")),
+		newSimulationMutation("rules/new-leader-has-none", "TestRandomHolds", "P1: condition",
+			replaceText("replication/sequencer/sequencer.go", "setRules(base.Rules)", "setRules(nil)")),
+		newSimulationMutation("rules/reopened-store-has-none", "TestRandomHolds", "P1: condition",
+			replaceText("storage/store/system.go", "if len(rules.Items) > 0 {", "if len(rules.Items) > 1 {")),
+		newSimulationMutation("rules/ignores-a-speculative-change", "TestRandomHolds", "P1: condition",
+			replaceText("replication/sequencer/evaluate.go", "s.rules.setRules(write.Value)", "_ = s.rules")),
+		newSimulationMutation("rules/takes-an-unknown-prefix-for-absent", "TestRandomHolds", "P1: condition",
+			replaceText("replication/sequencer/prefixes.go", "prefix = s.rules.findPrefix(", "_ = s.rules.findPrefix(")),
+		newSimulationMutation("rules/create-ignores-speculative-writes", "TestRandomHolds", "P1: condition",
+			replaceText(path, "exists = latest.value.entry.HasValue()", "exists = exists && latest.value.entry.HasValue()")),
+	)
+}

@@ -5,9 +5,10 @@ import (
 	"io"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
-// RunHoldSeed is RunSeed with clients that place and release holds, and move containers under conditions on their prefixes.
+// RunHoldSeed is RunSeed with clients that place and release holds, change the rules, and move containers with or without conditions on prefixes.
 func RunHoldSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{placesHolds: true, upgrades: seed%4 == 0})
 }
@@ -31,7 +32,34 @@ func (w *workload) drawHoldRequest(clientID string, number uint64, value string)
 	case 4:
 		parts = append(parts, Delete(holdPrefix+"customs"), Delete(holdPrefix+"carrier"))
 	default:
-		parts = append(parts, Put("container/"+container, value))
+		key := "container/" + container + drawElement(random, "", "", "/seal")
+		parts = append(parts, drawElement(random, Put(key, value), Put(key, value), Delete(key)))
+	}
+	switch random.IntN(12) {
+	case 0:
+		parts = append(parts, PutRules(holdRules[drawElement(random, 0, 0, 1, 2):]...))
+	case 1, 2:
+		parts = append(parts, Create("permit/"+container, value))
+	case 3:
+		parts = append(parts, Delete("permit/"+container))
 	}
 	return NewRequest(clientID, number, parts...)
+}
+
+var holdRules = []ledger.Rule{
+	{Name: "container", Write: "container/{id}", RequiresAbsent: "hold/{id}/"},
+	{Name: "permit", Write: "permit/{id}", RequiresAbsent: "container/{id}/"},
+}
+
+// PutRules replaces all rules.
+func PutRules(rules ...ledger.Rule) RequestPart {
+	return Put(ledger.RulesKey, string(ledger.EncodeRules(rules)))
+}
+
+// Create is the Put of a principal that has only the right create.
+func Create(key, value string) RequestPart {
+	return func(request *transaction.Request) {
+		request.CreateOnly.AddIndex(len(request.Writes))
+		Put(key, value)(request)
+	}
 }

@@ -146,6 +146,8 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 		for _, url := range d.client.GetEndpoints() {
 			d.printMessage(conformance.Message{Key: url})
 		}
+	case conformance.AddRule:
+		return d.addRule(ctx, client.Rule{Name: command.Key, Write: command.Rule[0], RequiresAbsent: command.Rule[1]})
 	case conformance.OpenOutbox:
 		if d.outbox, err = d.client.OpenOutbox(command.Key); err != nil {
 			return err
@@ -253,4 +255,20 @@ func (d *driver) printEvents(ctx context.Context, command conformance.Command, o
 		}
 	}
 	return nil
+}
+
+func (d *driver) addRule(ctx context.Context, added client.Rule) error {
+	current, err := d.client.GetRules(ctx)
+	if err != nil {
+		return err
+	}
+	current.Rules = append(current.Rules, added)
+	if _, err = d.client.PutRules(ctx, current); err != nil {
+		return err
+	}
+	current, err = d.client.GetRules(ctx)
+	for _, rule := range current.Rules {
+		d.printMessage(conformance.Message{Key: rule.Name})
+	}
+	return err
 }

@@ -13,7 +13,7 @@ import (
 const CounterPrefix = "sum/"
 
 // computeSum evaluates an addition at version, with other arithmetic than the sequencer's.
-func (s state) computeSum(write transaction.Write, version ledger.Version) (int64, transaction.AddFailure) {
+func (s state) computeSum(write transaction.Write, version ledger.Version) (int64, transaction.WriteFailure) {
 	sum := new(big.Int)
 	if entry := s.getEntry(write.Key, version); hasValue(entry) {
 		if _, isValid := sum.SetString(string(entry.Value), 10); !isValid || !sum.IsInt64() || sum.String() != string(entry.Value) {
@@ -34,6 +34,9 @@ func (s state) computeSum(write transaction.Write, version ledger.Version) (int6
 // findRefusal returns the condition index with which version refuses request, or -1.
 func (s state) findRefusal(request *Request, version ledger.Version) int {
 	if index := s.findFailedCondition(request.Conditions, version); index >= 0 {
+		return index
+	}
+	if index := s.findRefusedWrite(request, version); index >= 0 {
 		return index
 	}
 	for index, write := range request.Writes {

@@ -263,7 +263,7 @@ func (c *Checker) checkOrder(request *Request) error {
 			return fmt.Errorf("%v committed as %v, before its predecessor %v", request, request.committedID, earlier.committedID)
 		case !earlier.committedID.IsZero():
 			return nil
-		case !earlier.mayBeVoid && len(earlier.Conditions) == 0 && !earlier.HasAddition() && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
+		case !earlier.mayBeVoid && c.state.isUnconditional(earlier) && len(earlier.getVariants()) == 1 && !c.mayHaveExpired(earlier):
 			return fmt.Errorf("%v committed as %v without its unconditional predecessor %v", request, request.committedID, earlier)
 		}
 	}

@@ -78,7 +78,7 @@ func (c *Checker) GetItems(keys [][]byte, version ledger.Version) (items []trans
 func (c *Checker) ScanItems(scan transaction.ScanRange, version ledger.Version) transaction.Page {
 	var keys [][]byte
 	for _, key := range slices.Sorted(maps.Keys(c.state)) {
-		if strings.HasPrefix(key, string(scan.Prefix)) && key > string(scan.StartAfter) && key != ledger.DeletionIndexKey {
+		if strings.HasPrefix(key, string(scan.Prefix)) && key > string(scan.StartAfter) && !transaction.IsSystemKey(key) {
 			keys = append(keys, []byte(key))
 		}
 	}
