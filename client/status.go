@@ -54,6 +54,11 @@ type NodeStatus struct {
 	Members       []Member      `json:"members"`
 	ClusterName   string        `json:"cluster_name"`
 	LedgerID      string        `json:"ledger_id"`
+	// Site and LeaderPriority are those of the node's configuration.
+	Site           string `json:"site,omitempty"`
+	LeaderPriority uint8  `json:"leader_priority,omitempty"`
+	// Replication is nil unless the node leads.
+	Replication *ReplicationStatus `json:"replication,omitempty"`
 	// BuildVersion is the node's release, which supports up to MaxClusterVersion.
 	BuildVersion      string                `json:"build_version,omitempty"`
 	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
@@ -80,6 +85,26 @@ type NodeStatus struct {
 	// CheckpointVersion and CheckpointRoot describe the newest signed checkpoint.
 	CheckpointVersion ledger.Version `json:"checkpoint_version"`
 	CheckpointRoot    string         `json:"checkpoint_root"`
+}
+
+// ReplicationStatus is a leader's view of its followers.
+type ReplicationStatus struct {
+	// HasSpareVoter is set if a majority would remain after the failure of one more voter.
+	HasSpareVoter bool `json:"spare_voter"`
+	// FailoverStallSeconds is how long commits would then wait for a lagging voter, at its present rate.
+	FailoverStallSeconds float64          `json:"failover_stall_seconds"`
+	Followers            []FollowerStatus `json:"followers,omitempty"`
+}
+
+// FollowerStatus describes one follower as its leader sees it.
+type FollowerStatus struct {
+	ID ledger.NodeID `json:"id"`
+	// IsRemote is set if it is in another site than the leader.
+	IsRemote bool `json:"remote"`
+	// RelayID is the follower that passes the entries to it, or 0.
+	RelayID ledger.NodeID `json:"relay_id,omitempty"`
+	// LagSeconds is the time that it needs for the committed entries that it lacks or, while it takes none, the time for which it has not.
+	LagSeconds float64 `json:"lag_seconds"`
 }
 
 // Checkpoint is a signed root of the ledger's Merkle tree.

@@ -49,6 +49,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The node lacks versions that were committed two minutes ago."}
+      - alert: LedgerkvFailoverWouldStall
+        expr: ledgerkv_failover_stall_seconds > 5 < +Inf
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "If one more voter fails, commits wait over 5 s for a lagging one. Postpone maintenance, and check the links."}
       - alert: LedgerkvCheckpointsStalled
         expr: delta(ledgerkv_committed_version[5m]) > 10 and changes(ledgerkv_checkpoint_version[5m]) == 0
         for: 5m

@@ -3,6 +3,17 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_failover_stall_seconds{cluster="bad",instance="bad1"}', values: 40x30}
+      - {series: 'ledgerkv_failover_stall_seconds{cluster="good",instance="good1"}', values: 0.5x30}
+      - {series: 'ledgerkv_failover_stall_seconds{cluster="good",instance="good2"}', values: Inf Inf Inf Inf Inf Inf Inf}
+    alert_rule_test:
+      - alertname: LedgerkvFailoverWouldStall
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "If one more voter fails, commits wait over 5 s for a lagging one. Postpone maintenance, and check the links."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_rejoin_waiting{cluster="bad",instance="bad1"}', values: 1x30}
       - {series: 'ledgerkv_leader{cluster="bad",instance="bad1"}', values: 0x30}
       - {series: 'ledgerkv_rejoin_waiting{cluster="good",instance="good1"}', values: 1x30}

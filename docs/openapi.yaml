@@ -1636,6 +1636,25 @@ components:
               connected: {type: boolean}
               build_version: {type: string, description: The release of a connected member's binary.}
               max_cluster_version: {type: integer, description: The highest cluster version that a connected member supports.}
+        site: {type: string, description: The label in the node's configuration.}
+        leader_priority: {type: integer, description: The priority in the node's configuration.}
+        replication:
+          type: object
+          description: The leader's view of its followers. Other nodes omit it.
+          required: [spare_voter, failover_stall_seconds]
+          properties:
+            spare_voter: {type: boolean, description: A majority would remain after the failure of one more voter.}
+            failover_stall_seconds: {type: number, description: "How long commits would then wait for a lagging voter, at its present rate."}
+            followers:
+              type: array
+              items:
+                type: object
+                required: [id, remote, lag_seconds]
+                properties:
+                  id: {type: integer, format: int64}
+                  remote: {type: boolean, description: It is in another site than the leader.}
+                  relay_id: {type: integer, format: int64, description: The follower that passes the entries to it.}
+                  lag_seconds: {type: number, description: "The time that it needs for the committed entries that it lacks or, while it takes none, the time for which it has not."}
         cluster_name: {type: string}
         ledger_id: {type: string}
         ready: {type: boolean}

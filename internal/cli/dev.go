@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/admin/devcluster"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 )
 
 func newDevCommand() *cobra.Command {
@@ -31,6 +32,7 @@ after two seconds. Ctrl-C stops every node and keeps the data.`,
 	command.Flags().IntVar(&options.NodeCount, "nodes", devcluster.DefaultNodeCount, "`COUNT` of nodes")
 	command.Flags().StringVar(&options.Directory, "data-dir", "./ledgerkv-dev", "`DIR` for configuration, data and logs")
 	command.Flags().IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "node N serves clients on `PORT` + N")
+	command.Flags().StringSliceVar(&options.Sites, "sites", nil, "site `LABELS` of the nodes of a new cluster, such as a,a,b,b,c")
 	return command
 }
 
@@ -42,6 +44,13 @@ func runDev(command *cobra.Command, options devcluster.Options) (err error) {
 		return newUsageError("--base-port is %d, expected 1 to %d", options.BasePort, devcluster.MaxBasePort)
 	case options.Directory == "":
 		return newUsageError("--data-dir is empty")
+	case len(options.Sites) != 0 && len(options.Sites) != options.NodeCount:
+		return newUsageError("--sites has %d labels, expected one for each of the %d nodes of --nodes", len(options.Sites), options.NodeCount)
+	}
+	for _, site := range options.Sites {
+		if err := cluster.ValidateSite(site); err != nil {
+			return newUsageError("--sites: %w", err)
+		}
 	}
 	// A default must not contradict the cluster that is being resumed.
 	if !command.Flags().Changed("nodes") {

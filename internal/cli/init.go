@@ -53,7 +53,7 @@ certificates: keep both secret, and off the nodes. An existing cluster is never 
 func (f *initFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.outputDirectory, "output-dir", "", "`DIR` that receives the files")
 	command.Flags().StringVar(&f.name, "name", "", "`NAME` of the cluster, recorded in the ledger")
-	command.Flags().StringArrayVar(&f.members, "member", nil, "a node as `ID,PEER_ADDR,CLIENT_ADDR`; repeat for each node")
+	command.Flags().StringArrayVar(&f.members, "member", nil, "a node as `ID,PEER_ADDR,CLIENT_ADDR`, optionally followed by ,SITE; repeat for each node")
 	command.Flags().StringVar(&f.chunkSize, "chunk-size", strconv.Itoa(ledger.DefaultChunkSizeBytes),
 		"maximum `BYTES` in a chunk file, with an optional unit such as MiB")
 	command.Flags().Uint64Var(&f.snapshotInterval, "snapshot-interval", ledger.DefaultSnapshotInterval, "`VERSIONS` between snapshots")

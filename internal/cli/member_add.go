@@ -60,6 +60,7 @@ func addAdditionFlags(command *cobra.Command) *additionFlags {
 	flags := &additionFlags{memberFlags: addMemberFlags(command)}
 	command.Flags().StringVar(&flags.member.PeerAddress, "peer-address", "", "`HOST:PORT` at which the other nodes reach the new one")
 	command.Flags().StringVar(&flags.member.ClientAddress, "client-address", "", "`HOST:PORT` at which clients reach it")
+	command.Flags().StringVar(&flags.member.Site, "site", "", "`LABEL` of its site (default: the round trips decide)")
 	addCertificateFlags(command, &flags.certificates)
 	for _, name := range []string{"cluster-dir", "peer-address", "client-address"} {
 		_ = command.MarkFlagRequired(name)

@@ -59,8 +59,37 @@ func (p *resultPrinter) printClusterReport(report fleet.ClusterReport) {
 		ledgers = "No two ledgers could be compared"
 	}
 	fmt.Fprintf(p, "\n%s. %d of %d nodes respond. %s.\n", leader, report.RespondingCount, len(report.Nodes), ledgers)
+	p.printSites(report)
 	p.printLastBackup(report.Nodes)
 	p.printUpgradeState(report.Versions)
+}
+
+// printSites prints nothing for a current cluster in one site without labels.
+func (p *resultPrinter) printSites(report fleet.ClusterReport) {
+	var labels, relays []string
+	var replication client.ReplicationStatus
+	for _, node := range report.Nodes {
+		if node.Status != nil && node.Status.Site != "" {
+			labels = append(labels, fmt.Sprintf("%d in %s", node.NodeID, escapeControlCharacters(node.Status.Site, "")))
+		}
+		if node.Status != nil && node.Status.Replication != nil && node.NodeID == report.LeaderID {
+			replication = *node.Status.Replication
+		}
+	}
+	for _, follower := range replication.Followers {
+		if follower.RelayID != 0 {
+			relays = append(relays, fmt.Sprintf("%d to %d", follower.RelayID, follower.ID))
+		}
+	}
+	if len(labels) > 0 {
+		fmt.Fprintf(p, "Sites: node %s.\n", strings.Join(labels, ", "))
+	}
+	if len(relays) > 0 {
+		fmt.Fprintf(p, "Entries are relayed from node %s.\n", strings.Join(relays, ", from "))
+	}
+	if replication.FailoverStallSeconds >= 1 {
+		fmt.Fprintf(p, "If one more voter fails, commits wait about %.0f s for a lagging one.\n", replication.FailoverStallSeconds)
+	}
 }
 
 func (p *resultPrinter) printLastBackup(nodes []fleet.NodeReport) {

@@ -28,6 +28,8 @@ type Options struct {
 	// for a new cluster, the defaults.
 	NodeCount int
 	BasePort  int
+	// Sites, unless empty, holds the site label of each node.
+	Sites []string
 	// OnReady is called once, when every node has become ready.
 	OnReady func(nodes []NodeStatus, resumed bool)
 	// Logger receives each exit and restart of a node.

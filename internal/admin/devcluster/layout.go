@@ -63,6 +63,9 @@ func createCluster(options Options) ([]config.Member, error) {
 	members := make([]config.Member, cmp.Or(options.NodeCount, DefaultNodeCount))
 	for index := range members {
 		members[index] = newMember(ledger.NodeID(index+1), cmp.Or(options.BasePort, DefaultBasePort))
+		if index < len(options.Sites) {
+			members[index].Site = options.Sites[index]
+		}
 	}
 	if err := checkPortsFree(members); err != nil {
 		return nil, fmt.Errorf("%w; stop the program that uses the port, or choose another --base-port", err)
@@ -92,6 +95,9 @@ func loadMembers(options Options) ([]config.Member, error) {
 		if options.BasePort != 0 && member != newMember(id, options.BasePort) {
 			return nil, fmt.Errorf("%w: --base-port is %d, but node %d in %s serves clients on %s and peers on %s; %s",
 				ErrConflictingOptions, options.BasePort, id, options.Directory, member.ClientAddress, member.PeerAddress, remedy)
+		}
+		if len(options.Sites) != 0 && (index >= len(options.Sites) || options.Sites[index] != nodeConfig.Placement.Site) {
+			return nil, fmt.Errorf("%w: --sites is %q, but node %d in %s has site %q; %s", ErrConflictingOptions, options.Sites, id, options.Directory, nodeConfig.Placement.Site, remedy)
 		}
 		for _, address := range []string{member.ClientAddress, member.PeerAddress} {
 			if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {

@@ -22,4 +22,7 @@ const (
 	LogRequestMessage                             // consensus
 	LogEntriesMessage                             // consensus; the answer to a LogRequestMessage
 	ClockMessage                                  // ledgerclock; only for a peer that supports cluster version 3
+	RelayOrderMessage                             // consensus; likewise
+	RelayedAppendMessage                          // consensus; likewise
+	LinkProbeMessage                              // no body: its acknowledgement gives a round trip; likewise
 )

@@ -50,6 +50,10 @@ type Status struct {
 	Committed     ledger.TransactionID `json:"committed"`
 	Members       []MemberStatus       `json:"members"`
 
+	Placement
+	// Replication is nil unless the node leads.
+	Replication *ReplicationStatus `json:"replication,omitempty"`
+
 	ClusterName string `json:"cluster_name"`
 	LedgerID    string `json:"ledger_id"`
 	// ClusterVersion is the highest that this node knows to be active.

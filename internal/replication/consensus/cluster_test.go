@@ -124,8 +124,9 @@ func (m *testMember) startProcess() {
 			}
 			m.Schedule(stage.Apply, func() stage.Event { return stage.NewEvent(m.node.ConfirmApplied) })
 		},
-		OnReadIndex: func(context []byte, index cluster.LogIndex) { m.readIndexes[string(context)] = index },
-		Network:     m, Scheduler: m, Random: c.random, Logger: slog.New(slog.DiscardHandler),
+		GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+		OnReadIndex:  func(context []byte, index cluster.LogIndex) { m.readIndexes[string(context)] = index },
+		Network:      m, Scheduler: m, Random: c.random, Logger: slog.New(slog.DiscardHandler),
 	}, c.now)
 	require.NoError(c.t, err)
 }
@@ -166,8 +167,8 @@ func (m *testMember) receiveMessage(message testMessage) {
 		report, err := rejoin.DecodeReport(body)
 		require.NoError(t, err)
 		m.node.rejoiner.HandleReport(message.senderID, report)
-	case cluster.LogRequestMessage:
-		// Package simulation tests the copy of a log.
+	case cluster.LogRequestMessage, cluster.LinkProbeMessage:
+		// Package simulation tests the copy of a log, and the round trips.
 	case cluster.DetectorMessage:
 		decoded, err := detector.DecodeMessage(body)
 		require.NoError(t, err)

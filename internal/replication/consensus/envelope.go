@@ -25,6 +25,12 @@ const (
 	incompleteLedgerField
 )
 
+const (
+	receivedIndexField protowire.Number = 1020 + iota
+	siteReportField
+	requestedTransferField
+)
+
 // Envelope is a Raft message and what travels with it.
 type Envelope struct {
 	// incarnations is the encoding of the sender's rejoin.Incarnations at the
@@ -37,16 +43,22 @@ type Envelope struct {
 	clockReading ledger.Timestamp
 	// isLedgerIncomplete is the sender's Options.IsLedgerIncomplete.
 	isLedgerIncomplete bool
+	// siteReport is the encoding of a follower's sites.Report, or empty.
+	siteReport []byte
 }
 
 // hints affect timing and retention, never safety.
 type hints struct {
 	appliedIndex cluster.LogIndex
 	report       detector.Report
+	// receivedIndex is the end of a follower's log, synced or not. Only its response to a heartbeat has it.
+	receivedIndex cluster.LogIndex
 	// The remaining hints are meaningful from a leader.
 	replicatedIndex   cluster.LogIndex
 	heartbeatInterval time.Duration
 	successorID       ledger.NodeID
+	// isRequestedTransfer is set in a MsgTimeoutNow that follows TransferLeadership.
+	isRequestedTransfer bool
 }
 
 // encode returns the encoding in two parts. tail is the data of the last entry itself, which all followers share.
@@ -73,6 +85,13 @@ func (e *Envelope) encode() (head, tail []byte) {
 	buffer = appendExtension(buffer, detectorFlagsField, uint64(e.hints.report.Flags))
 	if e.isLedgerIncomplete {
 		buffer = appendExtension(buffer, incompleteLedgerField, 1)
+	}
+	buffer = appendExtension(buffer, receivedIndexField, uint64(e.hints.receivedIndex))
+	if e.hints.isRequestedTransfer {
+		buffer = appendExtension(buffer, requestedTransferField, 1)
+	}
+	if len(e.siteReport) > 0 {
+		buffer = append(appendBytesHead(buffer, siteReportField, len(e.siteReport)), e.siteReport...)
 	}
 	if last == nil {
 		return buffer, nil
@@ -133,7 +152,13 @@ func (e *Envelope) readExtensions(fields []byte) {
 				e.hints.report.FalseAlarm = time.Duration(value)
 			case detectorFlagsField:
 				e.hints.report.Flags = detector.Flags(value)
+			case requestedTransferField:
+				e.hints.isRequestedTransfer = value != 0
+			case receivedIndexField:
+				e.hints.receivedIndex = cluster.LogIndex(value)
 			}
+		} else if field == siteReportField && wireType == protowire.BytesType {
+			e.siteReport, _ = protowire.ConsumeBytes(fields)
 		}
 		fields = fields[protowire.ConsumeFieldValue(field, wireType, fields):]
 	}

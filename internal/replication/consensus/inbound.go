@@ -47,6 +47,9 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 			// This message may overtake the heartbeat of TransferLeadership.
 			n.detector.RaiseCommitLatency(report.CommitLatency)
 		}
+		if envelope.hints.isRequestedTransfer {
+			n.planner.HoldLeadership(term+1, n.now)
+		}
 		n.election.deferCampaign()
 	case raftpb.MsgReadIndex:
 		// Raft lets a sole voter answer a learner before it has committed in its term.
@@ -58,6 +61,9 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 			return err
 		}
 	default:
+	}
+	if message.GetType() == raftpb.MsgApp {
+		n.relay.recordAppend(message.Entries)
 	}
 	if isReadQueryMessage(message) {
 		n.handleReadQueryMessage(peerID, message)
@@ -74,9 +80,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	}
 	if n.state.Role == cluster.RoleLeader {
 		n.leadership.followers[peerID] = followerContact{at: n.now, hints: envelope.hints, isLedgerIncomplete: envelope.isLedgerIncomplete}
-		if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
-			n.leadership.appendTimers.recordAcknowledgement(peerID, cluster.LogIndex(message.GetIndex()), n.now)
-		}
+		n.leadership.recordResponse(peerID, envelope)
 	} else if n.state.LeaderID == peerID {
 		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
 		n.replicatedIndex, n.applied.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex

@@ -71,6 +71,7 @@ func (r *Rejoiner) resetPeerVotesAndProgress(peerID ledger.NodeID) {
 		if !isMember {
 			return
 		}
+		n.leadership.sender.RemoveFollower(peerID)
 		// Raft resets a follower's progress only when it leaves and rejoins the
 		// configuration. These changes are local and never logged, and the
 		// placeholder keeps the majority from shrinking in between.

@@ -8,6 +8,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/detector"
+	"hubbard.example/ledgerkv/internal/replication/fanout"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -23,8 +24,15 @@ type leadership struct {
 	heartbeatAt  time.Time
 	followers    map[ledger.NodeID]followerContact
 	appendTimers appendTimers
-	backlogPacer backlogPacer
-	succession   succession
+	sender       *fanout.Sender
+	// heartbeatSentAt is the time of the last heartbeat, and isBacklogUrgent is as of then.
+	heartbeatSentAt time.Time
+	isBacklogUrgent bool
+	succession      succession
+	lag             fanout.LagMonitor
+	status          *cluster.ReplicationStatus
+	// placedAppliedIndex was applied at the last sample of the planner. A voter that has not applied it yet is not current.
+	placedAppliedIndex cluster.LogIndex
 	// pacedFollowers is not a map, so that the order of messages is deterministic.
 	pacedFollowers []*pacedFollower
 
@@ -46,13 +54,15 @@ type followerContact struct {
 
 func newLeadership(n *Node) leadership {
 	l := leadership{
-		node:         n,
-		electedAt:    n.now,
-		startedAt:    n.now,
-		heartbeatAt:  n.now.Add(detector.MinHeartbeatInterval),
-		followers:    map[ledger.NodeID]followerContact{},
-		appendTimers: appendTimers{},
-		succession:   succession{node: n, slowness: n.detector.NewSlownessMonitor()},
+		node:            n,
+		electedAt:       n.now,
+		startedAt:       n.now,
+		heartbeatAt:     n.now.Add(detector.MinHeartbeatInterval),
+		followers:       map[ledger.NodeID]followerContact{},
+		appendTimers:    appendTimers{},
+		sender:          n.newSender(),
+		isBacklogUrgent: true,
+		succession:      succession{node: n, slowness: n.detector.NewSlownessMonitor()},
 	}
 	// A new leader's own progress ends before the entry that it has just appended.
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -78,7 +88,6 @@ func (l *leadership) recordProposal(payloadBytes int) {
 	l.appendTimers.recordProposal(n.disk.lastPosition.Index, n.now)
 	n.detector.RecordProposal(payloadBytes)
 	l.succession.saturation.RecordProposal(n.disk.lastPosition.Index, payloadBytes)
-	l.backlogPacer.recordProposal(payloadBytes)
 }
 
 // checkTimers returns when the next timer is due.
@@ -95,7 +104,10 @@ func (l *leadership) checkTimers() time.Time {
 	if n.state.CommitIndex >= l.largeProposalIndex {
 		l.transmissionTime = 0
 	}
-	l.backlogPacer.refillCredit(n.now, n.detector.GetCommitLatency())
+	if n.sites.UpdateOwnReport(n.membership, n.state.Term, n.now) {
+		l.sender.UpdateSites()
+	}
+	l.heartbeatAt = detector.SelectEarlier(l.heartbeatAt, n.getSender().GetCheckTime(l.heartbeatSentAt))
 	hadMajority := n.detector.HasResponsiveMajority()
 	dueAt := detector.SelectEarlier(n.detector.CheckFollowers(), l.succession.advanceTransfer())
 	if hadMajority && !n.detector.HasResponsiveMajority() {
@@ -104,7 +116,8 @@ func (l *leadership) checkTimers() time.Time {
 	}
 	// The second condition holds after the interval has shrunk.
 	if remaining := l.heartbeatAt.Sub(n.now); remaining <= 0 || remaining > l.getTickInterval(n.detector.GetHeartbeatInterval()) {
-		l.updateBacklogPacer()
+		l.updateBacklogUrgency()
+		l.sampleFollowers()
 		l.succession.updateSuccessor()
 		l.sendHeartbeat()
 	}
@@ -129,6 +142,7 @@ func (l *leadership) sendHeartbeat() {
 	if n.detector.HasResponsiveMajority() {
 		l.heartbeatAt = n.now.Add(l.getTickInterval(n.detector.GetHeartbeatInterval()))
 	}
+	l.heartbeatSentAt = n.now
 	n.raft.Tick()
 	n.refreshState()
 }

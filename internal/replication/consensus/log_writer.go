@@ -154,6 +154,7 @@ func (n *Node) completeWrites(writes []*logWrite) error {
 	for _, write := range writes {
 		if len(write.update.Entries) > 0 {
 			n.disk.writer.syncedPosition = getEndPosition(write.update.Entries)
+			n.relay.dropWrittenEntries(n.disk.writer.syncedPosition.Index)
 			if n.state.Role == cluster.RoleRecovering {
 				n.refreshState()
 			}

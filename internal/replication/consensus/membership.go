@@ -60,6 +60,9 @@ func (n *Node) ApplyMembership(next *ledger.Membership) {
 	for _, node := range n.membership.Nodes {
 		if next.IsRetired(node.ID) {
 			n.changeMember(raftpb.ConfChangeRemoveNode, uint64(node.ID))
+			if n.state.Role == cluster.RoleLeader {
+				n.leadership.sender.RemoveFollower(node.ID)
+			}
 		}
 	}
 	for _, node := range next.Nodes {

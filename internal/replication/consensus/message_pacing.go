@@ -58,7 +58,7 @@ func (n *Node) withholdMessage(message *raftpb.Message) bool {
 			return true
 		}
 		n.omitRepeatedEntries(follower, message)
-		follower.notice, follower.notifiedIndex, follower.appendSentAt = nil, message.GetCommit(), n.now
+		follower.notice, follower.notifiedIndex = nil, message.GetCommit()
 	case raftpb.MsgHeartbeat:
 		recentAt := n.now.Add(-n.detector.GetHeartbeatInterval())
 		// A heartbeat with a context confirms a read.
@@ -93,8 +93,9 @@ func (n *Node) omitRepeatedEntries(follower *pacedFollower, message *raftpb.Mess
 
 func (n *Node) sendDeferredNotice(follower *pacedFollower) {
 	if notice := follower.notice; notice != nil {
-		follower.notice, follower.notifiedIndex, follower.appendSentAt = nil, notice.GetCommit(), n.now
-		n.outbox.sendRaftMessage(notice)
+		follower.notice, follower.notifiedIndex = nil, notice.GetCommit()
+		n.routeMessage(notice)
+		n.flushAppends()
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/replication/sites"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -88,10 +89,13 @@ type Options struct {
 	Clock *ledgerclock.Clock
 	// Detector is told of the rounds, the members, the leader and the Raft messages.
 	Detector  *detector.Detector
-	Network   Network
-	Scheduler stage.Scheduler
-	Random    *rand.Rand
-	Logger    *slog.Logger
+	Placement cluster.Placement
+	// GetPeerBuild returns the zero Build for a peer that is not connected.
+	GetPeerBuild func(ledger.NodeID) cluster.Build
+	Network      Network
+	Scheduler    stage.Scheduler
+	Random       *rand.Rand
+	Logger       *slog.Logger
 }
 
 // State is the part of a Node's state that its replica follows.
@@ -127,6 +131,11 @@ type Node struct {
 	election   election
 	leadership leadership
 	reads      readQuorum
+	relay      relay
+	sites      *sites.Map
+	// probedIndex was the end of the log at the last site report.
+	probedIndex cluster.LogIndex
+	planner     *sites.Planner
 }
 
 // NewNode starts as a follower if the sync marker proves the disk current, and
@@ -138,6 +147,8 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	}
 	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk}
 	n.outbox, n.rejoiner, n.election = outbox{node: n}, Rejoiner{node: n, disk: disk}, election{node: n}
+	n.sites = sites.NewMap(sites.Options{NodeID: options.NodeID, Placement: options.Placement, GetLinkEstimate: n.detector.GetLinkEstimate})
+	n.planner = sites.NewPlanner(n.sites)
 	n.applied.index, disk.writer.onWritten = options.Applied.Index, n.completeWrites
 	n.detector.SetMembership(n.membership)
 	if err := n.rejoiner.publishKnownMembership(n.disk.metadata.KnownMembership); err != nil {
@@ -167,7 +178,6 @@ func (n *Node) startRaft() (err error) {
 		hardState:    n.disk.hardState,
 		getConfState: n.getConfState,
 		appliedIndex: &n.applied.index,
-		pacer:        &n.leadership.backlogPacer,
 		backlog:      backlogReader{log: n.options.Log, scheduler: n.options.Scheduler},
 	}
 	n.raft, err = raft.NewRawNode(&raft.Config{
@@ -241,11 +251,12 @@ func (n *Node) refreshState() {
 		n.state.Role = cluster.RoleLearner
 	}
 	n.detector.SetLeader(n.state.Term, n.state.LeaderID)
+	n.planner.SetLeader(n.state.LeaderID, n.now)
 	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
 		n.leadership = newLeadership(n)
 		n.options.Clock.RequestRound()
 	} else if wasLeader && !isLeader {
-		n.leadership.backlogPacer = backlogPacer{}
+		n.leadership.sender = nil
 		n.election.deferCampaign()
 	}
 }
@@ -270,6 +281,7 @@ func (n *Node) appendProposal(term ledger.Term, payloadBytes int, propose func()
 	if err := propose(); err != nil {
 		return 0, fmt.Errorf("append to the Raft log: %w", err)
 	}
+	n.leadership.sender.RecordProposal(payloadBytes)
 	// Sending now lets followers work on this batch while the next is evaluated.
 	n.DrainReady()
 	n.leadership.recordProposal(payloadBytes)

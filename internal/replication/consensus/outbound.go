@@ -33,6 +33,8 @@ func (n *Node) DrainReady() (hadOutput bool) {
 		hadOutput = true
 		n.outbox.processReady(n.raft.Ready())
 	}
+	// An acknowledgement or a failed relay can release entries without any output of Raft.
+	n.flushAppends()
 	return hadOutput
 }
 
@@ -56,10 +58,11 @@ func (o *outbox) processReady(ready raft.Ready) {
 			o.sendRaftMessage(message)
 		default:
 			if !isSuperseded(message, ready.Messages[index+1:]) && !n.withholdMessage(message) {
-				o.sendRaftMessage(message)
+				n.routeMessage(message)
 			}
 		}
 	}
+	n.flushAppends()
 	for _, readState := range ready.ReadStates {
 		n.detector.RecordReply()
 		n.options.OnReadIndex(readState.RequestCtx, cluster.LogIndex(readState.Index))
@@ -155,7 +158,6 @@ func (o *outbox) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Message) []outboundMessage {
-	n := o.node
 	if message.GetTo() == placeholderVoterID {
 		return messages
 	}
@@ -164,6 +166,13 @@ func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Mess
 	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgTimeoutNow {
 		streamType = cluster.DataStream
 	}
+	envelope := o.newEnvelope(message)
+	head, tail := envelope.encode()
+	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: head, tail: tail})
+}
+
+func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
+	n := o.node
 	envelope := Envelope{
 		incarnations: n.disk.getIncarnationEncoding(),
 		hints: hints{
@@ -176,7 +185,11 @@ func (o *outbox) appendOutbound(messages []outboundMessage, message *raftpb.Mess
 		message:            message,
 		isLedgerIncomplete: n.isLedgerIncomplete(),
 		clockReading:       n.getClockReading(message),
+		siteReport:         n.takeSiteReport(message),
 	}
-	head, tail := envelope.encode()
-	return append(messages, outboundMessage{peerID: ledger.NodeID(message.GetTo()), streamType: streamType, payload: head, tail: tail})
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		envelope.hints.receivedIndex = n.disk.lastPosition.Index
+	}
+	envelope.hints.isRequestedTransfer = message.GetType() == raftpb.MsgTimeoutNow && n.leadership.succession.lastTransferReason == reasonRequest
+	return envelope
 }

@@ -16,9 +16,8 @@ type raftStorage struct {
 	*wal.Log
 	hardState    *raftpb.HardState
 	getConfState func() *raftpb.ConfState
-	// appliedIndex and pacer point into the Node.
+	// appliedIndex points into the Node.
 	appliedIndex *cluster.LogIndex
-	pacer        *backlogPacer
 	backlog      backlogReader
 }
 
@@ -41,21 +40,12 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 	return s.hardState, s.getConfState(), nil
 }
 
-func (s *raftStorage) Entries(low, high, maxSize uint64) (entries []*raftpb.Entry, err error) {
-	appliedIndex := uint64(*s.appliedIndex)
-	if low > appliedIndex {
-		return s.readEntries(low, high, maxSize)
-	}
+func (s *raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	// Raft reads applied entries only to send them, and accepts an empty result then.
-	switch maxSize = s.pacer.limitRead(maxSize); {
-	case maxSize == 0:
-	case s.IsEvicted(cluster.LogIndex(low)):
-		entries = s.backlog.takeEntries(low, min(high, appliedIndex+1), maxSize)
-	default:
-		entries, err = s.readEntries(low, high, maxSize)
+	if appliedIndex := uint64(*s.appliedIndex); low <= appliedIndex && s.IsEvicted(cluster.LogIndex(low)) {
+		return s.backlog.takeEntries(low, min(high, appliedIndex+1), maxSize), nil
 	}
-	s.pacer.recordRead(entries)
-	return entries, err
+	return s.readEntries(low, high, maxSize)
 }
 
 func (s *raftStorage) readEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {

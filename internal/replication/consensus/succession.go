@@ -14,6 +14,9 @@ const (
 	minTransferTimeout = 50 * time.Millisecond
 	// A follower is current if it has applied what the foremost one had this many heartbeats ago.
 	currentHeartbeatCount = 2
+
+	// These reasons for a transfer are not slowness. After a request, the successor keeps the leadership for sites.RequestedLeaderHold.
+	reasonRequest, reasonPlacement = "request", "placement"
 )
 
 // succession chooses the next leader, and transfers the leadership to it.
@@ -24,11 +27,12 @@ type succession struct {
 	// foremostIndexes holds the highest applied index of a follower at the last heartbeats, oldest first.
 	foremostIndexes [currentHeartbeatCount]cluster.LogIndex
 
-	slowness         detector.SlownessMonitor
-	stalls           detector.StallMonitor
-	saturation       detector.SaturationMonitor
-	transferAbortAt  time.Time
-	lastTransfereeID ledger.NodeID
+	slowness           detector.SlownessMonitor
+	stalls             detector.StallMonitor
+	saturation         detector.SaturationMonitor
+	transferAbortAt    time.Time
+	lastTransfereeID   ledger.NodeID
+	lastTransferReason string
 }
 
 // updateSuccessor runs before each heartbeat.
@@ -44,8 +48,8 @@ func (s *succession) updateSuccessor() {
 	s.foremostIndexes[currentHeartbeatCount-1] = foremostIndex
 }
 
-// chooseSuccessor returns the responsive voter that can serve soonest, or 0. Of equal ones it returns
-// the next in the cyclic order of node IDs, which after repeated failures has run longest.
+// chooseSuccessor returns the responsive voter that can serve soonest, or 0. Of equal ones it returns the best
+// placed, and then the next in the cyclic order of node IDs, which after repeated failures has run longest.
 func (s *succession) chooseSuccessor() (successorID ledger.NodeID) {
 	n := s.node
 	voterIDs := n.membership.GetVoterIDs()
@@ -65,7 +69,7 @@ func (s *succession) chooseSuccessor() (successorID ledger.NodeID) {
 		} else if contact.report.Flags&detector.FlagDelayed != 0 {
 			score = delayedScore
 		}
-		if score > bestScore {
+		if score > bestScore || score == bestScore && n.planner.IsBetter(id, successorID) {
 			successorID, bestScore = id, score
 		}
 	}
@@ -85,6 +89,7 @@ func (s *succession) advanceTransfer() time.Time {
 		s.startTransferIfNeeded(progress)
 		s.startTransferAfterReadError()
 	} else if !n.now.Before(s.transferAbortAt) {
+		n.planner.RecordFailedTransfer(s.lastTransfereeID, n.now)
 		n.raft.TransferLeader(uint64(n.options.NodeID))
 		n.refreshState()
 	}
@@ -134,7 +139,7 @@ func (s *succession) startTransferIfNeeded(progress detector.Progress) {
 func (s *succession) startTransfer(successorID ledger.NodeID, reason string) {
 	n := s.node
 	n.options.Logger.Info("transferring leadership", "successor_id", successorID, "term", n.state.Term, "reason", reason)
-	s.lastTransfereeID, s.slowness = successorID, n.detector.NewSlownessMonitor()
+	s.lastTransfereeID, s.lastTransferReason, s.slowness = successorID, reason, n.detector.NewSlownessMonitor()
 	s.transferAbortAt = n.now.Add(minTransferTimeout + 4*n.detector.GetCommitLatency())
 	n.raft.TransferLeader(uint64(successorID))
 	n.refreshState()
@@ -158,15 +163,21 @@ func (n *Node) TransferLeadership(successorID ledger.NodeID) bool {
 	if successorID == 0 || successorID == n.options.NodeID {
 		return false
 	}
+	n.leadership.succession.startPlannedTransfer(successorID, reasonRequest)
+	return true
+}
+
+// startPlannedTransfer is startTransfer to a successor that may be distant.
+func (s *succession) startPlannedTransfer(successorID ledger.NodeID, reason string) {
+	n := s.node
 	// The commit latency is that of the nearest majority. Its multiples would end the transfer and the election too early.
 	latency := n.leadership.appendTimers.getLatency(successorID)
 	isDistant := latency > max(n.detector.GetCommitLatency(), minRoundTimeout/2)
 	if isDistant {
 		n.detector.RaiseCommitLatency(latency)
 	}
-	n.leadership.succession.startTransfer(successorID, "request")
+	s.startTransfer(successorID, reason)
 	if isDistant {
 		n.leadership.sendHeartbeat()
 	}
-	return true
 }

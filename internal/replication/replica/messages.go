@@ -26,6 +26,14 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.RaftMessage:
 		envelope, err := consensus.DecodeEnvelope(body)
 		return func() error { return r.consensus.HandleEnvelope(peerID, envelope) }, err
+	case cluster.RelayOrderMessage:
+		order, err := consensus.DecodeRelayOrder(body)
+		return stage.NewEvent(func() { r.consensus.HandleRelayOrder(peerID, order) }), err
+	case cluster.RelayedAppendMessage:
+		leaderID, envelope, err := consensus.DecodeRelayedAppend(body)
+		return func() error { return r.consensus.HandleEnvelope(leaderID, envelope) }, err
+	case cluster.LinkProbeMessage:
+		return stage.NewEvent(func() {}), nil
 	case cluster.ProbeMessage:
 		probe, err := rejoin.DecodeProbe(body)
 		return func() error { return r.consensus.GetRejoiner().HandleProbe(peerID, probe) }, err

@@ -65,6 +65,8 @@ type Options struct {
 	// GetAddresses returns the configured addresses of a member of the genesis record.
 	GetAddresses func(ledger.NodeID) (peerAddress, clientAddress string)
 
+	Placement cluster.Placement
+
 	Network consensus.Network
 	// GetPeerBuild returns the zero Build for a peer that is not connected.
 	GetPeerBuild func(ledger.NodeID) cluster.Build
@@ -180,6 +182,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	}, now)
 	consensusOptions := options.getConsensusOptions(r.log, recovery)
 	consensusOptions.Detector, consensusOptions.Clock = r.detector, options.Clock
+	consensusOptions.Placement, consensusOptions.GetPeerBuild = options.Placement, options.GetPeerBuild
 	consensusOptions.Membership = r.verifier.GetMembership()
 	consensusOptions.KnownMemberships = append(consensusOptions.KnownMemberships, r.getAppliedKnownMembership())
 	consensusOptions.OnKnownMembership = r.handleKnownMembership

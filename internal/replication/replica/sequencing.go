@@ -45,7 +45,7 @@ func (r *Replica) advanceSequencer() {
 	r.advanceCheckpoints()
 	r.advanceMemberChanges()
 	r.requestFlushIfDue()
-	r.sequencer.SetStoreBehind(r.applier.pendingFlushes >= maxPendingFlushes)
+	r.sequencer.SetStoreBehind(r.applier.pendingFlushes >= maxPendingFlushes || r.consensus.ShedsBulkWrites())
 	recordTime, latestTime, isTimeReady := r.options.Clock.GetRecordTime()
 	r.sequencer.SetLatestTime(latestTime)
 	dueAt, err := r.sequencer.Advance(r.now, recordTime, r.applied.Log.Index, isTimeReady && !r.checkMajorityCongestion() && !r.observed.Transferring)
@@ -115,6 +115,7 @@ func (r *Replica) sendReplies() {
 		if len(replies) == 0 {
 			continue
 		}
+		r.consensus.RecordWrites(originID, len(replies))
 		if originID == r.nodeID {
 			r.handleReplies(replies)
 		} else {

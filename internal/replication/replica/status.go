@@ -30,6 +30,8 @@ type Status struct {
 	WALBytes     int64
 	// RelayID is the peer through which this node sends its writes, or 0.
 	RelayID ledger.NodeID
+	// Replication is nil unless this node leads.
+	Replication *cluster.ReplicationStatus
 	// LeaderTimeout is the silence after which this node suspects a leader.
 	LeaderTimeout time.Duration
 	Clock         ledgerclock.Status
@@ -57,6 +59,7 @@ func (r *Replica) GetStatus() Status {
 		HeldRequests:   r.preparer.GetHeldCount() + r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
 		RelayID:        r.routing.usedRoute.RelayID,
+		Replication:    r.consensus.GetReplicationStatus(),
 		LeaderTimeout:  r.detector.GetLeaderTimeout(),
 		Clock:          r.options.Clock.GetStatus(r.applied.Time),
 		Rejoin:         r.consensus.GetRejoiner().GetRejoinState(),

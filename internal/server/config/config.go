@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/textfile"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -46,6 +47,7 @@ type Config struct {
 	WALRetentionBytes   int64
 	ScrubBytesPerSecond int64
 	TombstoneLimit      uint64
+	Placement           cluster.Placement
 	// Archive is nil without an [archive] section.
 	Archive *Archive
 	Genesis *ledger.Genesis

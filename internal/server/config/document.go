@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -37,6 +39,8 @@ type schema struct {
 	WALRetention   any            `toml:"wal_retention"`
 	ScrubRate      any            `toml:"scrub_per_second"`
 	TombstoneLimit *int64         `toml:"tombstone_limit"`
+	Site           string         `toml:"site"`
+	LeaderPriority int64          `toml:"leader_priority"`
 	Archive        *archiveSchema `toml:"archive"`
 	Members        map[string]struct {
 		PeerAddress   string `toml:"peer_address"`
@@ -67,6 +71,14 @@ func (d document) parseConfig() (*Config, error) {
 	if config.Archive, err = d.parseArchive(values.Archive); err != nil {
 		return nil, err
 	}
+
+	if err := cluster.ValidateSite(values.Site); err != nil {
+		return nil, d.newKeyError("site", err)
+	}
+	if values.LeaderPriority < 0 || values.LeaderPriority > math.MaxUint8 {
+		return nil, d.newKeyError("leader_priority", fmt.Errorf("is %d, expected 0 to %d", values.LeaderPriority, math.MaxUint8))
+	}
+	config.Placement = cluster.Placement{Site: values.Site, LeaderPriority: uint8(values.LeaderPriority)}
 
 	tombstoneLimit := *cmp.Or(values.TombstoneLimit, new(int64(defaultTombstoneLimit)))
 	if config.TombstoneLimit = uint64(tombstoneLimit); tombstoneLimit < 1 || tombstoneLimit > maxTombstoneLimit {

@@ -24,19 +24,24 @@ type Member struct {
 	ID            ledger.NodeID
 	PeerAddress   string
 	ClientAddress string
+	// Site is the label for the member's own config.toml, when that is written. No other node's file has it.
+	Site string
 }
 
-// ParseMember parses "ID,PEER_ADDR,CLIENT_ADDR". ValidateMembers checks the addresses.
+// ParseMember parses "ID,PEER_ADDR,CLIENT_ADDR[,SITE]". ValidateMembers checks the addresses and the site.
 func ParseMember(text string) (Member, error) {
 	fields := strings.Split(text, ",")
-	if len(fields) != 3 {
-		return Member{}, fmt.Errorf("%.200q is not of the form ID,PEER_ADDR,CLIENT_ADDR, such as 1,10.0.0.1:7500,10.0.0.1:7400", text)
+	if len(fields) == 3 {
+		fields = append(fields, "")
+	}
+	if len(fields) != 4 {
+		return Member{}, fmt.Errorf("%.200q is not of the form ID,PEER_ADDR,CLIENT_ADDR[,SITE], such as 1,10.0.0.1:7500,10.0.0.1:7400", text)
 	}
 	id, err := ledger.ParseNodeID(strings.TrimSpace(fields[0]))
 	if err != nil {
 		return Member{}, err
 	}
-	return Member{ID: id, PeerAddress: strings.TrimSpace(fields[1]), ClientAddress: strings.TrimSpace(fields[2])}, nil
+	return Member{ID: id, PeerAddress: strings.TrimSpace(fields[1]), ClientAddress: strings.TrimSpace(fields[2]), Site: strings.TrimSpace(fields[3])}, nil
 }
 
 func GetMemberIDs(members []Member) []ledger.NodeID {
@@ -84,6 +89,9 @@ func validateMembers(members []Member) *memberError {
 			return &memberError{member.ID, "ID", fmt.Errorf("appears twice in %v", GetMemberIDs(members))}
 		}
 		ids[member.ID] = true
+		if err := cluster.ValidateSite(member.Site); err != nil {
+			return &memberError{member.ID, "site", fmt.Errorf("is refused: %w", err)}
+		}
 		for _, field := range []struct{ name, address string }{{"peer_address", member.PeerAddress}, {"client_address", member.ClientAddress}} {
 			normalized, err := normalizeAddress(field.address)
 			if err != nil {

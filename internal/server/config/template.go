@@ -16,6 +16,12 @@ node_id = %[1]d
 # If true, both ports use plain HTTP without authentication. The ledger is still signed.
 insecure = %[4]t
 
+# The label of this node's site. Without labels, the round trips show which nodes share a site.
+%[9]s
+
+# The leadership moves to the current voter with the highest priority, from 0 to 255.
+# leader_priority = 0
+
 # A size is a byte count or a string with a unit. The defaults are shown.
 
 # Memory of the node. Whatever exceeds the default becomes cache for the store.
@@ -54,8 +60,15 @@ type Template struct {
 
 // Format returns the content of the file.
 func (t Template) Format() []byte {
+	// The key stays a comment unless it is needed, since release 0.2.0 refuses it.
+	siteLine := `# site = "quay"`
+	for _, member := range t.Members {
+		if member.ID == t.NodeID && member.Site != "" {
+			siteLine = fmt.Sprintf("site = %q", member.Site)
+		}
+	}
 	content := fmt.Appendf(nil, configTemplate, t.NodeID, t.ClusterName, formatVersion, t.Insecure,
-		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit)
+		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit, siteLine)
 	for _, member := range t.Members {
 		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
 	}

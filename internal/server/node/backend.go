@@ -177,6 +177,8 @@ func (n *Node) GetStatus() cluster.Status {
 		RollbackEpoch:     local.RollbackEpoch,
 		Committed:         local.Committed,
 		Members:           members,
+		Placement:         n.config.Placement,
+		Replication:       local.Replication,
 		ClusterName:       n.config.Genesis.Name,
 		LedgerID:          n.config.Genesis.LedgerID,
 		ClusterVersion:    n.GetClusterVersion(),

@@ -100,6 +100,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		KnownMembership:   n.members.view.Load().knownMembership,
 		OnKnownMembership: n.members.updatePeers,
 		GetAddresses:      n.members.getConfiguredAddresses,
+		Placement:         n.config.Placement,
 		Network:           n.transport,
 		GetPeerBuild:      n.transport.GetPeerBuild,
 		IsCongested:       n.transport.IsCongested,

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -31,6 +33,7 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("record_time_lead_seconds", "How far the newest record time is ahead of the clock of the majority.", func(s replica.Status) float64 { return s.Clock.LedgerTimeLead.Seconds() })
 	addGauge("time_bound_seconds", "The time bound that a record of this node would get now.", func(s replica.Status) float64 { return s.Clock.TimeBound.Seconds() })
 	addGauge("held_requests", "Client writes that wait for their answer.", func(s replica.Status) float64 { return float64(s.HeldRequests) })
+	addGauge("failover_stall_seconds", "On the leader, how long commits would wait for a lagging voter after one more failure; +Inf if that would leave no majority.", getFailoverStallSeconds)
 	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
 	addGauge("tombstone_horizon_version", "Version through which deletes have left the store for the deletion index.", func(replica.Status) float64 { return float64(n.getExpiry().Horizon) })
 	addGauge("deferred_version", "Last version of the old chunks that a rebuilt node has not yet copied, or 0.", func(replica.Status) float64 { return float64(n.getLastDeferredVersion()) })
@@ -46,6 +49,16 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	registry.MustRegister(n.listVersionCollectors()...)
 	registry.MustRegister(n.backups.newTimestampGauge())
 	return registry
+}
+
+func getFailoverStallSeconds(status replica.Status) float64 {
+	switch {
+	case status.Replication == nil:
+		return 0
+	case !status.Replication.HasSpareVoter:
+		return math.Inf(1)
+	}
+	return status.Replication.FailoverStallSeconds
 }
 
 func convertBool(value bool) float64 {

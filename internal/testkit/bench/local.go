@@ -100,6 +100,9 @@ func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result
 	local.Cluster.UseProxies = local.Fault.needsProxies() || local.Sites != nil && local.Sites.cutsInsideSite()
 	if local.Sites != nil {
 		local.Cluster.Sites = sitenet.NewNetwork(local.Sites.Topology, options.Seed)
+		// Another binary may not know labels. If it does, it infers the sites from round trips.
+		ownBinary, _ := os.Executable()
+		local.Cluster.LabelsSites = local.Cluster.Binary == ownBinary
 	}
 	local.Cluster.InterceptsSyncs = local.Cluster.SyncDelay > 0 || nodeFaults[local.Fault] == localcluster.FaultSlowDisk
 	run := runOnFreshCluster

@@ -45,6 +45,8 @@ type Options struct {
 	UseProxies bool
 	// Sites, unless nil, routes the traffic between its sites through Links that share its paths.
 	Sites *sitenet.Network
+	// LabelsSites gives each initial node the label of its site, which release 0.2.0 refuses.
+	LabelsSites bool
 	// InterceptsSyncs makes each sync of a node wait for this process, which adds SyncDelay and that of a fault.
 	InterceptsSyncs bool
 	SyncDelay       time.Duration
@@ -230,7 +232,11 @@ func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string
 		arguments = append(arguments, "--insecure")
 	}
 	for _, node := range c.Nodes {
-		arguments = append(arguments, "--member", fmt.Sprintf("%d,%s,%s", node.ID, node.peerAddress, node.clientAddress))
+		member := fmt.Sprintf("%d,%s,%s", node.ID, node.peerAddress, node.clientAddress)
+		if options.Sites != nil && options.LabelsSites {
+			member += "," + options.Sites.Topology.GetSite(node.ID).String()
+		}
+		arguments = append(arguments, "--member", member)
 	}
 	if options.ChunkSizeBytes != 0 {
 		arguments = append(arguments, "--chunk-size", strconv.FormatUint(options.ChunkSizeBytes, 10))

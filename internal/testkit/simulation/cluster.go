@@ -58,6 +58,10 @@ type Config struct {
 
 	// Sites, unless nil, adds its links to NetworkLatency until HealFaults. It also gives the default of NodeCount.
 	Sites *sitenet.Topology
+	// LabelsSites gives each node the label of its site. Otherwise the nodes infer their sites from round trips.
+	LabelsSites bool
+	// PreferredLeaderID, unless 0, has a higher leader priority than the other nodes.
+	PreferredLeaderID ledger.NodeID
 	// Latencies are means. Each sample is between a half and one and a half of its mean.
 	NetworkLatency time.Duration
 	DiskLatency    time.Duration

@@ -20,7 +20,7 @@ type Message struct {
 	StreamType cluster.StreamType
 	// Kind is zero when the network asks whether the link as a whole works.
 	Kind cluster.MessageKind
-	// Raft is nil unless Kind is cluster.RaftMessage.
+	// Raft is nil unless Kind is cluster.RaftMessage or cluster.RelayedAppendMessage.
 	Raft *raftpb.Message
 
 	payload []byte
@@ -131,10 +131,17 @@ func (n *network) sendMessage(message *Message) {
 
 // inspectMessage decodes message for the filters, and shows its log entries to the checker.
 func (n *network) inspectMessage(message *Message) error {
-	if message.Kind = cluster.MessageKind(message.payload[0]); message.Kind != cluster.RaftMessage {
+	var envelope *consensus.Envelope
+	var err error
+	switch message.Kind = cluster.MessageKind(message.payload[0]); message.Kind {
+	case cluster.RaftMessage:
+		envelope, err = consensus.DecodeEnvelope(message.payload[1:])
+	case cluster.RelayedAppendMessage:
+		n.cluster.Coverage["relayed append"]++
+		_, envelope, err = consensus.DecodeRelayedAppend(message.payload[1:])
+	default:
 		return nil
 	}
-	envelope, err := consensus.DecodeEnvelope(message.payload[1:])
 	if err != nil {
 		return err
 	}

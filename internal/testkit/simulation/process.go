@@ -130,6 +130,7 @@ func (p *process) getReplicaOptions() replica.Options {
 			return nil
 		},
 		GetAddresses:    getAddresses,
+		Placement:       n.getPlacement(),
 		Network:         p,
 		GetPeerBuild:    p.getPeerBuild,
 		IsMemberLost:    func(id ledger.NodeID, _ time.Time) bool { return !c.GetNode(id).IsRunning() },

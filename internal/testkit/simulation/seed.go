@@ -92,7 +92,10 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		config.NodeCount, config.MaxMessageCount = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7), 3*maxSeedMessageCount
 	}
 	if tasks.usesSites {
-		config.Sites = drawTopology(random)
+		config.Sites, config.LabelsSites = drawTopology(random), seed%3 != 0
+		if seed%5 == 0 {
+			config.PreferredLeaderID = 3
+		}
 		config.NodeCount, config.MaxMessageCount = len(config.Sites.NodeSites), 3*maxSeedMessageCount
 	}
 	if tasks.upgrades {

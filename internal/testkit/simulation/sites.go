@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -99,6 +100,17 @@ func (n *network) exchangeBytes(receiverID, peerID ledger.NodeID, responseBytes 
 	// A path takes segments in the order of time, so the response is queued now too.
 	responseArrivalAt, _ := route.SendSegment(now, responseBytes)
 	return requestArrivalAt - now + responseArrivalAt - now
+}
+
+func (n *Node) getPlacement() (placement cluster.Placement) {
+	config := &n.cluster.config
+	if config.LabelsSites {
+		placement.Site = config.Sites.GetSite(n.ID).String()
+	}
+	if n.ID == config.PreferredLeaderID {
+		placement.LeaderPriority = 1
+	}
+	return placement
 }
 
 // GetSiteNodes returns the nodes of Nodes that are in the same site as node. It needs Config.Sites.

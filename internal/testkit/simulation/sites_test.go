@@ -56,11 +56,13 @@ func TestStreamsBetweenTwoSitesShareTheBandwidth(t *testing.T) {
 	c.RunFor(5 * time.Second) // The entries that follow an election commit.
 	start, index := c.GetTime(), leader.GetStatus().Applied
 	leader.SubmitWithOptions(SubmitOptions{}, NewRequest("terminal", 1, Put("document", strings.Repeat("v", valueBytes))))
-	// Node 5 has its link to itself, and nodes 3 and 4 share theirs.
-	for copyCount, node := range []*Node{c.Nodes[4], c.Nodes[3]} {
-		c.RunUntil("the node has applied the write", func() bool { return node.GetStatus().Applied > index })
+	// Node 5 has its link to itself, and nodes 3 and 4 share theirs. Without a round trip or labels, neither relays.
+	for copyCount, nodes := range [][]*Node{c.Nodes[4:], c.Nodes[2:4]} {
+		for _, node := range nodes {
+			c.RunUntil("the node has applied the write", func() bool { return node.GetStatus().Applied > index })
+		}
 		expected := time.Duration(copyCount+1) * valueBytes * time.Second / bytesPerSecond
-		require.InDelta(t, expected*12/10, c.GetTime().Sub(start), float64(expected*2/10), "the wait of %v", node)
+		require.InDelta(t, expected*12/10, c.GetTime().Sub(start), float64(expected*2/10), "the wait of %v", nodes)
 	}
 	c.CheckInvariants()
 }

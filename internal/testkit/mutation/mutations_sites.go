@@ -1,0 +1,24 @@
+package main
+
+// These mutations let a relay alter an append, or remove a part of what keeps commits fast across sites.
+func init() {
+	const relayPath, routePath, senderPath = "replication/consensus/relay.go", "replication/fanout/route.go", "replication/fanout/sender.go"
+	registerMutations(
+		newElectionUnitMutation("sites/relay-skips-the-checksum", "./internal/replication/consensus", "TestRelayPassesOnOnlyTheLeadersEntries", "the relay passed on its own entry",
+			replaceText(relayPath, "computeEntriesChecksum(entries) == order.checksum", "true")),
+		newSimulationMutation("sites/relayed-append-skips-incarnations", "TestRelayedAppendDoesNotReachALaterIncarnation", "the responses to appends for the earlier incarnation",
+			replaceText("replication/consensus/inbound.go", "err != nil || !isCurrent {", "err != nil || !isCurrent && message.GetType() != raftpb.MsgApp {")),
+		newElectionUnitMutation("sites/append-has-the-wrong-predecessor", "./internal/replication/fanout", "TestReleasedAppendsAreRunsOfTheLog", "seed=",
+			replaceText("replication/fanout/stream.go", "LogTerm: new(uint64(previous.Term))", "LogTerm: last.LogTerm")),
+		newSimulationMutation("sites/no-relay", "TestEachEntryCrossesALinkOnce", "the copies of the log",
+			replaceText(routePath, "len(follower.sitePeers) == 0 ||", "true ||")),
+		newSimulationMutation("sites/failed-relay-is-kept", "TestLeaderFallsBackWhenARelayFails", "the longest time without a commit",
+			replaceText(routePath, "check.suspectingCount >= minSuspectingCount &&", "false &&")),
+		newSimulationMutation("sites/backlog-is-not-paced", "TestReturningSiteTakesTheSpareBandwidth", "the p99 wait during the catch-up",
+			replaceText(senderPath, "case windowBytes < freeBytes:", "case windowBytes < freeBytes || true:")),
+		newSimulationMutation("sites/bulk-writes-do-not-yield", "TestBulkWritesYieldWhileTheSpareVoterFallsBehind", "the bulk writes in 2 s",
+			replaceText("replication/fanout/lag.go", "return m.sheddingCount > 0", "return false")),
+		newSimulationMutation("sites/placement-flaps", "TestIdleLeadershipReturnsToThePreferredNodeAndBacksOff", "the wait after the second loss",
+			replaceText("replication/sites/planner.go", "history.count > 1 &&", "false &&")),
+	)
+}
