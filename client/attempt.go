@@ -193,14 +193,16 @@ func newConnectionError(source *endpoint, err error) *Error {
 // failureBody is the JSON form of an error.
 type failureBody struct {
 	Error struct {
-		Code              Code              `json:"code"`
-		Message           string            `json:"message"`
-		ConditionIndex    int               `json:"condition_index"`
-		WriteIndex        int               `json:"write_index"`
-		Part              string            `json:"part"`
-		Principal         *string           `json:"principal"`
-		LastRequestNumber jsonRequestNumber `json:"last_request_number"`
-		TransactionID     TransactionID     `json:"transaction_id"`
+		Code                Code              `json:"code"`
+		Message             string            `json:"message"`
+		ConditionIndex      int               `json:"condition_index"`
+		WriteIndex          int               `json:"write_index"`
+		Failures            []failedCheckBody `json:"failures"`
+		AreFailuresComplete bool              `json:"failures_complete"`
+		Part                string            `json:"part"`
+		Principal           *string           `json:"principal"`
+		LastRequestNumber   jsonRequestNumber `json:"last_request_number"`
+		TransactionID       TransactionID     `json:"transaction_id"`
 	} `json:"error"`
 	Outcome Outcome       `json:"outcome"`
 	ReadAt  TransactionID `json:"read_at"`
@@ -217,6 +219,7 @@ const (
 func (b *failureBody) convertToError() *Error {
 	failure := &Error{
 		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex, Outcome: b.Outcome, ReadAt: b.ReadAt,
+		Failures: convertFailedChecks(b.Error.Failures), AreFailuresComplete: b.Error.AreFailuresComplete,
 		part: b.Error.Part, principalName: b.Error.Principal, lastRequestNumber: uint64(b.Error.LastRequestNumber), committedID: b.Error.TransactionID,
 	}
 	if b.Outcome == OutcomeRefused && (failure.Code == ErrInvalidRequest || failure.Code == ErrTooLarge) && failure.part != partContent {

@@ -120,6 +120,10 @@ type Error struct {
 	ConditionIndex int
 	// WriteIndex is the first refused write, for ErrAlreadyExists, ErrRuleViolated, ErrNotAnInteger, ErrIntegerOverflow and ErrOutOfBounds.
 	WriteIndex int
+	// Failures lists the failed checks for ErrConditionFailed, ErrAlreadyExists and ErrRuleViolated, from the first on. The list is
+	// empty below cluster version 3, and may end early at a limit. AreFailuresComplete is set if it has all of them.
+	Failures            []FailedCheck
+	AreFailuresComplete bool
 	// ReadAt is the version at which the key was absent, for ErrNotFound.
 	ReadAt TransactionID
 

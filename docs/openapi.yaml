@@ -1335,6 +1335,24 @@ components:
             transaction_id: {$ref: "#/components/schemas/TransactionID"}
             last_request_number: {$ref: "#/components/schemas/ExactNumber"}
             write_index: {type: integer, description: "The first write that refused the transaction: by its `add`, by the right `create`, or by a rule."}
+            failures:
+              type: array
+              description: >-
+                From cluster version 3 on, with `condition_failed`, `already_exists` and `rule_violated`: the failed checks from the first on,
+                with the committed state that refused them. It is absent if the node could not read that state in time.
+              items:
+                type: object
+                required: [index]
+                properties:
+                  index: {type: integer, minimum: 0, description: "That of the condition for `condition_failed`, and otherwise that of the write."}
+                  rule: {type: string}
+                  prefix: {type: string, description: "For a rule or a condition on a prefix. `key` is then the first key under it."}
+                  key: {$ref: "#/components/schemas/Key"}
+                  value: {$ref: "#/components/schemas/Value"}
+                  value_base64: {$ref: "#/components/schemas/Base64"}
+                  value_omitted: {type: boolean, description: The value exceeds a size limit.}
+                  transaction_id: {$ref: "#/components/schemas/TransactionID"}
+            failures_complete: {type: boolean, description: "Whether `failures` has every failed check."}
             condition_index: {type: integer, minimum: 0, description: "With `condition_failed`, the first condition that does not hold."}
         outcome:
           type: string

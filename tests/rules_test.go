@@ -162,3 +162,54 @@ func TestUpgradeMustBeFinalizedBeforeRules(t *testing.T) {
 	finalizeUpgrade(ctx, t, c)
 	useFeatures(nil)
 }
+
+func TestRefusalListsTheSameFailuresOnEveryNodeAfterLaterWrites(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 3, SnapshotInterval: 20})
+	connection := connectToCluster(t, c.GetClientOptions())
+	discharge := client.Transaction{Writes: []client.Write{{Key: "manifest", Value: []byte("refused")}}, RequestID: client.RequestID{ClientID: "crane", Number: 1}}
+	var stowage, removal client.Transaction
+	for index := range 500 {
+		key := fmt.Sprint("container/", index)
+		discharge.Conditions = append(discharge.Conditions, client.RequireValue(key, []byte("ship")))
+		stowage.Writes = append(stowage.Writes, client.Write{Key: key, Value: []byte([]string{"ship", "yard"}[index%10/9])})
+		removal.Writes = append(removal.Writes, client.Write{Key: key, Delete: index%20 < 10})
+	}
+	discharge.Conditions = append(discharge.Conditions, client.RequirePrefixAbsent("container/9"), client.RequireExists("permit"), client.RequirePrefixExists("perm"))
+	removal.Writes = append(removal.Writes, client.Write{Key: "permit"})
+	stowed, err := connection.Commit(ctx, stowage)
+	require.NoError(t, err)
+	var expected []client.FailedCheck
+	for index := 9; index < 500; index += 10 {
+		expected = append(expected, client.FailedCheck{Index: index, Key: fmt.Sprint("container/", index), Value: []byte("yard"), TransactionID: stowed.TransactionID})
+	}
+	expected = append(expected, client.FailedCheck{Index: 500, Prefix: "container/9", Key: "container/9", Value: []byte("yard"), TransactionID: stowed.TransactionID},
+		client.FailedCheck{Index: 501, Key: "permit"}, client.FailedCheck{Index: 502, Prefix: "perm"})
+	requireFailures := func() {
+		for _, node := range c.Nodes {
+			options := node.GetClientOptions()
+			options.DisableDiscovery = true
+			sender := connectToCluster(t, options)
+			var refusal *client.Error
+			// A node that is slow may end the list early.
+			waitUntil(ctx, t, "the list of failures is complete", func() bool {
+				_, err := sender.Commit(ctx, discharge)
+				require.ErrorAs(t, err, &refusal)
+				return refusal.AreFailuresComplete
+			})
+			require.Equal(t, expected, refusal.Failures)
+		}
+	}
+	requireFailures()
+	_, err = connection.Commit(ctx, removal)
+	require.NoError(t, err)
+	for range 30 {
+		_, err = connection.Put(ctx, "container/19", nil)
+		require.NoError(t, err)
+	}
+	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
+	requireFailures()
+	_, err = connection.Get(ctx, "manifest")
+	require.ErrorIs(t, err, client.ErrNotFound)
+}

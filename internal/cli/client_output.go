@@ -114,6 +114,7 @@ func convertFailureToJSON(failure *client.Error) any {
 		detail["write_index"] = failure.WriteIndex
 	default:
 	}
+	addFailuresToJSON(detail, failure)
 	return struct {
 		Error         map[string]any `json:"error"`
 		Outcome       client.Outcome `json:"outcome,omitempty"`
@@ -136,7 +137,7 @@ func getSessionToResolve(failure *client.Error) string {
 
 // formatFailure returns the text of err, which is or wraps failure.
 func formatFailure(err error, failure *client.Error) string {
-	text := err.Error()
+	text := err.Error() + formatFailures(failure)
 	if session := getSessionToResolve(failure); session != "" {
 		text += " session=" + session
 	}

@@ -16,6 +16,7 @@ from ._model import (
     Condition,
     Delete,
     Event,
+    FailedCheck,
     Item,
     Page,
     Position,
@@ -188,6 +189,12 @@ def decode_read_at(body: JsonObject) -> TransactionId:
     return TransactionId.parse_text(body["read_at"])
 
 
+def _decode_failed_check(body: JsonObject) -> FailedCheck:
+    transaction_id = decode_transaction_id(body) if "transaction_id" in body else None
+    value = _decode_value(body) if transaction_id and not body.get("value_omitted") else None
+    return FailedCheck(body["index"], body.get("key"), value, transaction_id, body.get("prefix"), body.get("rule"))
+
+
 def decode_failure(body: JsonObject) -> LedgerError:
     """Keeps the outcome refused only for a verdict that every attempt of the request would get.
 
@@ -196,6 +203,7 @@ def decode_failure(body: JsonObject) -> LedgerError:
     error = body["error"]
     failure = LedgerError(str(error["code"]), str(error["message"]), condition_index=error.get("condition_index"), write_index=error.get("write_index"))
     failure._part, failure._principal = error.get("part"), error.get("principal")
+    failure.failures, failure.failures_complete = tuple(map(_decode_failed_check, error.get("failures", ()))), bool(error.get("failures_complete"))
     if "transaction_id" in error:
         failure._committed_id = decode_transaction_id(error)
     if body.get("outcome") in ("refused", "not_submitted", "unknown"):

@@ -5,7 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeAlias
 
-from ._model import RequestId, Transaction, TransactionId
+from ._model import FailedCheck, RequestId, Transaction, TransactionId
 
 Outcome: TypeAlias = Literal["refused", "not_submitted", "unknown"]
 
@@ -25,6 +25,9 @@ class LedgerError(Exception):
     read_at: TransactionId | None = None
     transaction: Transaction | None = field(default=None, repr=False)
     """The transaction of a call whose outcome is unknown."""
+    failures: tuple[FailedCheck, ...] = ()
+    """The failed checks of a refusal, from the first on. failures_complete is set if there are no others."""
+    failures_complete: bool = False
     # The fields part and principal of a node's error, which only the client interprets.
     _committed_id: TransactionId | None = field(default=None, repr=False)
     _part: str | None = field(default=None, repr=False)
@@ -72,7 +75,9 @@ def attribute_to_write(failure: LedgerError, request_id: RequestId | None) -> Le
     """Returns failure as the error of a write. Without an outcome, the write may have been submitted."""
     outcome = failure.outcome or "unknown"
     error_class = {"refused": RefusedError, "not_submitted": LedgerError}.get(outcome, UnknownOutcomeError)
-    return error_class(failure.code, failure.message, outcome, request_id, failure.condition_index, failure.write_index)
+    return error_class(
+        failure.code, failure.message, outcome, request_id, failure.condition_index, failure.write_index, failures=failure.failures, failures_complete=failure.failures_complete
+    )
 
 
 def create_timeout_error(last_failure: LedgerError | None) -> LedgerError:

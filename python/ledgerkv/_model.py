@@ -213,3 +213,18 @@ class RuleSet:
 
     rules: Sequence[Rule]
     transaction_id: TransactionId | None = None
+
+
+@dataclass(frozen=True)
+class FailedCheck:
+    """A condition that did not hold, or a write that was forbidden, with the committed state that refused it."""
+
+    index: int
+    """That of the condition for the code condition_failed, and otherwise that of the write."""
+    key: str | None = None
+    """With a prefix, the first key under it, if there was one and the caller may read the prefix."""
+    value: bytes | None = None
+    transaction_id: TransactionId | None = None
+    """None if key had no value, or if the caller may not read it. With a transaction_id, a value of None exceeded a size limit."""
+    prefix: str | None = None
+    rule: str | None = None

@@ -64,7 +64,8 @@ def print_completion(run_command: Callable[[], None]) -> None:
     try:
         run_command()
     except (LedgerError, OSError, ValueError) as error:
-        print_message(done=True, error=str(error), **describe_failure(error))
+        failures = [vars(check) for check in error.failures] if isinstance(error, LedgerError) and error.failures_complete else None
+        print_message(done=True, error=str(error), failures=failures, **describe_failure(error))
     else:
         print_message(done=True)
 

@@ -118,10 +118,29 @@ func (b *Batch) Decode(payload []byte) error {
 // AppendOutcome appends an outcome.
 func AppendOutcome(buffer []byte, outcome Outcome) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(outcome.Fingerprint))
-	return codec.AppendUvarint(AppendID(buffer, outcome.ID), outcome.ConditionIndex)
+	return codec.AppendUvarint(AppendOutcomeID(buffer, outcome.ID, outcome.RefusedAt), outcome.ConditionIndex)
+}
+
+// AppendOutcomeID appends id or, as a version of term 0, refusedAt. At most one of them is set.
+func AppendOutcomeID(buffer []byte, id ledger.TransactionID, refusedAt ledger.Version) []byte {
+	if refusedAt != 0 {
+		id = ledger.TransactionID{Version: refusedAt}
+	}
+	return AppendID(buffer, id)
+}
+
+// ReadOutcomeID reads what AppendOutcomeID wrote.
+func ReadOutcomeID(decoder *codec.Decoder) (id ledger.TransactionID, refusedAt ledger.Version) {
+	if id = ReadID(decoder); id.Term == 0 {
+		return ledger.TransactionID{}, id.Version
+	}
+	return id, 0
 }
 
 // ReadOutcome reads what AppendOutcome wrote.
 func ReadOutcome(decoder *codec.Decoder) Outcome {
-	return Outcome{Fingerprint: Fingerprint(decoder.ReadUint64()), ID: ReadID(decoder), ConditionIndex: uint32(decoder.ReadUvarint())}
+	outcome := Outcome{Fingerprint: Fingerprint(decoder.ReadUint64())}
+	outcome.ID, outcome.RefusedAt = ReadOutcomeID(decoder)
+	outcome.ConditionIndex = uint32(decoder.ReadUvarint())
+	return outcome
 }

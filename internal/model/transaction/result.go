@@ -30,6 +30,9 @@ type Outcome struct {
 	ID ledger.TransactionID
 	// ConditionIndex is the first failed condition of a refused request, or WriteFailure.GetConditionIndex.
 	ConditionIndex uint32
+	// RefusedAt is a version that commits no later than the refusal, and at which everything that the refused
+	// check depends on was as the leader saw it. It is 0 below cluster version 3, and for a failed Addition.
+	RefusedAt ledger.Version
 }
 
 // VoidOutcome is that of a request which must never execute, whatever its content. Unlike a
@@ -84,8 +87,9 @@ type Result struct {
 	Code ResultCode
 	// ID is set for Committed and Accepted. With RequestConflict, it names a record from before a restore, which may be the request's own.
 	ID ledger.TransactionID
-	// ConditionIndex is that of the Outcome, for ConditionFailed.
+	// ConditionIndex and RefusedAt are those of the Outcome, for ConditionFailed.
 	ConditionIndex uint32
+	RefusedAt      ledger.Version
 	// Sums is set for Committed, if this attempt executed the request.
 	Sums Sums
 	// LastNumber is set for OutOfOrder. It is at most the client's highest number with a committed outcome.

@@ -194,7 +194,7 @@ func EncodeReplies(replies []Reply) []byte {
 	for _, reply := range replies {
 		buffer = append(appendCorrelationID(buffer, reply.CorrelationID), byte(reply.Result.Code))
 		codeOffset := len(buffer) - 1
-		buffer = codec.AppendUvarint(transaction.AppendID(buffer, reply.Result.ID), reply.Result.ConditionIndex)
+		buffer = codec.AppendUvarint(transaction.AppendOutcomeID(buffer, reply.Result.ID, reply.Result.RefusedAt), reply.Result.ConditionIndex)
 		if reply.Result.Sums != "" {
 			buffer[codeOffset] |= hasSumsFlag
 			buffer = codec.AppendBytes(buffer, reply.Result.Sums)
@@ -213,9 +213,11 @@ func DecodeReplies(body []byte) ([]Reply, error) {
 	replies := make([]Reply, decoder.ReadCount(minReplyBytes))
 	for index := range replies {
 		correlationID, code := readCorrelationID(&decoder), decoder.ReadUint8()
+		id, refusedAt := transaction.ReadOutcomeID(&decoder)
 		replies[index] = Reply{CorrelationID: correlationID, Result: transaction.Result{
 			Code:           transaction.ResultCode(code &^ hasSumsFlag),
-			ID:             transaction.ReadID(&decoder),
+			ID:             id,
+			RefusedAt:      refusedAt,
 			ConditionIndex: uint32(decoder.ReadUvarint()),
 		}}
 		if code&hasSumsFlag != 0 {

@@ -20,7 +20,7 @@ func FuzzDecodeRequests(f *testing.F) {
 func FuzzDecodeReplies(f *testing.F) {
 	sample := []Reply{
 		{CorrelationID: CorrelationID{Submission: 1 << 63, Index: 999}, Result: transaction.Result{Code: transaction.Committed, ID: ledger.TransactionID{Term: 2, Version: 300}}},
-		{Result: transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: 3}},
+		{Result: transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: 3, RefusedAt: 299}},
 	}
 	codectest.FuzzDecoder(f, sample, func(replies []Reply) []byte { return EncodeReplies(replies)[1:] }, DecodeReplies)
 }

@@ -78,6 +78,7 @@ func (b *batchBuilder) decideRequest(request *preparedRequest, isVoid bool) spec
 		b.appendRecord(&record, nil)
 	} else if index := b.state.findFailedCondition(request); index >= 0 {
 		outcome.ConditionIndex = uint32(index)
+		outcome.RefusedAt = b.state.findRefusalVersion(request, outcome.ConditionIndex)
 	} else {
 		record.Writes, record.Salt = request.recordWrites, b.state.salts.Uint64()
 		outcome.ID = b.appendRecord(&record, request.writeHashes)

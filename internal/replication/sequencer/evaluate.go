@@ -175,7 +175,7 @@ func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint)
 	case outcome.Fingerprint != fingerprint:
 		return transaction.Result{Code: transaction.RequestConflict}
 	case outcome.ID.IsZero():
-		return transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: outcome.ConditionIndex}
+		return transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: outcome.ConditionIndex, RefusedAt: outcome.RefusedAt}
 	default:
 		return transaction.Result{Code: transaction.Committed, ID: outcome.ID}
 	}
@@ -200,6 +200,24 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 		return index
 	}
 	return s.resolveAdditions(request)
+}
+
+// findRefusalVersion returns Outcome.RefusedAt. For conditions on keys it is as early as the layer can prove,
+// so that the entry node has usually applied it when the refusal arrives.
+func (s *speculation) findRefusalVersion(request *preparedRequest, conditionIndex uint32) ledger.Version {
+	switch failure, _ := transaction.SplitConditionIndex(conditionIndex); {
+	case s.clusterVersion < ledger.ClusterVersion3 || failure != 0 && failure < transaction.AlreadyExists:
+		return 0
+	case failure != 0 || request.HasPrefixCondition():
+		return s.lastVersion
+	}
+	version := s.evictedVersion
+	for index := range request.Conditions {
+		if write := s.writes.findEntry(layerKey{request.Conditions[index].Key, request.conditionHashes[index]}); write != nil {
+			version = max(version, write.value.entry.ID.Version)
+		}
+	}
+	return version
 }
 
 // applyWrite links write to the key's latest entry and makes it the new one.

@@ -33,6 +33,9 @@ type speculation struct {
 	prefixes                       prefixState
 	rules                          ruleState
 
+	// writes has the last write of each key that was written after evictedVersion.
+	evictedVersion ledger.Version
+
 	lastVersion ledger.Version
 	time        ledger.Timestamp
 	digest      ledger.StateDigest
@@ -100,6 +103,7 @@ type speculativeDecision struct {
 type pendingBatch struct {
 	// index is 0 until the batch is proposed.
 	index         cluster.LogIndex
+	lastVersion   ledger.Version
 	committed     bool
 	isEvicted     bool
 	sizeBytes     int
@@ -118,6 +122,7 @@ type waiter struct {
 
 func newSpeculation(base Base) *speculation {
 	return &speculation{
+		evictedVersion:   base.LastVersion,
 		lastVersion:      base.LastVersion,
 		time:             base.Time,
 		digest:           base.Digest,
@@ -142,7 +147,7 @@ func (s *speculation) isUpgradeDue() bool {
 }
 
 func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {
-	batch.index = index
+	batch.index, batch.lastVersion = index, s.lastVersion
 	batch.sizeBytes += payloadBytes
 	s.uncommitted = append(s.uncommitted, batch)
 	s.unappliedBytes += batch.sizeBytes
@@ -180,5 +185,6 @@ func (s *speculation) evictBatch(batch *pendingBatch) {
 	s.writes.freeEntries(batch.writes, s.evictWrite)
 	s.decisions.freeEntries(batch.decisions, s.evictDecision)
 	s.retainedBytes -= batch.sizeBytes
+	s.evictedVersion = batch.lastVersion
 	*batch = pendingBatch{index: batch.index, committed: true, isEvicted: true}
 }

@@ -103,6 +103,7 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 		e.RawStr(`,"last_request_number":`)
 		e.Str(strconv.FormatUint(failure.LastNumber, 10))
 	}
+	e.writeFailures(failure)
 	e.RawStr("}")
 	if hasOutcome {
 		e.RawStr(`,"outcome":`)

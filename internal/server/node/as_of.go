@@ -43,6 +43,11 @@ func (s *ledgerService) GetItemsAsOf(ctx context.Context, keys [][]byte, maxByte
 	if err != nil {
 		return transaction.Page{}, err
 	}
+	return s.getCommittedItems(ctx, current, keys, maxBytes, asOf)
+}
+
+// getCommittedItems requires that asOf is committed.
+func (s *ledgerService) getCommittedItems(ctx context.Context, current *instance, keys [][]byte, maxBytes int, asOf ledger.TransactionID) (transaction.Page, error) {
 	// The lookups in the store precede the first source, which acquires its own worker.
 	var slot admission.Slot
 	releaseSlot := sync.OnceFunc(slot.Release)

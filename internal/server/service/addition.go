@@ -54,6 +54,11 @@ func (s *Service) checkAdditionSupport(call *Call, request *transaction.Request)
 // leader executed carries sums. A retry takes them from the committed record,
 // with which it is also compared if that record precedes a restore.
 func (s *Service) completeResult(call *Call, request *transaction.Request, result transaction.Result) (transaction.Result, *Error) {
+	if result.Code == transaction.ConditionFailed && result.RefusedAt != 0 {
+		refusal := newRefusal(result.ConditionIndex)
+		s.explainRefusal(call, request, result, refusal)
+		return result, refusal
+	}
 	mayBeReplayed := result.Code == transaction.RequestConflict && !result.ID.IsZero()
 	checksConditions := len(request.Conditions) > 0 && s.genesis != nil && result.ID.Version < s.genesis.GetID().Version
 	if result.Sums != "" || result.Code != transaction.Committed && !mayBeReplayed || !request.HasAddition() && (mayBeReplayed || !checksConditions) {

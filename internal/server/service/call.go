@@ -25,12 +25,13 @@ type Call struct {
 	// GetBufferedBytes returns the memory of the request and of the response so far.
 	GetBufferedBytes func() int
 
-	client   *admission.Client
-	memory   admission.Reservation
-	worker   admission.Slot
-	lease    *admission.Lease
-	isStream bool
-	lines    lineHistory
+	client       *admission.Client
+	memory       admission.Reservation
+	worker       admission.Slot
+	lease        *admission.Lease
+	isStream     bool
+	lines        lineHistory
+	explanations explanationBudget
 
 	operation         *Operation
 	principal         *access.Principal
@@ -72,7 +73,7 @@ func (c *Call) Finish() {
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
 	c.Scope, c.lines, c.expectedPrincipal = RequestScope{}, lineHistory{}, ""
 	c.isCharged, c.chargedBytes, c.clientID, c.requestNumber = false, 0, nil, 0
-	c.keys[0] = nil
+	c.keys[0], c.explanations = nil, explanationBudget{}
 	c.SetTask(nil)
 }
 

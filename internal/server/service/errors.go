@@ -83,6 +83,9 @@ type Error struct {
 	ConditionIndex uint32
 	// WriteIndex is set if a write refused the request.
 	WriteIndex *uint32
+	// Failures lists the failed checks of a refusal, from the first on. AreFailuresComplete is set if there are no others.
+	Failures            []FailedCheck
+	AreFailuresComplete bool
 	// CommittedID is set for CodeRequestExpired if the request ID has committed, with content that is no longer known.
 	CommittedID ledger.TransactionID
 	// LastNumber is set for CodeOutOfOrder.

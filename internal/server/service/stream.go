@@ -57,6 +57,7 @@ func (s *Service) ExecuteGroup(call *Call, group *Group, stopReason *Error, answ
 		s.authorizeGroup(call, group)
 		results = s.submitGroup(call, group)
 	}
+	call.explanations = explanationBudget{}
 	requests := group.requests
 	for _, failure := range group.failures {
 		var writes []transaction.Write

@@ -16,18 +16,33 @@ type entry struct {
 	number      uint64
 	fingerprint transaction.Fingerprint
 	term        ledger.Term // 0 for a refusal
-	detail      uint64      // the version, or the condition index of a refusal
+	detail      uint64      // the version, or the condition index of a refusal; see hasRefusedAt
 }
+
+// A detail with the bit hasRefusedAt holds Outcome.RefusedAt above the conditionIndexBits of its condition index.
+// A version that does not fit, from 1.7e13 on, is dropped. A retry then gets its refusal without the list of failures.
+const (
+	hasRefusedAt       = 1 << 63
+	conditionIndexBits = 19
+)
 
 func newEntry(number uint64, outcome transaction.Outcome) entry {
 	if outcome.ID.IsZero() {
-		return entry{number: number, fingerprint: outcome.Fingerprint, detail: uint64(outcome.ConditionIndex)}
+		detail := uint64(outcome.ConditionIndex)
+		if outcome.RefusedAt != 0 && outcome.RefusedAt < hasRefusedAt>>conditionIndexBits && detail < 1<<conditionIndexBits {
+			detail |= hasRefusedAt | uint64(outcome.RefusedAt)<<conditionIndexBits
+		}
+		return entry{number: number, fingerprint: outcome.Fingerprint, detail: detail}
 	}
 	return entry{number: number, fingerprint: outcome.Fingerprint, term: outcome.ID.Term, detail: uint64(outcome.ID.Version)}
 }
 
 func (e entry) getOutcome() transaction.Outcome {
-	if e.term == 0 {
+	if e.term == 0 && e.detail&hasRefusedAt != 0 {
+		return transaction.Outcome{
+			Fingerprint: e.fingerprint, ConditionIndex: uint32(e.detail & (1<<conditionIndexBits - 1)), RefusedAt: ledger.Version(e.detail &^ hasRefusedAt >> conditionIndexBits),
+		}
+	} else if e.term == 0 {
 		return transaction.Outcome{Fingerprint: e.fingerprint, ConditionIndex: uint32(e.detail)}
 	}
 	return transaction.Outcome{Fingerprint: e.fingerprint, ID: ledger.TransactionID{Term: e.term, Version: ledger.Version(e.detail)}}

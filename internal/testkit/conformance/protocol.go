@@ -95,6 +95,18 @@ type Message struct {
 
 	Code    string `json:"code,omitempty"`
 	Outcome string `json:"outcome,omitempty"`
+	// Failures has the failed checks of a refusal, if their list is complete. Only a Message with Done has it.
+	Failures []FailedCheck `json:"failures,omitempty"`
 	// Error is any text. Only a Message with Done has it.
 	Error string `json:"error,omitempty"`
+}
+
+// FailedCheck has no Value if the node omitted it.
+type FailedCheck struct {
+	Index         int    `json:"index"`
+	Rule          string `json:"rule,omitempty"`
+	Prefix        string `json:"prefix,omitempty"`
+	Key           string `json:"key,omitempty"`
+	Value         []byte `json:"value,omitempty"`
+	TransactionID string `json:"transaction_id,omitempty"`
 }

@@ -41,3 +41,22 @@ func init() {
 			replaceText(path, "exists = latest.value.entry.HasValue()", "exists = exists && latest.value.entry.HasValue()")),
 	)
 }
+
+// These mutations change what a refusal shows.
+func init() {
+	const path = "server/service/refusals.go"
+	newServiceMutation := func(name string, edit overlay.Replacement) mutation {
+		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/server/service", test: "TestRefusalShowsOnlyWhatTheCallerMayRead", expectedFailure: "secret"}
+	}
+	registerMutations(
+		newSimulationMutation("refusal/version-precedes-a-speculative-write", "TestRandomHolds", "P2: ",
+			replaceText("replication/sequencer/evaluate.go", "version = max(version, write.value.entry.ID.Version)", "_ = write")),
+		newSimulationMutation("refusal/version-precedes-an-evicted-write", "TestRandomHolds", "P2: ",
+			replaceText("replication/sequencer/speculation.go", "s.evictedVersion = batch.lastVersion", "_ = batch")),
+		newSimulationMutation("refusal/retry-lacks-the-version", "TestRandomHolds", "P1: final answer",
+			replaceText("storage/requesttable/window.go", "if outcome.RefusedAt != 0 &&", "if outcome.RefusedAt == 1 &&")),
+		newServiceMutation("refusal/shows-an-unreadable-prefix", replaceText(path, "case check.Prefix != nil && !", "case false && !")),
+		newServiceMutation("refusal/shows-an-unreadable-key", replaceText(path, "case check.Prefix == nil && !", "case false && !")),
+		newServiceMutation("refusal/answers-a-revoked-principal", replaceText(path, "s.GetAuthentication(call).IsSuperseded() ||", "")),
+	)
+}

@@ -186,7 +186,7 @@ func TestH10FailedTransactionSharesKeysWithItsBatch(t *testing.T) {
 	require.Equal(t, decisions[0].logIndex, decisions[2].logIndex)
 
 	last := s.requireResult(transaction.Committed, group)
-	require.Equal(t, transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: 1}, group.Results[1])
+	require.Equal(t, transaction.Result{Code: transaction.ConditionFailed, ConditionIndex: 1, RefusedAt: group.Results[0].ID.Version}, group.Results[1])
 	require.Equal(t, group.Results[0].ID.Version+1, last.ID.Version)
 	s.requireValue("counter", "2")
 	s.requireValue("other", "")

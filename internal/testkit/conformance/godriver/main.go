@@ -79,6 +79,13 @@ func (d *driver) printCompletion(err error) {
 	}
 	if failure, isFailure := errors.AsType[*client.Error](err); isFailure {
 		message.Code, message.Outcome = string(failure.Code), string(failure.Outcome)
+		for index := 0; index < len(failure.Failures) && failure.AreFailuresComplete; index++ {
+			check := failure.Failures[index]
+			message.Failures = append(message.Failures, conformance.FailedCheck{Index: check.Index, Rule: check.Rule, Prefix: check.Prefix, Key: check.Key, Value: check.Value})
+			if !check.TransactionID.IsZero() {
+				message.Failures[index].TransactionID = check.TransactionID.String()
+			}
+		}
 	}
 	d.printMessage(message)
 }

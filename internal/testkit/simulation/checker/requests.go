@@ -235,6 +235,9 @@ func (c *Checker) checkRefusal(request *Request) error {
 	if request.answer.Code != transaction.ConditionFailed {
 		return nil
 	}
+	if version := request.answer.RefusedAt; version != 0 && (int(version) > len(c.records) || c.state.findRefusal(request, version) != int(request.answer.ConditionIndex)) {
+		return fmt.Errorf("P2: %v was refused for condition %d, which is not the first to fail at its version %d", request, request.answer.ConditionIndex, version)
+	}
 	first := request.submittedAfter
 	if request.predecessor != nil {
 		first = max(first, request.predecessor.committedID.Version)
@@ -244,7 +247,7 @@ func (c *Checker) checkRefusal(request *Request) error {
 		if writer := c.records[version-1].request; writer != nil && writer.submittedAt > request.answeredAt {
 			break
 		}
-		if c.state.findRefusal(request, version) == int(request.answer.ConditionIndex) {
+		if c.state.findRefusal(request, version) == int(request.answer.ConditionIndex) && c.state.hasSameConditionKeys(request, version) {
 			return nil
 		}
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -33,4 +34,12 @@ func (s state) findRefusedWrite(request *Request, version ledger.Version) int {
 // isUnconditional reports whether no state so far can have refused request.
 func (s state) isUnconditional(request *Request) bool {
 	return len(request.Conditions) == 0 && !request.HasAddition() && len(request.CreateOnly) == 0 && len(s[ledger.RulesKey]) == 0
+}
+
+// hasSameConditionKeys reports whether the failures that an entry node lists for the refusal of request are those of version.
+func (s state) hasSameConditionKeys(request *Request, version ledger.Version) bool {
+	refusedAt := request.answer.RefusedAt
+	return refusedAt == 0 || refusedAt <= version && !slices.ContainsFunc(request.Conditions, func(condition transaction.Condition) bool {
+		return s.getEntry(condition.Key, version).ID != s.getEntry(condition.Key, refusedAt).ID
+	})
 }

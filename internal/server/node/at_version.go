@@ -1,0 +1,73 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// maxVersionScanBytes ends a page of ScanItemsAtVersion.
+const maxVersionScanBytes = 64 << 10
+
+// waitForVersion returns the open replica once it has applied version, which is known to be committed.
+// The result's term is that of a later record, so it serves only the reads that depend on the version alone.
+func (n *Node) waitForVersion(ctx context.Context, version ledger.Version) (*instance, ledger.TransactionID, error) {
+	current, err := n.getInstance()
+	for hasWaited := false; err == nil; hasWaited = true {
+		position := current.replica.GetStore().GetPosition()
+		id := ledger.TransactionID{Term: position.Log.Term, Version: version}
+		// The ledger follows the store, and the wait covers both.
+		if position.LastID.Version >= version && (hasWaited || current.replica.GetChunks().GetConfirmedID().Version >= version) {
+			return current, id, nil
+		}
+		// This also returns at a change of term.
+		err = cmp.Or(current.waitUntilReadable(ctx, service.Consistency{Session: true, MinID: id}), ctx.Err())
+	}
+	return nil, ledger.TransactionID{}, err
+}
+
+// GetItemAtVersion implements service.LedgerBackend. Unless the key has changed since version, it needs neither the ledger nor a worker.
+func (s *ledgerService) GetItemAtVersion(ctx context.Context, key []byte, version ledger.Version) ([]transaction.Item, error) {
+	current, asOf, err := s.node.waitForVersion(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	client, key := admission.GetClient(ctx), bytes.Clone(key)
+	if err := client.Acquire(ctx, admission.StoreReads, 1); err != nil {
+		return nil, err
+	}
+	entry, err := queryStore(ctx, current, func(committed *store.Store) (transaction.Entry, error) { return committed.GetEntry(key) })
+	client.Release(admission.StoreReads, 1)
+	switch {
+	case err != nil:
+		return nil, err
+	// Without an entry, the key may have been deleted at any version through the horizon.
+	case entry.ID.Version > version || entry.ID.IsZero() && current.replica.GetStore().GetPosition().Expiry.Horizon > version:
+		page, err := s.getCommittedItems(ctx, current, [][]byte{key}, math.MaxInt32, asOf)
+		return page.Items, err
+	case entry.HasValue():
+		return []transaction.Item{{Key: key, Value: entry.Value, ID: entry.ID}}, nil
+	}
+	return nil, nil
+}
+
+// ScanItemsAtVersion implements service.LedgerBackend.
+func (s *ledgerService) ScanItemsAtVersion(ctx context.Context, prefix []byte, version ledger.Version, itemLimit int) ([]transaction.Item, error) {
+	current, asOf, err := s.node.waitForVersion(ctx, version)
+	scan := transaction.ScanRange{Prefix: prefix, Limit: itemLimit, MaxBytes: maxVersionScanBytes}
+	for err == nil {
+		var page transaction.Page
+		if page, err = s.scanCommittedItems(ctx, current, scan, asOf); err == nil && (len(page.Items) > 0 || !page.HasMore) {
+			return page.Items, nil
+		}
+		scan.StartAfter = page.NextStartAfter
+	}
+	return nil, err
+}

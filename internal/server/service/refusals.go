@@ -1,0 +1,177 @@
+package service
+
+import (
+	"bytes"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The leader records only the first failed check of a refused request, and a version at which the keys of the request
+// were as it saw them. That version has committed once the refusal has. The entry node reads the keys at that version,
+// so it shows no speculative value, every retry gets the same list, and the leader does no further work.
+
+const (
+	// A failure shows a value of up to maxShownValueBytes, until the values of its refusal reach maxShownValuesBytes.
+	maxShownValueBytes  = 4 << 10
+	maxShownValuesBytes = 128 << 10
+	// These bound the failures of a request, or of one group of a stream, and the reads for them.
+	maxFailuresBytes        = 1 << 20
+	maxExplanationReadBytes = 32 << 20
+	maxExplanationTime      = 2 * time.Second
+	failureOverheadBytes    = 100
+	// A scan that reaches the end of its prefix leaves no session behind, so it asks for more than the one key that it needs.
+	prefixScanLimit = 8
+)
+
+// FailedCheck is a condition that did not hold, or a write that was forbidden.
+type FailedCheck struct {
+	// Index is that of the condition for CodeConditionFailed, and otherwise that of the write.
+	Index int
+	// Rule is set for CodeRuleViolated.
+	Rule string
+	// Prefix is set for a rule and for a condition on a prefix. Key is then the first under it, if the caller may read it.
+	Prefix []byte
+	// Item has a zero ID if the key had no value, or if the caller may not read it.
+	transaction.Item
+	IsValueOmitted bool
+}
+
+// explanationBudget is what the refusals of one request, or of one group of a stream, have used.
+type explanationBudget struct {
+	// deadline is zero until the first refusal.
+	deadline               time.Time
+	listedBytes, readBytes int
+	isExhausted            bool
+}
+
+// explanation lists the failures of one refusal.
+type explanation struct {
+	service    *Service
+	call       *Call
+	version    ledger.Version
+	failures   []FailedCheck
+	valueBytes int
+}
+
+// explainRefusal adds the failures to refusal, which is the error of result. It never changes the outcome:
+// if a read fails or a limit is reached, the list is incomplete.
+func (s *Service) explainRefusal(call *Call, request *transaction.Request, result transaction.Result, refusal *Error) {
+	writeFailure, firstIndex := transaction.SplitConditionIndex(result.ConditionIndex)
+	budget := &call.explanations
+	deadline, _ := call.Deadline()
+	if budget.deadline.IsZero() {
+		budget.deadline = time.Now().Add(min(time.Until(deadline)/2, maxExplanationTime))
+	}
+	call.resetContext(call.client, budget.deadline)
+	defer call.resetContext(call.client, deadline)
+
+	e := explanation{service: s, call: call, version: result.RefusedAt}
+	switch writeFailure {
+	case transaction.AlreadyExists:
+		e.listExistingKeys(request, int(firstIndex))
+	case transaction.RuleViolated:
+		e.listViolations(request, int(firstIndex))
+	default:
+		e.listFailedConditions(request, int(firstIndex))
+	}
+	// The leader does not check the principal of a retry, and this node has now applied every change through the version.
+	if s.GetAuthentication(call).IsSuperseded() || !call.isStream && !call.tryReserveMemory(pageMemoryFactor*budget.listedBytes) {
+		e.failures, budget.isExhausted = nil, true
+	}
+	refusal.Failures, refusal.AreFailuresComplete = e.failures, !budget.isExhausted
+	if len(e.failures) > 0 && e.failures[0].Rule != "" {
+		refusal.Message = NewError(refusal.Code, "writes[%d]: rule %q requires that no key exists under %.80q", e.failures[0].Index, e.failures[0].Rule, e.failures[0].Prefix).Message
+	}
+}
+
+func (e *explanation) listFailedConditions(request *transaction.Request, firstIndex int) {
+	for index := firstIndex; index < len(request.Conditions); index++ {
+		condition, check := &request.Conditions[index], FailedCheck{Index: index}
+		if condition.IsOnPrefix() {
+			check.Prefix = condition.Key
+		} else {
+			check.Key = condition.Key
+		}
+		if !e.readItem(&check) {
+			return
+		} else if !condition.IsSatisfiedBy(transaction.Entry{ID: check.ID, Value: check.Value}) {
+			e.addFailure(check)
+		}
+	}
+}
+
+func (e *explanation) listExistingKeys(request *transaction.Request, firstIndex int) {
+	for index := firstIndex; index < len(request.Writes); index++ {
+		// The rights may have grown since the refusal.
+		if index > firstIndex && !request.CreateOnly.HasIndex(index) {
+			continue
+		}
+		if check := (FailedCheck{Index: index, Item: transaction.Item{Key: request.Writes[index].Key}}); !e.readItem(&check) {
+			return
+		} else if !check.ID.IsZero() {
+			e.addFailure(check)
+		}
+	}
+}
+
+func (e *explanation) listViolations(request *transaction.Request, firstIndex int) {
+	stored := FailedCheck{Item: transaction.Item{Key: []byte(ledger.RulesKey)}}
+	if !e.readItem(&stored) {
+		return
+	}
+	rules, _ := ledger.DecodeRules(stored.Value) // The leader refuses every write under an invalid value, and no rule names the reason.
+	for index := firstIndex; index < len(request.Writes); index++ {
+		for _, rule := range rules {
+			prefix, matches := rule.AppendRequiredPrefix(nil, request.Writes[index].Key)
+			if !matches {
+				continue
+			}
+			if check := (FailedCheck{Index: index, Rule: rule.Name, Prefix: prefix}); !e.readItem(&check) {
+				return
+			} else if !check.ID.IsZero() {
+				e.addFailure(check)
+			}
+		}
+	}
+}
+
+// readItem sets check.Item to that of check.Key, or to the first under check.Prefix. It reports false once the budget is exhausted.
+func (e *explanation) readItem(check *FailedCheck) bool {
+	budget := &e.call.explanations
+	if budget.isExhausted = budget.isExhausted || budget.listedBytes > maxFailuresBytes || budget.readBytes > maxExplanationReadBytes; budget.isExhausted {
+		return false
+	}
+	var items []transaction.Item
+	var err error
+	if check.Prefix != nil {
+		items, err = e.service.ledger.ScanItemsAtVersion(e.call, check.Prefix, e.version, prefixScanLimit)
+	} else {
+		items, err = e.service.ledger.GetItemAtVersion(e.call, check.Key, e.version)
+	}
+	if len(items) > 0 {
+		check.Item = items[0]
+	}
+	budget.readBytes += measurePage(transaction.Page{Items: items})
+	budget.isExhausted = err != nil
+	return err == nil
+}
+
+// addFailure removes from check what the caller may not read, and a value beyond the limits.
+func (e *explanation) addFailure(check FailedCheck) {
+	switch principal := e.call.principal; {
+	case check.Prefix != nil && !principal.Allows(access.Read, check.Prefix):
+		check.Item = transaction.Item{}
+	case check.Prefix == nil && !principal.Allows(access.Read, check.Key):
+		check.Item = transaction.Item{Key: check.Key}
+	case len(check.Value) > maxShownValueBytes || e.valueBytes+len(check.Value) > maxShownValuesBytes:
+		check.Value, check.IsValueOmitted = nil, true
+	}
+	// The value may share a large buffer of the store.
+	check.Value = bytes.Clone(check.Value)
+	e.valueBytes += len(check.Value)
+	e.call.explanations.listedBytes += failureOverheadBytes + len(check.Prefix) + len(check.Key) + len(check.Value)
+	e.failures = append(e.failures, check)
+}
