@@ -33,6 +33,9 @@ func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string) {
 		fmt.Sprint("--nodes=", nodeCount), "--terminals=10", "--read-terminals=4", "--rate=200", "--read-rate=50", "--keys=1000", "--scan-rate=2000", "--watchers=10", "--history-rate=20",
 		"--receipt-rate=20", "--start=loaded", "--duration=3s", "--drain-timeout=2m", "--chunk-size=64KiB", "--snapshot-interval=100", "--local-retention=0",
 		"--binary", nodeBinary, "--cache-fraction=0", "--cpu-profile", profileDirectory)
+	if nodeBinary == binaryPath && nodeCount > 1 {
+		command.Args = append(command.Args, "--hold-rule", "--holds=1500")
+	}
 	command.Stderr = &stderr
 	output, err := command.Output()
 	var result bench.Result

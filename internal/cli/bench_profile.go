@@ -44,6 +44,8 @@ func (f *benchFlags) addProfileFlags(flags *pflag.FlagSet) {
 	f.profileOnly.IntVar(&production.ReceiptRate, "receipt-rate", 100, "receipts per second in the profile")
 	f.profileOnly.IntVar(&production.ScanRate, "scan-rate", 50_000, "keys per second of the profile's continuous scan")
 	f.profileOnly.IntVar(&production.DocumentRate, "document-rate", 2, "writes of 1 MiB per second in the profile")
+	f.profileOnly.BoolVar(&production.HasHoldRule, "hold-rule", false, "enforce a rule that the container of each handoff has no hold")
+	f.profileOnly.IntVar(&production.HoldCount, "holds", 10_000, "holds on other containers, with --hold-rule")
 	f.profileOnly.StringVar(&production.CPUProfileDirectory, "cpu-profile", "", "save a CPU profile of each node, from the first 30s of the measurement, in `DIR`")
 	flags.AddFlagSet(f.profileOnly)
 }

@@ -27,6 +27,7 @@ func isNonZero(value string) bool {
 
 var flagConditions = []flagCondition{
 	{"read-terminals", "read-rate", "with --read-rate", isNonZero},
+	{"holds", "hold-rule", "with --hold-rule", isNonZero},
 	{"neighbour-turns", "neighbour", "with a --neighbour", isNonZero},
 	{"neighbour-idle", "neighbour", "with a --neighbour", isNonZero},
 	{"pipeline", "workload", "with --workload handoff-stream", func(value string) bool { return value == string(bench.WorkloadHandoffStream) }},

@@ -45,6 +45,9 @@ type ProductionOptions struct {
 	ReceiptRate  int `json:"receipt_rate"`
 	ScanRate     int `json:"scan_rate"`
 	DocumentRate int `json:"document_rate"`
+	// HasHoldRule makes the leader check each handoff against a rule, beside HoldCount holds.
+	HasHoldRule bool `json:"hold_rule"`
+	HoldCount   int  `json:"holds"`
 	// CacheFraction is the part of its state that a node may cache. With 0 there is no limit.
 	CacheFraction float64 `json:"cache_fraction"`
 	// CacheBytesPerKey, unless 0, replaces CacheFraction.
@@ -62,13 +65,14 @@ type ProductionOptions struct {
 
 // ValidateProduction reports every option that the production profile cannot run with, under its flag name.
 func ValidateProduction(options Options, production ProductionOptions) error {
-	const maxDocumentRate = 1000
+	const maxDocumentRate, maxHoldCount = 1000, 10_000_000
 	return errors.Join(
 		checkChoice("workload", options.Workload, []Workload{WorkloadHandoff}),
 		checkChoice("start", production.Start, StartModes),
 		CheckRange("receipt-rate", production.ReceiptRate, 0, maxRate),
 		CheckRange("scan-rate", production.ScanRate, 0, maxRate),
 		CheckRange("document-rate", production.DocumentRate, 0, maxDocumentRate),
+		CheckRange("holds", production.HoldCount, 0, maxHoldCount),
 		CheckRange("cache-fraction", production.CacheFraction, 0, 1),
 		CheckRange("cache-per-key", production.CacheBytesPerKey, 0, maxValueBytes),
 		checkChoice("real-disk", production.RealDisk, RealDisks),

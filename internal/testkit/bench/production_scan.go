@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -73,6 +74,10 @@ func (s *stateScan) readPage(ctx context.Context, connection *client.Client) (cl
 		return page, nil, fmt.Errorf("scan after %q: %w", s.remaining.StartAfter, err)
 	}
 	if end := slices.IndexFunc(page.Items, func(item client.Item) bool { return item.Key > s.lastKey }); s.lastKey != "" && end >= 0 {
+		page.Items, page.HasMore = page.Items[:end], false
+	}
+	// The holds of addHoldRule sort after every key of the load.
+	if end := slices.IndexFunc(page.Items, func(item client.Item) bool { return strings.HasPrefix(item.Key, holdKeyPrefix) }); end >= 0 {
 		page.Items, page.HasMore = page.Items[:end], false
 	}
 	observations, err := s.addPage(page)

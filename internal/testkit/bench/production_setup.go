@@ -48,6 +48,11 @@ func (p *production) prepareCluster(ctx context.Context) error {
 	if err := load.loadDataset(ctx, p.local.Progress); err != nil {
 		return err
 	}
+	if p.HasHoldRule {
+		if err := p.addHoldRule(ctx); err != nil {
+			return err
+		}
+	}
 	gauges := p.sampleNodes(ctx, newMetricsTracker(p.cluster.GetClientOptions()))
 	if load.options.Values == ValuesJSON {
 		// A store may compress these values, and then caches them compressed.
