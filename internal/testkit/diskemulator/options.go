@@ -43,7 +43,7 @@ type Layout struct {
 	FileSystem FileSystem `json:"file_system"`
 	Capacity   Capacity   `json:"capacity"`
 	// ReadOverhead and WriteOverhead are the median latencies of an idle emulated disk without delays.
-	// The replayed delays are that much shorter than the real disk's samples.
+	// The replayed delays are shorter than the real disk's samples by the present value of those latencies.
 	ReadOverhead  time.Duration `json:"read_overhead_ns"`
 	WriteOverhead time.Duration `json:"write_overhead_ns"`
 }
