@@ -360,6 +360,36 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/history:
+    get:
+      operationId: getHistoryByQuery
+      tags: [ledger]
+      summary: Read the history of a key that is in the query
+      description: The same as `getHistory`, for HTTP libraries that remove the keys `.` and `..` from a path.
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - name: before
+          in: query
+          description: Only writes before this committed ID. While `has_more` is true, pass the last item's ID. A time selects the writes with an earlier time.
+          schema: {$ref: "#/components/schemas/IDOrTime"}
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/MinTransactionID"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One page. A key that was never written has no items.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HistoryPage"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/TransactionInvalid"}
+        "410": {$ref: "#/components/responses/HistoryUnavailable"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/watch:
     get:
       operationId: watchPrefix

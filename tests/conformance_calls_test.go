@@ -185,6 +185,9 @@ func TestConformanceOfCounters(t *testing.T) {
 		d := startDriver(ctx, t, program, configuration)
 		require.Equal(t, map[string]int64{"count": initial}, d.runCommand(newCommit(newAddition("count", initial)))[0].Sums)
 		d.requireFailure(newCommit(newAddition("absent", -1)), "out_of_bounds", "refused")
+		if !hasOutbox(t) {
+			return
+		}
 		d.openOutbox(directory)
 		d.appendEntries(newAddition("count", 2), newAddition("count", 1), newAddition("count", -4))
 		gateway.crashAfterFirstBatch(d)

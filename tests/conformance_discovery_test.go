@@ -36,7 +36,7 @@ import (
 )
 
 func TestConformanceWhenEveryNodeIsReplaced(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureDiscovery, func(ctx context.Context, t *testing.T, program []string) {
 		c := startChangingCluster(t, localcluster.Options{NodeCount: 5, UseTLS: true})
 		busyConfiguration := conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, c.AdminDirectory, "busy", "--grant", "read,write")}
 		idleConfiguration := conformance.Configuration{
@@ -153,7 +153,7 @@ func writeMockCredentials(t *testing.T, seed *mockMember, trusted ...*mockMember
 }
 
 func TestConformanceOfDiscoveryWithUntrustedAddresses(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureDiscovery, func(ctx context.Context, t *testing.T, program []string) {
 		seed, otherLedger, otherAuthority := startMockMember(t, mockLedgerID), startMockMember(t, strings.Repeat("f", 32)), startMockMember(t, mockLedgerID)
 		seed.advertiseMembers(1, seed, otherLedger, otherAuthority)
 		seed.isUnavailable.Store(true)
@@ -175,7 +175,7 @@ func TestConformanceOfDiscoveryWithUntrustedAddresses(t *testing.T) {
 }
 
 func TestConformanceOfDiscoveryWithARemovedNode(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureDiscovery, func(ctx context.Context, t *testing.T, program []string) {
 		removed, member := startMockMemberWithID(t, mockLedgerID, 1), startMockMemberWithID(t, mockLedgerID, 12)
 		configuration := writeMockCredentials(t, removed, removed, member)
 		advertisement := cluster.NewAdvertisement(5, []string{member.Listener.Addr().String()})
@@ -202,7 +202,7 @@ func TestConformanceOfDiscoveryWithARemovedNode(t *testing.T) {
 }
 
 func TestConformanceOfDiscoveryAfterAnAddressChange(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureDiscovery, func(ctx context.Context, t *testing.T, program []string) {
 		member, former := startMockMember(t, mockLedgerID), startMockMember(t, mockLedgerID)
 		former.isUnavailable.Store(true)
 		member.advertiseMembers(1, member, former)
@@ -231,7 +231,7 @@ func TestCommandsSendNoTokenToASavedAddressWithoutAMemberCertificate(t *testing.
 }
 
 func TestConformanceOfDiscoveryWithOutdatedLists(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureDiscovery, func(ctx context.Context, t *testing.T, program []string) {
 		seed, second, third := startMockMember(t, mockLedgerID), startMockMember(t, mockLedgerID), startMockMember(t, mockLedgerID)
 		configuration := writeMockCredentials(t, seed, seed, second, third)
 		d := startDriver(ctx, t, program, configuration)

@@ -47,7 +47,7 @@ func writeUnavailableResponse(writer http.ResponseWriter, request *http.Request,
 }
 
 func TestConformanceOfAConnectionToACutOffNode(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		for _, entryCount := range []int{1, 2} {
 			// The proxy balances connections, and that of the first write leads to the cut-off node.
 			var cutOffAddress atomic.Pointer[string]
@@ -68,7 +68,7 @@ func TestConformanceOfAConnectionToACutOffNode(t *testing.T) {
 }
 
 func TestConformanceOfAHedgeWithOnlyUnavailableLines(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		answered := make(chan struct{})
 		signalAnswer := sync.OnceFunc(func() { close(answered) })
 		cutOff := startMockOutboxNode(t, func(writer http.ResponseWriter, request *http.Request, lineCount int) {
@@ -95,7 +95,7 @@ func TestConformanceOfAHedgeWithOnlyUnavailableLines(t *testing.T) {
 }
 
 func TestConformanceOfALargeBatchWithOnlyUnavailableLines(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		const valueBytes = 8 << 10
 		endpoint := startMockOutboxNode(t, func(writer http.ResponseWriter, request *http.Request, lineCount int) {
 			assert.Greater(t, request.ContentLength, int64(2*valueBytes), "the batch was divided although the link carried it")
@@ -109,7 +109,7 @@ func TestConformanceOfALargeBatchWithOnlyUnavailableLines(t *testing.T) {
 }
 
 func TestConformanceOfFailoverAboveTheLinkLimitWithAShortTimeout(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		const maxFlushCount, maxFirstPenalty = 8, 2 * time.Second
 		var hasBlockedWrite, isFast atomic.Bool
 		slow := startMockOutboxNode(t, func(_ http.ResponseWriter, request *http.Request, _ int) {

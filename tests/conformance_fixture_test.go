@@ -8,76 +8,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 )
-
-// driverVariable holds the command line of a third client's driver, which then is the only one under test.
-const driverVariable = "LEDGERKV_CONFORMANCE_DRIVER"
-
-var buildGoDriver = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(filepath.Dir(binaryPath), "godriver")
-	// The paths in the overlay of a mutation are relative to the module's root.
-	if output, err := exec.Command("go", "-C", "..", "build", "-o", path, "./internal/testkit/conformance/godriver").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w: %s", err, output)
-	}
-	return path, nil
-})
-
-var findClientPython = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("python3", "-c", "import sys; print(sys.executable, end=''); sys.exit(sys.version_info < (3, 10))").Output()
-})
-
-// getPythonCommand returns a command line that can import the client.
-func getPythonCommand(t *testing.T, arguments ...string) []string {
-	interpreter, err := findClientPython()
-	if err != nil {
-		t.Skip("needs python3, version 3.10 or later")
-	}
-	packagePath, err := filepath.Abs("../python")
-	require.NoError(t, err)
-	cachePath := filepath.Join(filepath.Dir(binaryPath), "pycache")
-	return append([]string{"env", "PYTHONDONTWRITEBYTECODE=", "PYTHONPYCACHEPREFIX=" + cachePath, "PYTHONPATH=" + packagePath, string(interpreter)}, arguments...)
-}
-
-func listDriverLanguages() []string {
-	if strings.TrimSpace(os.Getenv(driverVariable)) != "" {
-		return []string{"external"}
-	}
-	return []string{"go", "python"}
-}
-
-func getDriverCommand(t *testing.T, language string) []string {
-	switch language {
-	case "external":
-		return strings.Fields(os.Getenv(driverVariable))
-	case "python":
-		return getPythonCommand(t, "../python/tests/conformance_driver.py")
-	}
-	path, err := buildGoDriver()
-	require.NoError(t, err)
-	return []string{path}
-}
-
-func runWithEachClient(t *testing.T, run func(ctx context.Context, t *testing.T, program []string)) {
-	t.Parallel()
-	for _, language := range listDriverLanguages() {
-		t.Run(language, func(t *testing.T) {
-			t.Parallel()
-			program := getDriverCommand(t, language)
-			run(newContext(t), t, program)
-		})
-	}
-}
 
 // driverProcess is a running client.
 type driverProcess struct {

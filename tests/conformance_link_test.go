@@ -48,7 +48,7 @@ func TestConformanceOfASlowDownlink(t *testing.T) {
 }
 
 func TestConformanceOfANodeWithASlowLink(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureSlowLinks, func(ctx context.Context, t *testing.T, program []string) {
 		// The responses to the first two attempts arrive steadily and never end. The third needs several intervals of the comparison.
 		var requestCount, disconnectCount atomic.Int64
 		handler := func(writer http.ResponseWriter, request *http.Request) {

@@ -34,7 +34,7 @@ func (d *driverProcess) restoreOutbox(directory string, content []byte) *driverP
 }
 
 func TestConformanceOfOutboxCopies(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		startTerminal := func(t *testing.T) *driverProcess {
 			return startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory})
@@ -122,7 +122,7 @@ func (d *driverProcess) expireOutboxEntries() {
 }
 
 func TestConformanceOfOutboxCrashAfterAbandoning(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		configuration := conformance.Configuration{Endpoints: startCluster(ctx, t, localcluster.Options{NodeCount: 1}).GetEndpoints()}
 		d, directory := startDriver(ctx, t, program, configuration), t.TempDir()
 		d.openOutbox(directory)
@@ -141,7 +141,7 @@ func TestConformanceOfOutboxCrashAfterAbandoning(t *testing.T) {
 }
 
 func TestConformanceOfOutboxImageAfterARestore(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		parent, directory, location := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), t.TempDir(), t.TempDir()
 		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
 		increment := formatEntry(`{"writes":[{"key":"count","add":1}]}`)

@@ -31,7 +31,7 @@ func TestConformanceOfOutboxWithAcceptedDamage(t *testing.T) {
 		{"last-append", "scan-6", "scan-6", "4 5 6! 7"},
 		{"line-end", "scan-5", "\n", "4 5! 6 7"},
 	}
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutboxRepair, func(ctx context.Context, t *testing.T, program []string) {
 		configuration := conformance.Configuration{Endpoints: startCluster(ctx, t, localcluster.Options{NodeCount: 1}).GetEndpoints()}
 		for _, damage := range cases {
 			t.Run(damage.name, func(t *testing.T) {
@@ -92,7 +92,7 @@ func TestConformanceOfOutboxReferenceAfterAcceptedDamage(t *testing.T) {
 		{"acknowledged-without-batch", "batch", []conformance.Command{flushCommand}},
 		{"abandoned", "scan-2", []conformance.Command{{Operation: conformance.Abandon, Number: 1}, {Operation: conformance.Abandon, Number: 2}}},
 	}
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutboxRepair, func(ctx context.Context, t *testing.T, program []string) {
 		configuration := conformance.Configuration{Endpoints: startCluster(ctx, t, localcluster.Options{NodeCount: 1}).GetEndpoints()}
 		for _, damage := range cases {
 			d, directory := startDriver(ctx, t, program, configuration), t.TempDir()
@@ -125,7 +125,7 @@ func TestConformanceOfOutboxReferenceAfterAcceptedDamage(t *testing.T) {
 }
 
 func TestConformanceOfOutboxReferenceAfterDamageToACompactedLog(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutboxRepair, func(ctx context.Context, t *testing.T, program []string) {
 		configuration := conformance.Configuration{Endpoints: []string{startMockEndpoint(t, http.NotFound)}}
 		d, directory := startDriver(ctx, t, program, configuration), t.TempDir()
 		d.openOutbox(directory)

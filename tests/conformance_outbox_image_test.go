@@ -14,7 +14,7 @@ import (
 )
 
 func TestConformanceOfOutboxImages(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		admin, other := cluster.AdminDirectory, issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "other", "--grant", "read,write")
 		connection := connectToCluster(t, cluster.GetClientOptions())

@@ -18,7 +18,7 @@ import (
 )
 
 func TestConformanceOfOutboxWithMissingRecords(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		configuration := conformance.Configuration{Endpoints: startCluster(ctx, t, localcluster.Options{NodeCount: 1}).GetEndpoints()}
 		d, directory := startDriver(ctx, t, program, configuration), t.TempDir()
 		d.openOutbox(directory)
@@ -49,7 +49,7 @@ func TestConformanceOfOutboxWithMissingRecords(t *testing.T) {
 
 // Without this sync, a power loss can revert the marker, and damage of the last append then equals a torn write.
 func TestConformanceOfOutboxMarkerSync(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		d, readTrace := startTracedDriver(ctx, t, program, "-e", "trace=fsync,fdatasync")
 		d.openOutbox(t.TempDir())
 		const appendCount = 10
@@ -62,7 +62,7 @@ func TestConformanceOfOutboxMarkerSync(t *testing.T) {
 }
 
 func TestConformanceOfOutboxAfterAFailedSync(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		parent, err := filepath.EvalSymlinks(t.TempDir())
 		require.NoError(t, err)
 		healthy, failing := filepath.Join(parent, "healthy"), filepath.Join(parent, "failing")
@@ -81,7 +81,7 @@ func TestConformanceOfOutboxAfterAFailedSync(t *testing.T) {
 
 // Linux marks a page clean after a failed writeback, so a sync alone would not make the tail durable.
 func TestConformanceOfOutboxWithAnUnsyncedTail(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		directory := t.TempDir()
 		markerPath := filepath.Join(directory, "outbox.synced")
 		d, _ := startTracedDriver(ctx, t, program, "-e", "trace=none")

@@ -48,7 +48,7 @@ func startSlowUplink(t *testing.T, endpoint string) string {
 
 func TestConformanceOfTheOrderAfterACopiedEntry(t *testing.T) {
 	const laterEntryCount = 20
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		endpoint := startSlowUplink(t, cluster.Nodes[0].Endpoint)
 		for _, sharesLaterEntries := range []bool{false, true} {

@@ -24,7 +24,7 @@ func restoreWholeCluster(ctx context.Context, t *testing.T, parent *localcluster
 
 // The images never learn the tag of the second ledger, in which the originals send their entries.
 func TestConformanceOfOutboxImageAfterTwoRestores(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		startTerminal := func(cluster *localcluster.Cluster) *driverProcess {
 			return startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
 		}
@@ -59,7 +59,7 @@ func TestConformanceOfOutboxImageAfterTwoRestores(t *testing.T) {
 }
 
 func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		credentials := map[string]string{}
 		for _, name := range []string{"old", "new"} {
@@ -93,7 +93,7 @@ func TestConformanceOfOutboxImageUnderAnotherPrincipal(t *testing.T) {
 
 // The entry has the tag of a ledger that is no ancestor of the last one.
 func TestConformanceOfOutboxEntryFromADiscardedLedger(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		startTerminal := func(cluster *localcluster.Cluster) *driverProcess {
 			return startDriver(ctx, t, program, conformance.Configuration{Endpoints: cluster.GetEndpoints()})
 		}
@@ -115,7 +115,7 @@ func TestConformanceOfOutboxEntryFromADiscardedLedger(t *testing.T) {
 }
 
 func TestConformanceOfOutboxImageAfterLedgerRestored(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		parent, directory := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), t.TempDir()
 		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: parent.GetEndpoints()})
 		increment := formatEntry(`{"writes":[{"key":"count","add":1}]}`)

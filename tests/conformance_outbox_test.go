@@ -119,7 +119,7 @@ func runCrashingScanner(ctx context.Context, t *testing.T, cluster *localcluster
 }
 
 func TestConformanceOfOutboxUnderCrashes(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 		endFault := func() error { return nil }
 		runCrashingScanner(ctx, t, cluster, func(crashCount int) {
@@ -142,8 +142,8 @@ func TestConformanceOfOutboxUnderCrashes(t *testing.T) {
 
 func TestClientsShareTheOutboxFormat(t *testing.T) {
 	t.Parallel()
-	goDriver, pythonDriver, ctx := getDriverCommand(t, "go"), getDriverCommand(t, "python"), newContext(t)
-	runCrashingScanner(ctx, t, startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}), func(int) {}, goDriver, pythonDriver)
+	goDriver, pythonDriver, javaDriver, ctx := getDriverCommand(t, "go"), getDriverCommand(t, "python"), getDriverCommand(t, "java"), newContext(t)
+	runCrashingScanner(ctx, t, startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}), func(int) {}, goDriver, pythonDriver, javaDriver)
 }
 
 // deactivateClients has the effect of a day without requests: every client so far shrinks to its last outcome.
@@ -175,7 +175,7 @@ func TestConformanceOfOutboxAfterALongOutage(t *testing.T) {
 	const backlogCount = 5000
 	ctx, directory, programs := newContext(t), t.TempDir(), map[string][]string{}
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, ChunkSizeBytes: 1 << 20, SnapshotInterval: 100_000})
-	for _, language := range listDriverLanguages() {
+	for _, language := range listDriverLanguages(featureOutbox) {
 		t.Run(language+"-crashes", func(t *testing.T) {
 			programs[language] = getDriverCommand(t, language)
 			gateway := startGateway(t, cluster.Nodes[0].Endpoint)
@@ -208,7 +208,7 @@ func TestConformanceOfOutboxAfterALongOutage(t *testing.T) {
 }
 
 func TestConformanceOfOutboxWhenCredentialsChange(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster, directory := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}), t.TempDir()
 		startTerminal := func(credentials string) *driverProcess {
 			d := startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials})
@@ -236,7 +236,7 @@ func TestConformanceOfOutboxWhenCredentialsChange(t *testing.T) {
 }
 
 func TestConformanceAfterARestore(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		parent, directory, location := startCluster(ctx, t, localcluster.Options{NodeCount: 1}), t.TempDir(), t.TempDir()
 		gateway := startGateway(t, parent.Nodes[0].Endpoint)
 		configuration := conformance.Configuration{Endpoints: []string{gateway.url}}
@@ -263,7 +263,7 @@ func TestConformanceAfterARestore(t *testing.T) {
 
 // With its defaults, nginx uses HTTP/1.0 towards the nodes.
 func TestConformanceBehindNginx(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		c := &securedCluster{t: t, ctx: ctx, Cluster: startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})}
 		proxyURL, _ := c.startProxy("nginx", defaultNginxConfiguration, slices.Repeat(c.GetEndpoints(), 3))
 		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: c.AdminDirectory, Endpoints: []string{proxyURL}})

@@ -103,6 +103,9 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 		addPrincipal := func(name, token string) { addTokenPrincipal(ctx, t, options, name, token) }
 		whoamiStatuses := map[string]int{"commit": 200, "outbox": 200, "commit-after-404": 404, "commit-after-503": 503}
 		for _, name := range slices.Sorted(maps.Keys(whoamiStatuses)) {
+			if name == "outbox" && !hasOutbox(t) {
+				continue
+			}
 			directory, token := t.TempDir(), strings.Repeat(name, 8)
 			addPrincipal(name, token)
 			require.NoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte(token), 0o600))
@@ -133,7 +136,7 @@ func TestConformanceOfATokenThatIsReassignedDuringAWrite(t *testing.T) {
 }
 
 func TestConformanceOfATokenThatIsReassignedBetweenWrites(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		options, token := cluster.GetClientOptions(), strings.Repeat("token", 8)
 		addTokenPrincipal(ctx, t, options, "former", token)
@@ -157,7 +160,7 @@ func TestConformanceOfATokenThatIsReassignedBetweenWrites(t *testing.T) {
 
 // A proxy may close, ignore or answer any other path than those of writes and probes.
 func TestConformanceOfWritesWithoutAPrincipalQuery(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		endpoint := startMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
 			assert.Contains(t, []string{"/healthz", "/v1/transactions"}, request.URL.Path)
 			assert.Empty(t, request.Header.Get("Ledger-Principal"))
@@ -182,6 +185,9 @@ func TestConformanceOfAProxyThatRepeatsAWriteAfterAChangeOfPrincipal(t *testing.
 		options := cluster.GetClientOptions()
 		admin, proxy := connectToCluster(t, options), newReverseProxy(t, options)
 		for name, entryCount := range map[string]int{"commit": 0, "entry": 1, "batch": 3} {
+			if entryCount > 0 && !hasOutbox(t) {
+				continue
+			}
 			token, executed, resumed := strings.Repeat(name, 8), make(chan struct{}), make(chan struct{})
 			addTokenPrincipal(ctx, t, options, name, token)
 			var hasRepeated atomic.Bool
@@ -230,6 +236,9 @@ func TestConformanceOfAReassignedTokenThatAProxyAdds(t *testing.T) {
 		options := cluster.GetClientOptions()
 		admin := connectToCluster(t, options)
 		for _, name := range []string{"commit", "anonymous-reads", "outbox"} {
+			if name == "outbox" && !hasOutbox(t) {
+				continue
+			}
 			token := strings.Repeat(name, 8)
 			addTokenPrincipal(ctx, t, options, name, token)
 			executed, resumed := make(chan struct{}), make(chan struct{})

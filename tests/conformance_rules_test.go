@@ -25,6 +25,9 @@ func TestConformanceOfPrefixConditions(t *testing.T) {
 		d.runCommand(newCommit(newHandoff("hold/C1/", false), newHandoff("hold/C1", true)))
 		d.requireFailure(newCommit(newHandoff("hold/C1/", true)), "condition_failed", "refused")
 		d.requireFailure(newCommit(newHandoff("hold", true)), "permission_denied", "not_submitted")
+		if !hasOutbox(t) {
+			return
+		}
 
 		d.openOutbox(filepath.Join(t.TempDir(), "outbox"))
 		d.appendEntries(newPutEntry("hold/C1/customs", nil), newHandoff("hold/C1/", false),
@@ -38,7 +41,7 @@ func TestConformanceOfPrefixConditions(t *testing.T) {
 }
 
 func TestConformanceOfRulesAndTheRightCreate(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureAdministration, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write:container/", "--grant", "create:event/")
 		admin := startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory})

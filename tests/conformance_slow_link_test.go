@@ -21,7 +21,7 @@ import (
 )
 
 func TestConformanceOfBatchDivisionWithAShortTimeout(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureSlowLinks, func(ctx context.Context, t *testing.T, program []string) {
 		const entryCount, maxLineCount = 8, 2
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body) // A truncated request has no reader for its response.
@@ -44,7 +44,7 @@ func TestConformanceOfBatchDivisionWithAShortTimeout(t *testing.T) {
 }
 
 func TestConformanceOfBatchThatNeedsMostOfItsTimeout(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutbox, func(ctx context.Context, t *testing.T, program []string) {
 		const timeoutSeconds, transferDuration = 12, 6500 * time.Millisecond
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body) // A truncated request has no reader for its response.

@@ -55,7 +55,7 @@ func (s slowRecordSocket) Write(record []byte) (writtenBytes int, err error) {
 
 func TestConformanceOfATLSRecordThatOutlastsTheAttemptTimeout(t *testing.T) {
 	const attemptTimeout = 2 * time.Second
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureSlowLinks, func(ctx context.Context, t *testing.T, program []string) {
 		directory := t.TempDir()
 		var endpoints []string
 		for range 3 {

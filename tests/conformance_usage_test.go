@@ -48,7 +48,7 @@ func addTerminal(ctx context.Context, t *testing.T, admin *client.Client, name s
 }
 
 func TestConformanceOfUsageReports(t *testing.T) {
-	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureAdministration, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
 		token := addTerminal(ctx, t, connectToCluster(t, cluster.GetClientOptions()), "gate")
 		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory})

@@ -77,6 +77,9 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 			_, suffix, _ := strings.Cut(route.pattern, "}")
 			target += suffix
 		}
+		if slices.Contains(route.parameters, parameterKey) {
+			target += "?key=k"
+		}
 		// The checks below follow the declaration, so a wrong one must fail here.
 		if strings.HasPrefix(route.pattern, "/v1/backup") {
 			require.Equal(t, service.OperationBackUp, route.operation, route.pattern)
@@ -112,7 +115,7 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 				f.applyRecord(newTokenRecord("other-rights", access.Grant{Rights: otherRights}))
 				insufficientNames = append(insufficientNames, "other-rights")
 			}
-			namesKey := body != "" || strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix)
+			namesKey := body != "" || slices.Contains(route.parameters, parameterKey) || strings.Contains(route.pattern, "{key}") || slices.Contains(route.parameters, parameterPrefix)
 			if route.operation.Scope == service.ScopeAllKeys || route.operation.Scope == service.ScopeKeys && namesKey {
 				insufficientNames = append(insufficientNames, "other-prefix")
 			}

@@ -1,10 +1,18 @@
 package httpapi
 
 import (
+	"bytes"
+
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// handleHistoryByQuery serves the HTTP libraries that would remove the key . or .. from a path.
+func (s *Server) handleHistoryByQuery(e *exchange) *service.Error {
+	e.argument = bytes.ReplaceAll(e.query.encodedKey, []byte("+"), []byte("%20"))
+	return s.handleHistory(e)
+}
 
 func (s *Server) handleHistory(e *exchange) *service.Error {
 	key, failure := e.decodePathKey()

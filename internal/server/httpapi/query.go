@@ -29,6 +29,7 @@ const (
 	parameterAfter       = "after"
 	parameterFrom        = "from"
 
+	parameterKey          = "key"
 	parameterPartition    = "partition"
 	parameterEndBefore    = "end_before"
 	parameterReverse      = "reverse"
@@ -45,6 +46,7 @@ type query struct {
 	isDiskLost   bool
 	consistency  service.Consistency
 	hasMinID     bool
+	encodedKey   []byte
 	prefix       []byte
 	startAfter   []byte
 	endBefore    []byte
@@ -135,6 +137,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 	case parameterMinID:
 		q.hasMinID = true
 		q.consistency.MinID, q.minTime, failure = parseIDOrTime(value)
+	case parameterKey:
+		q.encodedKey = encodedValue
 	case parameterPrefix:
 		q.prefix, failure = value, service.CheckPrefix(value)
 	case parameterStartAfter:

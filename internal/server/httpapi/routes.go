@@ -50,6 +50,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleTransactionStatus},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, operation: service.OperationGetReceipt, handle: (*Server).handleReceipt},
 		{method: http.MethodGet, pattern: "/v1/history/{key}", parameters: historyParameters, operation: service.OperationReadLedger, handle: (*Server).handleHistory},
+		{method: http.MethodGet, pattern: "/v1/history", parameters: append([]string{parameterKey}, historyParameters...), operation: service.OperationReadLedger, handle: (*Server).handleHistoryByQuery},
 		{method: http.MethodGet, pattern: "/v1/watch", parameters: []string{parameterPrefix, parameterPartition, parameterAfter, parameterTimeout}, operation: service.OperationReadLedger, handle: (*Server).handleWatch},
 		{method: http.MethodGet, pattern: "/v1/checkpoint/consistency", parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationInspectCluster, handle: (*Server).handleConsistencyProof},
 		{method: http.MethodGet, pattern: "/v1/checkpoint", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleCheckpoint},

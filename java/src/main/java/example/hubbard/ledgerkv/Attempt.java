@@ -1,0 +1,158 @@
+package example.hubbard.ledgerkv;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.security.cert.CertificateException;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import okhttp3.Callback;
+import okhttp3.Connection;
+import okhttp3.Headers;
+import okhttp3.Interceptor;
+import okhttp3.MediaType;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okio.BufferedSource;
+
+/** One exchange with one endpoint, on a thread of OkHttp. It releases a permit when its response starts, and when it is done. */
+final class Attempt implements Callback {
+  /** A page has 16 MiB of values at most, and JSON can need six bytes for each. */
+  static final long MAX_RESPONSE_BYTES = 128 << 20;
+  private static final Set<Connection> USED_CONNECTIONS = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  /** UNSUITABLE follows a failure that only another node can correct. */
+  enum Action { STOP, RETRY, UNSUITABLE }
+
+  final Endpoint endpoint;
+  final long startMs = Deadline.readClockMs();
+  /** It is negative until a response with status 200 starts. */
+  volatile long responseMs = -1;
+  /** The fields below it are set before it. */
+  volatile boolean isDone;
+  LedgerException error;
+  Action action;
+  Response response;
+  String text = "";
+  /** That of a stream is its first line. */
+  JsonObject json;
+
+  private final Request request;
+  private final Semaphore changes;
+  private final okhttp3.Call call;
+  private boolean mayBeSubmitted;
+  private boolean isReused;
+  private String address;
+
+  Attempt(Endpoint endpoint, Request request, Headers headers, Semaphore changes) {
+    this.endpoint = endpoint;
+    this.request = request;
+    this.changes = changes;
+    okhttp3.Request.Builder builder = new okhttp3.Request.Builder().headers(headers).tag(this);
+    if (request.body != null) {
+      builder.post(RequestBody.create(MediaType.get("application/json"), request.body));
+    }
+    call = endpoint.createCall(builder, request.path, request.kind == Request.Kind.WATCH);
+  }
+
+  /** This network interceptor runs once the connection is ready, and before the first byte of the request. */
+  static Response interceptExchange(Interceptor.Chain chain) throws IOException {
+    Attempt attempt = (Attempt) chain.request().tag();
+    synchronized (attempt) {
+      if (attempt.call.isCanceled()) {
+        throw new IOException("the attempt was canceled");
+      }
+      attempt.mayBeSubmitted = true;
+      attempt.isReused = !USED_CONNECTIONS.add(chain.connection());
+      attempt.address = chain.connection().socket().getInetAddress().getHostAddress();
+    }
+    return chain.proceed(chain.request());
+  }
+
+  Attempt startAttempt() {
+    call.enqueue(this);
+    return this;
+  }
+
+  /** Closes the connection of an unfinished attempt or a watch. Returns false only if the request is certain not to execute. */
+  synchronized boolean cancelAttempt() {
+    if (!isDone || request.kind == Request.Kind.WATCH) {
+      call.cancel();
+    }
+    return mayBeSubmitted;
+  }
+
+  @Override
+  public void onFailure(okhttp3.Call unused, IOException cause) {
+    if (cause instanceof SSLPeerUnverifiedException || cause.getCause() instanceof CertificateException) {
+      failAttempt(new LedgerException("untrusted_certificate", endpoint.url + ": " + cause), Action.UNSUITABLE, true);
+    } else {
+      // Servers close idle connections, so a reused one that breaks says nothing about its address.
+      failAttempt(new LedgerException("unavailable", endpoint.url + ": " + cause), Action.RETRY, !isReused || cause instanceof SocketTimeoutException);
+    }
+  }
+
+  @Override
+  public void onResponse(okhttp3.Call unused, Response received) {
+    response = received;
+    int status = response.code();
+    if (status == 200) {
+      responseMs = Deadline.readClockMs();
+      changes.release();
+    }
+    if (status != 200 || request.kind != Request.Kind.WATCH) {
+      try (BufferedSource source = response.body().source()) {
+        if (source.request(MAX_RESPONSE_BYTES)) {
+          throw new IOException("the response exceeds " + MAX_RESPONSE_BYTES + " bytes");
+        }
+        text = source.readUtf8();
+      } catch (IOException cause) {
+        onFailure(call, cause);
+        return;
+      }
+    }
+    json = Codec.parseObject(request.kind == Request.Kind.STREAM ? text.split("\n", 2)[0] : text);
+    LedgerException failure = Codec.decodeError(json);
+    if (status == 200 && failure != null && failure.isTransient()) {
+      // A node without a majority answers a stream with status 200.
+      failAttempt(failure, Action.RETRY, true);
+    } else if (status == 200 || status == 405 && request.kind == Request.Kind.PROBE || status == 404 && json.has("read_at")) {
+      isDone = true;
+      changes.release();
+    } else {
+      classifyError(status, failure);
+    }
+  }
+
+  private void classifyError(int status, LedgerException nodeError) {
+    String proxyCode = status == 413 ? "too_large" : status >= 500 ? "unavailable" : "invalid_response";
+    LedgerException failure = nodeError != null ? nodeError : new LedgerException(proxyCode, endpoint.url + " answered with status " + status);
+    String part = Codec.getOptionalString(failure.getDetails(), "part");
+    synchronized (this) {
+      mayBeSubmitted = !Codec.mayBeAltered(failure) && !Codec.getOptionalString(json, "outcome").equals("not_submitted");
+    }
+    if (request.isWrite() && failure.hasCode("invalid_request") && part.isEmpty()) {
+      failAttempt(new LedgerException("upgrade_required", endpoint.url + " runs a release without sessions"), Action.UNSUITABLE, true);
+    } else if (status == 421) {
+      failAttempt(failure, Action.UNSUITABLE, true);
+    } else if (status == 408 || status >= 500 || part.equals("http")) {
+      failAttempt(failure, Action.RETRY, true);
+    } else {
+      // A proxy may route only the second path of a probe.
+      failAttempt(failure, status == 429 || request.kind == Request.Kind.PROBE && nodeError == null ? Action.RETRY : Action.STOP, false);
+    }
+  }
+
+  private void failAttempt(LedgerException failure, Action nextAction, boolean hasAddressFailed) {
+    if (hasAddressFailed && !call.isCanceled()) {
+      endpoint.recordFailedAddress(address);
+    }
+    error = failure;
+    action = nextAction;
+    isDone = true;
+    changes.release();
+  }
+}

@@ -1,0 +1,131 @@
+package example.hubbard.ledgerkv;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/** Sends one request to as many nodes as it takes to get a final response. It runs on the caller's thread. */
+final class Call {
+  /** It reaches a live node while two of five are paused. */
+  private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+  /** One address can lead to several nodes, of which only some serve another ledger. */
+  private static final int MIN_UNSUITABLE_COUNT = 5;
+  private static final long NO_RETRY = -1;
+  /** A proxy may route only the path of writes, whose status 405 has the same headers. */
+  private static final String[] PROBE_PATHS = {"/healthz", "/v1/transactions"};
+
+  private final Transport transport;
+  private final Request request;
+  private final HedgingPolicy hedging;
+  /** They are in the order in which to try them. */
+  private final List<Endpoint> endpoints;
+  private final Semaphore changes = new Semaphore(0);
+  private final List<Attempt> running = new ArrayList<>();
+  private final List<Endpoint> unsuitable = new ArrayList<>();
+  private int attemptCount;
+  private int failureCount;
+  private String lastFailure = "none";
+  private long lastStartMs;
+  /** It is the time at which an attempt is due in place of a failed one. */
+  private long retryMs;
+  private boolean mayBeSubmitted;
+
+  Call(Transport transport, Request request, HedgingPolicy hedging, List<Endpoint> endpoints) {
+    this.transport = transport;
+    this.request = request;
+    this.hedging = hedging;
+    this.endpoints = endpoints;
+  }
+
+  /** Returns the attempt that succeeded. The error of a write has an outcome that covers every attempt. */
+  Attempt executeRequest(Deadline deadline) throws LedgerException {
+    try {
+      Attempt winner = waitForResponse(deadline);
+      cancelAttempts();
+      return winner;
+    } catch (LedgerException error) {
+      cancelAttempts();
+      throw request.isWrite() && error.outcome == null ? error.withOutcome(mayBeSubmitted ? Outcome.UNKNOWN : Outcome.NOT_SUBMITTED) : error;
+    }
+  }
+
+  private Attempt waitForResponse(Deadline deadline) throws LedgerException {
+    while (true) {
+      for (Attempt attempt : new ArrayList<>(running)) {
+        if (!attempt.isDone) {
+          continue;
+        } else if (attempt.error == null) {
+          running.remove(attempt);
+          hedging.recordLatency((attempt.responseMs < 0 ? Deadline.readClockMs() : attempt.responseMs) - attempt.startMs);
+          running.stream().filter(other -> other.startMs < attempt.startMs).forEach(other -> other.endpoint.penalizeEndpoint());
+          return attempt;
+        }
+        cancelAttempt(attempt);
+        scheduleRetry(attempt);
+      }
+      dropDuplicateResponse();
+      deadline.checkDeadline(lastFailure);
+      if (Deadline.readClockMs() >= getNextAttemptMs()) {
+        startAttempt();
+      }
+      deadline.waitForSignal(changes, getNextAttemptMs() - Deadline.readClockMs());
+    }
+  }
+
+  /** A response that is arriving, or a full set of attempts, gets a competitor only once per attempt timeout. */
+  private long getNextAttemptMs() {
+    boolean isBusy = running.size() >= Math.min(MAX_CONCURRENT_ATTEMPTS, endpoints.size()) || running.stream().anyMatch(attempt -> attempt.responseMs >= 0);
+    long delayMs = hedging.getDelayMs(request.body == null ? 0 : request.body.length);
+    return retryMs != NO_RETRY ? retryMs : lastStartMs + (isBusy ? Math.max(transport.attemptTimeoutMs, delayMs) : delayMs);
+  }
+
+  private void startAttempt() {
+    if (running.size() == MAX_CONCURRENT_ATTEMPTS) {
+      cancelAttempt(running.get(MAX_CONCURRENT_ATTEMPTS - 1));
+    }
+    if (retryMs == NO_RETRY) {
+      hedging.recordHedge();
+    }
+    List<Endpoint> candidates = new ArrayList<>(endpoints);
+    Collections.rotate(candidates, -attemptCount);
+    Endpoint endpoint = candidates.stream().filter(candidate -> running.stream().noneMatch(attempt -> attempt.endpoint == candidate)).findFirst().orElse(candidates.get(0));
+    String probePath = PROBE_PATHS[attemptCount++ / endpoints.size() % PROBE_PATHS.length];
+    Request sent = request.kind == Request.Kind.PROBE ? new Request(request.kind, probePath, null) : request;
+    running.add(new Attempt(endpoint, sent, transport.createHeaders(), changes).startAttempt());
+    lastStartMs = Deadline.readClockMs();
+    retryMs = NO_RETRY;
+  }
+
+  /** Two responses that start together share the client's link, so only the first continues. */
+  private void dropDuplicateResponse() {
+    Attempt[] arriving = running.stream().filter(attempt -> attempt.responseMs >= 0 && !attempt.isDone).toArray(Attempt[]::new);
+    if (arriving.length > 1 && Math.abs(arriving[1].responseMs - arriving[0].responseMs) < transport.attemptTimeoutMs / 2) {
+      cancelAttempt(arriving[1]);
+    }
+  }
+
+  private void cancelAttempt(Attempt attempt) {
+    running.remove(attempt);
+    mayBeSubmitted |= attempt.cancelAttempt();
+  }
+
+  private void cancelAttempts() {
+    new ArrayList<>(running).forEach(this::cancelAttempt);
+  }
+
+  /** Throws the error of failed if it ends the call. */
+  private void scheduleRetry(Attempt failed) throws LedgerException {
+    if (failed.action == Attempt.Action.UNSUITABLE) {
+      unsuitable.add(failed.endpoint);
+    } else {
+      unsuitable.clear();
+    }
+    if (failed.action == Attempt.Action.STOP || unsuitable.size() >= MIN_UNSUITABLE_COUNT && unsuitable.containsAll(endpoints)) {
+      throw failed.error;
+    }
+    lastFailure = failed.error.getMessage();
+    boolean needsBackoff = ++failureCount % endpoints.size() == 0 || failed.error.hasCode("overloaded");
+    retryMs = Deadline.readClockMs() + (needsBackoff ? Deadline.computeBackoffMs(failureCount / endpoints.size()) : 0);
+  }
+}

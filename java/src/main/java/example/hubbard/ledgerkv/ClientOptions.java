@@ -1,0 +1,66 @@
+package example.hubbard.ledgerkv;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import okhttp3.Dns;
+import okio.BufferedSource;
+import okio.Okio;
+
+/** How to reach a cluster. A client reads the fields when it is created. */
+public final class ClientOptions {
+  /** The URLs of the nodes, or of proxies before them. */
+  public List<String> endpoints = new ArrayList<>();
+  /** The nearest of endpoints. The default is a random one. */
+  public String preferredEndpoint;
+  /** Without it, the client keeps to the first ledger that answers. */
+  public String ledgerId;
+  public String token;
+  /** These three are PEM. Without authorities, the platform's apply. */
+  public String authorities;
+  public String certificate;
+  public String key;
+  /** The ledger shows it in each record of this client. */
+  public String name = "java";
+  /** It bounds a call, a page or a batch with all of its retries. */
+  public Duration timeout = Duration.ofSeconds(10);
+  /** An attempt fails after this long without a byte. */
+  public Duration attemptTimeout = Duration.ofSeconds(5);
+  public Dns resolver = Dns.SYSTEM;
+
+  /** Reads a directory that `ledgerkv principal add` wrote. Each file is optional. */
+  public static ClientOptions loadCredentials(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new NoSuchFileException(directory.toString(), null, "expected a credentials directory");
+    }
+    ClientOptions options = new ClientOptions();
+    String endpointList = readText(directory.resolve("endpoints"));
+    if (endpointList != null) {
+      options.endpoints.addAll(Arrays.asList(endpointList.split("[\\s,]+")));
+    }
+    options.ledgerId = readText(directory.resolve("ledger_id"));
+    options.token = readText(directory.resolve("token"));
+    options.authorities = readText(directory.resolve("ca.crt"));
+    options.certificate = readText(directory.resolve("client.crt"));
+    options.key = readText(directory.resolve("client.key"));
+    return options;
+  }
+
+  private static String readText(Path path) throws IOException {
+    try (BufferedSource source = Okio.buffer(Okio.source(path))) {
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(source.readByteArray())).toString().replaceFirst("^\\uFEFF", "").trim();
+    } catch (NoSuchFileException absent) {
+      return null;
+    } catch (CharacterCodingException cause) {
+      throw new IOException(path + " is not UTF-8", cause);
+    }
+  }
+}

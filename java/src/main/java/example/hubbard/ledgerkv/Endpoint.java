@@ -1,0 +1,75 @@
+package example.hubbard.ledgerkv;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import okhttp3.ConnectionPool;
+import okhttp3.HttpUrl;
+import okhttp3.OkHttpClient;
+
+/** One URL with its pool of connections. */
+final class Endpoint {
+  /** A node that has failed or was slow is tried after the others for this long. */
+  private static final long PENALTY_MS = 5_000;
+  private static final int MAX_IDLE_CONNECTIONS = 64;
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.[0-9]+){3}");
+
+  final String url;
+  private final HttpUrl origin;
+  private final OkHttpClient httpClient;
+  private final OkHttpClient watchClient;
+  /** New connections take the host's next address in sorted order, since a resolver may rotate its answers. */
+  private volatile String failedAddress = "";
+  private volatile String dialedAddress = "";
+  private volatile long penaltyEndMs;
+
+  Endpoint(String url, OkHttpClient template, boolean hasToken) {
+    this.url = url;
+    HttpUrl parsed = HttpUrl.parse(url);
+    if (parsed == null || !parsed.equals(parsed.resolve("/")) || !parsed.username().isEmpty()) {
+      throw new IllegalArgumentException("endpoint is " + url + ", expected http://HOST:PORT or https://HOST:PORT");
+    } else if (hasToken && !parsed.isHttps() && !LOOPBACK_HOST.matcher(parsed.host()).matches()) {
+      throw new IllegalArgumentException("endpoint " + url + " would send the token without TLS, expected https");
+    }
+    // A certificate never has the trailing dot of an absolute name, but the resolver needs it.
+    origin = parsed.newBuilder().host(parsed.host().replaceFirst("\\.$", "")).build();
+    httpClient = template.newBuilder().connectionPool(new ConnectionPool(MAX_IDLE_CONNECTIONS, 4, TimeUnit.MINUTES))
+        .dns(host -> host.equals(origin.host()) ? selectAddress(template.dns().lookup(parsed.host())) : template.dns().lookup(host)).build();
+    watchClient = httpClient.newBuilder().readTimeout(Watch.SILENCE_MS, TimeUnit.MILLISECONDS).build();
+  }
+
+  okhttp3.Call createCall(okhttp3.Request.Builder request, String path, boolean isWatch) {
+    return (isWatch ? watchClient : httpClient).newCall(request.url(origin.resolve(path)).build());
+  }
+
+  boolean isPenalized() {
+    return Deadline.readClockMs() < penaltyEndMs;
+  }
+
+  void penalizeEndpoint() {
+    penaltyEndMs = Deadline.readClockMs() + PENALTY_MS;
+  }
+
+  /** It also closes the idle connections, because a load balancer diverts only new ones. The address is null without a connection. */
+  void recordFailedAddress(String address) {
+    failedAddress = address == null ? dialedAddress : address;
+    penalizeEndpoint();
+    closeIdleConnections();
+  }
+
+  void closeIdleConnections() {
+    httpClient.connectionPool().evictAll();
+  }
+
+  private List<InetAddress> selectAddress(List<InetAddress> addresses) {
+    List<InetAddress> sorted = new ArrayList<>(addresses);
+    sorted.sort(Comparator.comparing(InetAddress::getHostAddress));
+    InetAddress selected = sorted.stream().filter(address -> address.getHostAddress().compareTo(failedAddress) > 0).findFirst().orElse(sorted.get(0));
+    dialedAddress = selected.getHostAddress();
+    return Collections.singletonList(selected);
+  }
+}

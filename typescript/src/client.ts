@@ -1,0 +1,196 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Response } from "./attempt";
+import { computeBackoffMs } from "./call";
+import {
+  decodeCommit, decodeEvent, decodeItem, encodeTransaction, escapeText, formatPath, getObjects, getString, getTransactionId, getVersion,
+  type Json, type Query,
+} from "./codec";
+import { LedgerError } from "./errors";
+import type {
+  CallOptions, ClientOptions, CommitResult, Item, LedgerEvent, PendingWrite, Position, RangeOptions, ReadOptions, ScanOptions,
+  Transaction, TransactionId, Value, WatchEvent, WatchOptions, Write,
+} from "./model";
+import { Session, type RequestId } from "./session";
+import { Transport } from "./transport";
+import { watchLedger } from "./watch";
+
+const SCAN_PAGE_SIZE = 1000;
+
+/** A connection to one cluster, for any number of concurrent calls. Each write executes at most once, however often it is retried. */
+export class Client {
+  readonly #transport: Transport;
+  readonly #session: Session;
+  readonly #timeoutMs: number;
+  #lastSeenId?: TransactionId;
+
+  constructor(options: ClientOptions) {
+    this.#transport = new Transport(options);
+    this.#session = new Session(options.name ?? "node");
+    this.#timeoutMs = options.timeoutMs ?? 10_000;
+  }
+
+  /** Returns once a majority of the nodes has synced the transaction. */
+  async commitTransaction(transaction: Transaction, options: CallOptions = {}): Promise<CommitResult> {
+    const [content, deadline] = [encodeTransaction(transaction), this.#getDeadline(options)];
+    let id: RequestId;
+    try {
+      id = await this.#session.acquireId(await this.#transport.getClusterTime(deadline, options.signal), deadline, options.signal);
+    } catch (error) {
+      throw Object.assign(error as LedgerError, { outcome: "not_submitted" });
+    }
+    try {
+      return await this.#sendWrite({ body: JSON.stringify({ ...content, ...id }) }, deadline, options.signal);
+    } finally {
+      this.#session.releaseId(id);
+    }
+  }
+
+  /** Sends a write whose outcome was `unknown` again, under its request ID. Any client of the ledger can do so. */
+  async resolveWrite(write: PendingWrite, options: CallOptions = {}): Promise<CommitResult> {
+    const deadline = this.#getDeadline(options);
+    try {
+      await this.#transport.getClusterTime(deadline, options.signal);
+      return await this.#sendWrite(write, deadline, options.signal);
+    } catch (error) {
+      // An attempt of the earlier call may have been submitted.
+      throw error instanceof LedgerError && error.outcome !== "refused" ? Object.assign(error, { outcome: "unknown", pendingWrite: write }) : error;
+    }
+  }
+
+  putValue(key: string, value: Value, options?: CallOptions): Promise<CommitResult> {
+    return this.commitTransaction({ writes: [{ key, value }] }, options);
+  }
+
+  deleteKey(key: string, options?: CallOptions): Promise<CommitResult> {
+    return this.commitTransaction({ writes: [{ key, delete: true }] }, options);
+  }
+
+  /** Commits the writes that `computeWrites` derives from `keys`, and repeats both steps if one of those keys changes in between. */
+  async updateKeys(keys: string[], computeWrites: (items: Map<string, Item>) => Write[] | Promise<Write[]>, options: CallOptions = {}): Promise<CommitResult> {
+    const deadline = this.#getDeadline(options);
+    const getRemainingOptions = (): CallOptions => ({ ...options, timeoutMs: deadline - performance.now() });
+    for (let conflictCount = 0; ; await sleep(computeBackoffMs(conflictCount++))) {
+      const items = await this.getItems(keys, getRemainingOptions());
+      const conditions = keys.map((key) => (items.has(key) ? { key, transactionId: items.get(key)!.transactionId } : { key, exists: false }));
+      const writes = await computeWrites(items);
+      try {
+        return await this.commitTransaction({ conditions, writes }, getRemainingOptions());
+      } catch (error) {
+        if (!(error instanceof LedgerError && error.code === "condition_failed")) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  /** Returns undefined if the key does not exist. */
+  async getItem(key: string, options: ReadOptions = {}): Promise<Item | undefined> {
+    const { message, json } = await this.#readPath(`/v1/kv/${escapeText(key)}`, {}, options);
+    return message.statusCode === 404 ? undefined : decodeItem(json);
+  }
+
+  /** Returns those of the keys that exist, at one version. */
+  async getItems(keys: string[], options: ReadOptions = {}): Promise<Map<string, Item>> {
+    const { json } = await this.#readPath("/v1/reads", {}, options, JSON.stringify({ keys }));
+    return new Map(getObjects(json, "items").map((item) => [getString(item, "key"), decodeItem(item)]));
+  }
+
+  /** Yields the keys under `prefix`, all at one version. */
+  async *scanItems(prefix: string, options: ScanOptions = {}): AsyncGenerator<Item> {
+    for await (const page of this.#scanPages({ prefix, reverse: options.reverse, keys_only: options.keysOnly, limit: SCAN_PAGE_SIZE }, options)) {
+      yield* getObjects(page, "items").map((item) => decodeItem(item, !options.keysOnly));
+    }
+  }
+
+  async countKeys(prefix: string, options: RangeOptions = {}): Promise<number> {
+    let keyCount = 0;
+    for await (const page of this.#scanPages({ prefix, count_only: true }, options)) {
+      keyCount += Number(page.count);
+    }
+    return keyCount;
+  }
+
+  /** Yields the writes of `key`, newest first. */
+  async *iterateHistory(key: string, options: CallOptions & { before?: Position } = {}): AsyncGenerator<LedgerEvent> {
+    for (let { before } = options; ;) {
+      const { json } = await this.#readPath(`/v1/history/${escapeText(key)}`, { before }, options);
+      const events = getObjects(json, "items").map((item) => decodeEvent(item, [{ ...item, key }]));
+      yield* events;
+      if ("incomplete" in json) {
+        throw new LedgerError("history_unavailable", getString(json, "incomplete"));
+      } else if (json.has_more !== true) {
+        return;
+      }
+      before = events.at(-1)?.transactionId ?? before;
+    }
+  }
+
+  /** Yields each transaction that writes under `prefix`, or under any of several, in order and exactly once, through failures of nodes. */
+  async *watchPrefix(prefix: string | string[], options: WatchOptions = {}): AsyncGenerator<WatchEvent> {
+    for await (const event of watchLedger(this.#transport, prefix, options)) {
+      this.#recordId(event.transactionId);
+      yield event;
+    }
+  }
+
+  /** Returns the JSON that `ledgerkv receipt verify` checks. */
+  async getReceipt(id: TransactionId, options: CallOptions = {}): Promise<string> {
+    return (await this.#readPath(`/v1/transactions/${encodeURIComponent(id)}/receipt`, {}, options)).text;
+  }
+
+  /** Ends every running call with the code `canceled`. An idle client does not keep the process alive, so this is optional. */
+  closeClient(): void {
+    this.#transport.closeTransport();
+  }
+
+  #getDeadline(options: CallOptions): number {
+    const timeoutMs = options.timeoutMs ?? this.#timeoutMs;
+    if (Number.isNaN(Number(timeoutMs))) {
+      throw new RangeError(`timeoutMs is ${timeoutMs}, expected a number`);
+    }
+    return performance.now() + Number(timeoutMs);
+  }
+
+  #recordId(id: TransactionId): void {
+    if (this.#lastSeenId === undefined || getVersion(id) > getVersion(this.#lastSeenId)) {
+      this.#lastSeenId = id;
+    }
+  }
+
+  async #sendWrite(write: PendingWrite, deadline: number, signal?: AbortSignal): Promise<CommitResult> {
+    try {
+      const result = decodeCommit((await this.#transport.sendRequest({ kind: "write", path: "/v1/transactions", body: write.body }, deadline, signal)).json);
+      this.#recordId(result.transactionId);
+      return result;
+    } catch (error) {
+      if (error instanceof LedgerError && (error.outcome ??= "unknown") === "unknown") {
+        error.pendingWrite = write;
+      }
+      throw error;
+    }
+  }
+
+  async #readPath(path: string, query: Query, options: ReadOptions, body?: string): Promise<Response> {
+    const minId = options.consistency === "session" && options.asOf === undefined ? this.#lastSeenId : undefined;
+    const fullPath = formatPath(path, { as_of: options.asOf, consistency: minId && "session", min_transaction_id: minId, ...query });
+    const response = await this.#transport.sendRequest({ kind: "read", path: fullPath, body }, this.#getDeadline(options), options.signal);
+    if ("read_at" in response.json) {
+      this.#recordId(getTransactionId(response.json, "read_at"));
+    }
+    return response;
+  }
+
+  async *#scanPages(query: Query, options: RangeOptions): AsyncGenerator<Json> {
+    for (let { startAfter, asOf } = options; ;) {
+      const bounds = { start_after: startAfter || undefined, end_before: options.endBefore || undefined };
+      const { json } = await this.#readPath("/v1/kv", { ...query, ...bounds }, { ...options, asOf });
+      yield json;
+      if (json.has_more !== true) {
+        return;
+      }
+      asOf = getTransactionId(json, "read_at");
+      startAfter = "next_start_after" in json ? getString(json, "next_start_after") : getString(getObjects(json, "items").at(-1) ?? {}, "key");
+    }
+  }
+}
