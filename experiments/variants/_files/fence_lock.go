@@ -53,6 +53,10 @@ func (r fencedReader) GetSmallEntry(key, likelyValue []byte) (transaction.Entry,
 	return r.sequencer.options.Committed.GetSmallEntry(key, likelyValue)
 }
 
-func (r fencedReader) GetCachedEntry(key, likelyValue []byte) (transaction.Entry, int, error) {
-	return r.GetSmallEntry(key, likelyValue)
+func (r fencedReader) StartLookups(lookups []transaction.Lookup, _ func()) bool {
+	for index := range lookups {
+		lookup := &lookups[index]
+		lookup.Entry, lookup.OmittedBytes, lookup.Err = r.GetSmallEntry(lookup.Key, lookup.LikelyValue)
+	}
+	return true
 }

@@ -14,7 +14,19 @@ const (
 	MaxPrefetchTasks = 512
 	// prefetchWorkerCount is the queue depth that prefetch offers the disk.
 	prefetchWorkerCount = 128
+	// lookupPool holds the Prefetch tasks that seldom block.
+	lookupPool = Count
+	// lookupWorkerCount leaves processors to the loop during a backlog.
+	lookupWorkerCount = 5
 )
+
+// LookupScheduler is a Scheduler on which a Prefetch task can wait for the disk without a thread. A thread that
+// blocked in a read would keep one of the runtime's few processors, and so delay the loop whenever the disk is slow.
+type LookupScheduler interface {
+	Scheduler
+	// ScheduleLookup queues a task that seldom blocks. Any goroutine may call it.
+	ScheduleLookup(task Task)
+}
 
 // Runner is the production Scheduler. Each stage is a pool of coroutines, with
 // one for an ordered stage, so a task starts on the thread that scheduled it.
@@ -22,7 +34,6 @@ type Runner struct {
 	postEvent    func(Event)
 	pools        [lookupPool + 1]pool
 	logCoroutine *reactor.Task
-	poller       poller
 	isStopped    atomic.Bool
 	coroutines   sync.WaitGroup
 }
@@ -56,7 +67,6 @@ func StartRunner(postEvent func(Event)) *Runner {
 		}
 	}
 	r.logCoroutine = r.pools[Log].idle[0]
-	r.poller.startPolling(r)
 	return r
 }
 
@@ -75,6 +85,11 @@ func (r *Runner) Schedule(stage Stage, task Task) {
 	}
 }
 
+// ScheduleLookup implements LookupScheduler.
+func (r *Runner) ScheduleLookup(task Task) {
+	r.Schedule(lookupPool, task)
+}
+
 // Stop waits for the running tasks and discards the queued ones, as a crash
 // would. The loop must have stopped.
 func (r *Runner) Stop() {
@@ -86,7 +101,6 @@ func (r *Runner) Stop() {
 		}
 	}
 	r.coroutines.Wait()
-	r.poller.stopPolling()
 }
 
 func (r *Runner) runTasks(stage Stage, coroutine *reactor.Task) {

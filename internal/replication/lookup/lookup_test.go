@@ -52,8 +52,12 @@ func (s *modelStore) GetSmallEntry(key, _ []byte) (entry transaction.Entry, omit
 	return entry, omittedBytes, nil
 }
 
-func (s *modelStore) GetCachedEntry(key, _ []byte) (transaction.Entry, int, error) {
-	return s.GetSmallEntry(key, nil)
+func (s *modelStore) StartLookups(lookups []transaction.Lookup, _ func()) bool {
+	for index := range lookups {
+		lookup := &lookups[index]
+		lookup.Entry, lookup.OmittedBytes, lookup.Err = s.GetSmallEntry(lookup.Key, nil)
+	}
+	return true
 }
 
 func (s *modelStore) GetState() State {

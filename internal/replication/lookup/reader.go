@@ -11,12 +11,8 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-const (
-	// maxWindowKeys bounds the memory of a task, and its share of the disk's queue.
-	maxWindowKeys = 32
-	// After maxPollCount polls a task blocks in its reads, which also reports a read that has failed.
-	maxPollCount = 32
-)
+// maxWindowKeys bounds the memory of a task, and its share of the disk's queue.
+const maxWindowKeys = 32
 
 // ErrDiscarded ends the reads of a Job whose results nothing will use.
 var ErrDiscarded = errors.New("job is canceled or rolled back")
@@ -26,8 +22,9 @@ type Store interface {
 	// GetSmallEntry omits a value above transaction.MaxSmallValueBytes, and returns its size.
 	// likelyValue may be nil. It affects only the cost, which is lower if it is the key's value.
 	GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
-	// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
-	GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error)
+	// StartLookups never waits for the disk. Unless it reports true, it calls complete later, on any goroutine.
+	// A lookup that ends with host.ErrNotCached needs GetSmallEntry.
+	StartLookups(lookups []transaction.Lookup, complete func()) (isComplete bool)
 }
 
 // Job is the work for which a Reader reads.
@@ -48,12 +45,11 @@ type Reader struct {
 	// scheduler is nil if the task may block from its start.
 	scheduler stage.LookupScheduler
 	finish    stage.Task
-	pollCount int
 
 	// announced[nextIndex:] holds the keys that the task will read after those in window, in order.
 	announced []announcedRead
 	nextIndex int
-	window    []startedRead
+	window    []transaction.Lookup
 }
 
 // announcedRead has the value that a condition expects, or nil.
@@ -61,27 +57,15 @@ type announcedRead struct {
 	key, likelyValue []byte
 }
 
-type startedRead struct {
-	announcedRead
-	entry        transaction.Entry
-	omittedBytes int
-	err          error
-}
-
-// resumableRead is an error of Store.GetCachedEntry that repeats the call.
-type resumableRead interface {
-	ResumeRead() (entry transaction.Entry, omittedBytes int, err error)
-}
-
-func (r startedRead) isPending() bool {
-	return errors.Is(r.err, host.ErrNotCached)
+func needsBlockingRead(lookup transaction.Lookup) bool {
+	return lookup.Err != nil && errors.Is(lookup.Err, host.ErrNotCached)
 }
 
 // ScheduleTask resets r and queues start, which announces keys and returns the result of StartReads.
 // A task that isSmall has few keys, and waits for the disk without a thread if scheduler supports that.
 func (r *Reader) ScheduleTask(scheduler stage.Scheduler, store Store, job Job, isSmall bool, start stage.Task) {
 	*r = Reader{store: store, job: job, announced: r.announced[:0], window: r.window[:0]}
-	if lookups, canPoll := scheduler.(stage.LookupScheduler); canPoll && isSmall {
+	if lookups, hasLookupPool := scheduler.(stage.LookupScheduler); hasLookupPool && isSmall {
 		r.scheduler = lookups
 		lookups.ScheduleLookup(start)
 	} else {
@@ -97,21 +81,25 @@ func (r *Reader) AnnounceKey(key, likelyValue []byte) {
 // StartReads runs finish, which reads the announced keys, once it would not block or where it may.
 // It returns the completion of finish, or nil if it has scheduled the rest, which then owns the task.
 func (r *Reader) StartReads(finish stage.Task) stage.Event {
-	r.finish = finish
-	r.startWindow()
-	return r.continueReads()
+	if r.finish = finish; r.scheduler == nil {
+		r.readWindow()
+		return r.finishReads()
+	}
+	if r.fillWindow(); len(r.window) == 0 || r.store.StartLookups(r.window, r.scheduleContinuation) {
+		return r.continueReads()
+	}
+	return nil
+}
+
+func (r *Reader) scheduleContinuation() {
+	r.scheduler.ScheduleLookup(r.continueReads)
 }
 
 func (r *Reader) continueReads() stage.Event {
-	isWaiting := slices.ContainsFunc(r.window, startedRead.isPending) && !r.job.IsDiscarded()
-	switch {
-	case r.scheduler == nil || !isWaiting && r.nextIndex == len(r.announced):
+	if r.nextIndex == len(r.announced) && !slices.ContainsFunc(r.window, needsBlockingRead) {
 		return r.finishReads()
-	case isWaiting && r.pollCount < maxPollCount:
-		r.scheduler.SchedulePoll(r.pollReads)
-	default:
-		r.scheduler.Schedule(stage.Prefetch, r.finishReads)
 	}
+	r.scheduler.Schedule(stage.Prefetch, r.finishReads)
 	return nil
 }
 
@@ -123,60 +111,50 @@ func (r *Reader) finishReads() stage.Event {
 	return completion
 }
 
-// pollReads completes the window's reads, up to the first that the disk has not answered.
-func (r *Reader) pollReads() stage.Event {
-	r.pollCount++
+func (r *Reader) findLookup(key []byte) *transaction.Lookup {
 	for index := range r.window {
-		if read := &r.window[index]; read.isPending() {
-			if pending, canResume := read.err.(resumableRead); canResume {
-				read.entry, read.omittedBytes, read.err = pending.ResumeRead()
-			}
-			if read.isPending() {
-				break
-			}
-		}
-	}
-	return r.continueReads()
-}
-
-func (r *Reader) findRead(key []byte) *startedRead {
-	for index := range r.window {
-		if bytes.Equal(r.window[index].key, key) {
+		if bytes.Equal(r.window[index].Key, key) {
 			return &r.window[index]
 		}
 	}
 	return nil
 }
 
-// startWindow starts the reads of the announced keys from nextIndex on.
-func (r *Reader) startWindow() {
+// fillWindow takes the announced keys from nextIndex on.
+func (r *Reader) fillWindow() {
 	r.window = slices.Grow(r.window[:0], min(len(r.announced)-r.nextIndex, maxWindowKeys))
 	for ; r.nextIndex < len(r.announced) && len(r.window) < maxWindowKeys && !r.job.IsDiscarded(); r.nextIndex++ {
-		if read := (startedRead{announcedRead: r.announced[r.nextIndex]}); r.findRead(read.key) == nil {
-			read.entry, read.omittedBytes, read.err = r.store.GetCachedEntry(read.key, read.likelyValue)
-			if r.window = append(r.window, read); read.isPending() {
-				host.PageCacheMissCount.Add(1)
-			}
+		if next := r.announced[r.nextIndex]; r.findLookup(next.key) == nil {
+			r.window = append(r.window, transaction.Lookup{Key: next.key, LikelyValue: next.likelyValue})
 		}
+	}
+}
+
+// readWindow fills the window, and blocks until its lookups have ended.
+func (r *Reader) readWindow() {
+	completed := make(chan struct{})
+	if r.fillWindow(); len(r.window) > 0 && !r.store.StartLookups(r.window, func() { close(completed) }) {
+		<-completed
+		r.job.CountBlockingRead()
 	}
 }
 
 // GetSmallEntry is that of Store, for the task's finish function. It blocks for a key that was not announced.
 func (r *Reader) GetSmallEntry(key []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	read := r.findRead(key)
-	if read == nil {
+	lookup := r.findLookup(key)
+	if lookup == nil {
 		if offset := slices.IndexFunc(r.announced[r.nextIndex:], func(announced announcedRead) bool { return bytes.Equal(announced.key, key) }); offset >= 0 {
 			r.nextIndex += offset
-			r.startWindow()
+			r.readWindow()
 		}
-		read = cmp.Or(r.findRead(key), &startedRead{err: host.ErrNotCached})
+		lookup = cmp.Or(r.findLookup(key), &transaction.Lookup{Err: host.ErrNotCached})
 	}
-	if read.isPending() {
+	if needsBlockingRead(*lookup) {
 		if r.job.IsDiscarded() {
 			return entry, 0, ErrDiscarded
 		}
-		read.entry, read.omittedBytes, read.err = r.store.GetSmallEntry(key, read.likelyValue)
+		lookup.Entry, lookup.OmittedBytes, lookup.Err = r.store.GetSmallEntry(key, lookup.LikelyValue)
 		r.job.CountBlockingRead()
 	}
-	return read.entry, read.omittedBytes, read.err
+	return lookup.Entry, lookup.OmittedBytes, lookup.Err
 }

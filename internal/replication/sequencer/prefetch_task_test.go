@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,32 +10,26 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-// slowDisk is a store whose cached reads complete after some polls, and a scheduler that runs each task at once.
+// slowDisk is a store whose lookups complete in a later event, and a scheduler that runs each task at once.
 type slowDisk struct {
 	*referenceStore
-	leader                               *testLeader
-	requiredPollCount, blockingReadCount int
-	mayBlock                             bool
+	leader                   *testLeader
+	blockingReadCount        int
+	hasDirectReads, mayBlock bool
 }
 
-type slowReadError struct {
-	disk      *slowDisk
-	key       []byte
-	pollCount int
-}
-
-func (slowReadError) Error() string { return "read is pending" }
-func (slowReadError) Unwrap() error { return host.ErrNotCached }
-
-func (r slowReadError) ResumeRead() (transaction.Entry, int, error) {
-	if r.pollCount++; r.pollCount < r.disk.requiredPollCount {
-		return transaction.Entry{}, 0, r
+func (d *slowDisk) StartLookups(lookups []transaction.Lookup, complete func()) bool {
+	for index := range lookups {
+		if lookup := &lookups[index]; d.hasDirectReads {
+			lookup.Entry, lookup.OmittedBytes, lookup.Err = d.referenceStore.GetSmallEntry(lookup.Key, nil)
+		} else {
+			lookup.Err = host.ErrNotCached
+		}
 	}
-	return r.disk.referenceStore.GetSmallEntry(r.key, nil)
-}
-
-func (d *slowDisk) GetCachedEntry(key, _ []byte) (transaction.Entry, int, error) {
-	return transaction.Entry{}, 0, slowReadError{disk: d, key: key}
+	if !d.mayBlock {
+		d.leader.events = append(d.leader.events, stage.NewEvent(complete))
+	}
+	return d.mayBlock
 }
 
 func (d *slowDisk) GetSmallEntry(key, likelyValue []byte) (transaction.Entry, int, error) {
@@ -54,19 +47,18 @@ func (d *slowDisk) runTask(task stage.Task, mayBlock bool) {
 
 func (d *slowDisk) Schedule(_ stage.Stage, task stage.Task) { d.runTask(task, true) }
 func (d *slowDisk) ScheduleLookup(task stage.Task)          { d.runTask(task, false) }
-func (d *slowDisk) SchedulePoll(task stage.Task)            { d.runTask(task, false) }
 
-func TestSmallRequestsPollTheDiskBeforeTheyBlock(t *testing.T) {
+func TestSmallRequestsBlockOnlyWithoutDirectReads(t *testing.T) {
 	const requestCount = 100
-	for _, requiredPollCount := range []int{3, math.MaxInt} {
+	for _, hasDirectReads := range []bool{true, false} {
 		l := newTestLeader(t, 1, 1000)
-		disk := &slowDisk{referenceStore: l.store, leader: l, requiredPollCount: requiredPollCount}
+		disk := &slowDisk{referenceStore: l.store, leader: l, hasDirectReads: hasDirectReads}
 		l.sequencer.options.Committed, l.sequencer.options.Scheduler = disk, disk
 		for range requestCount {
 			l.submitGroup(l.generateRequest(4))
 		}
 		l.requireDrained()
 		require.Len(t, l.results, requestCount)
-		require.Equal(t, requiredPollCount == math.MaxInt, disk.blockingReadCount > 0)
+		require.Equal(t, !hasDirectReads, disk.blockingReadCount > 0)
 	}
 }

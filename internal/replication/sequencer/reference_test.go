@@ -57,12 +57,16 @@ func (r *referenceStore) GetEntry(key []byte) (transaction.Entry, error) {
 	return r.entries[string(key)], nil
 }
 
-// GetCachedEntry has half of the keys.
-func (r *referenceStore) GetCachedEntry(key, _ []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	if key[len(key)-1]%2 == 0 {
-		return entry, 0, host.ErrNotCached
+// StartLookups leaves half of the keys to a blocking read.
+func (r *referenceStore) StartLookups(lookups []transaction.Lookup, _ func()) bool {
+	for index := range lookups {
+		if lookup := &lookups[index]; lookup.Key[len(lookup.Key)-1]%2 == 0 {
+			lookup.Err = host.ErrNotCached
+		} else {
+			lookup.Entry, lookup.OmittedBytes, lookup.Err = r.GetSmallEntry(lookup.Key, nil)
+		}
 	}
-	return r.GetSmallEntry(key, nil)
+	return true
 }
 
 // GetSmallEntry takes the values that begin with 0 for large ones, so that random tests have both kinds.

@@ -38,7 +38,7 @@ func TestLikelyPayloadChangesOnlyTheBytesRead(t *testing.T) {
 	require.NoError(t, view.tables[0].loadTail())
 	countReadBytes := func(index int, likelyPayload []byte) uint64 {
 		before := view.counters.lookups.readBytes.Load()
-		value, found, err := Candidate{view, view.tables[0]}.SeekRow([]byte(formatKey(index)), likelyPayload)
+		value, found, err := Candidate{view, view.tables[0]}.SeekRow([]byte(formatKey(index)), likelyPayload, nil)
 		require.NoError(t, err)
 		require.True(t, found)
 		require.Equal(t, values[index], value)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/base/diskread"
 	"hubbard.example/ledgerkv/internal/base/host"
 )
 
@@ -95,7 +96,9 @@ func (t *table) readProperties() error {
 	if err != nil {
 		return err
 	}
-	t.fileBytes, t.descriptor = info.Size(), t.file.Fd()
+	if t.fileBytes, t.descriptor = info.Size(), t.file.Fd(); t.descriptor != vfs.InvalidFd {
+		t.direct = diskread.NewFile(t.descriptor, t.fileBytes)
+	}
 	magic := make([]byte, min(int64(len(pagedMagic)), t.fileBytes))
 	if err := t.ReadAt(context.Background(), magic, t.fileBytes-int64(len(magic))); err != nil {
 		return err

@@ -2,14 +2,13 @@ package engine
 
 import (
 	"context"
-	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/diskread"
 	"hubbard.example/ledgerkv/internal/base/host"
 )
 
@@ -26,9 +25,11 @@ var readaheadBuffers = sync.Pool{New: func() any { return new([stepReadBytes]byt
 type tableFile struct {
 	file       vfs.File
 	descriptor uintptr
-	fileBytes  int64
-	id         tableID
-	hashTree   hashTree
+	// direct is nil for a file without a descriptor, whose reads are all ordinary.
+	direct    *diskread.File
+	fileBytes int64
+	id        tableID
+	hashTree  hashTree
 	// tail is nil unless the end of the file is in memory.
 	tail atomic.Pointer[tableTail]
 	// throttle is nil unless reads are paced.
@@ -52,28 +53,38 @@ func (f *tableFile) ReadAt(ctx context.Context, buffer []byte, offset int64) err
 }
 
 func (f *tableFile) readFile(ctx context.Context, buffer []byte, offset int64) error {
-	if f.descriptor != vfs.InvalidFd {
-		if _, isFinal := ctx.(finalRead); isFinal && host.ReadWithoutCaching(f.descriptor, buffer, offset) {
-			return nil
-		}
-		_, isCachedOnly := ctx.(cachedRead)
-		switch err := host.ReadCached(f.descriptor, buffer, offset); {
-		case err == nil, errors.Is(err, host.ErrNotCached) && isCachedOnly:
-			return err
-		case errors.Is(err, host.ErrNotCached):
-			// The runtime takes a processor back from a blocked system call only after about
-			// as long as an SSD needs to answer, so other goroutines run first.
-			runtime.Gosched()
+	if f.direct != nil {
+		switch reader := ctx.(type) {
+		case *ReadBatch:
+			return reader.readRange(f, buffer, offset)
+		case cachedRead:
+			if !f.direct.IsCached(offset, len(buffer)) {
+				return host.ErrNotCached
+			}
+		case finalRead:
+			if host.ReadWithoutCaching(f.descriptor, buffer, offset) {
+				return nil
+			}
 		}
 	}
+	return f.readBlocking(buffer, offset)
+}
+
+func (f *tableFile) readBlocking(buffer []byte, offset int64) error {
 	if count, err := f.file.ReadAt(buffer, offset); count < len(buffer) {
 		return err
 	}
 	return nil
 }
 
-func (f *tableFile) Close() error { return f.file.Close() }
-func (f *tableFile) Size() int64  { return f.fileBytes }
+func (f *tableFile) Close() error {
+	if f.direct != nil {
+		f.direct.Close()
+	}
+	return f.file.Close()
+}
+
+func (f *tableFile) Size() int64 { return f.fileBytes }
 
 func (f *tableFile) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
 	return &readaheadHandle{file: f}

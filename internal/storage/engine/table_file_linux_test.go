@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"hubbard.example/ledgerkv/internal/base/diskread"
 	"hubbard.example/ledgerkv/internal/base/host"
 )
 
@@ -22,7 +23,8 @@ func TestRandomReadsAreCompleteWhetherCachedOrNot(t *testing.T) {
 	file, err := vfs.Default.Open(path, vfs.RandomReadsOption)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, file.Close()) }()
-	table := &tableFile{file: file, descriptor: file.Fd()}
+	table := &tableFile{file: file, descriptor: file.Fd(), direct: diskread.NewFile(file.Fd(), int64(len(content)))}
+	defer table.direct.Close()
 	require.NoError(t, file.Sync())
 	require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 

@@ -77,7 +77,7 @@ func OpenView(options Options, directory string, newerPaths ...string) (_ *View,
 }
 
 // GetCachedView returns a view whose lookups never wait for the disk. One that would
-// starts its read, and fails with host.ErrNotCached. The result lives as long as v.
+// fails with host.ErrNotCached. The result lives as long as v.
 func (v *View) GetCachedView() *View {
 	return v.cached
 }
@@ -97,11 +97,6 @@ type Candidate struct {
 	table *table
 }
 
-// BelongsTo reports whether view has yielded c.
-func (c Candidate) BelongsTo(view *View) bool {
-	return c.view == view
-}
-
 // GetTableNumber returns a number that no other table of the same Engine ever has.
 func (c Candidate) GetTableNumber() uint64 {
 	return c.table.number
@@ -109,9 +104,12 @@ func (c Candidate) GetTableNumber() uint64 {
 
 // SeekRow returns a copy of the table's value of key. If the table deletes key, found is true and value is nil.
 // likelyPayload may be nil, and affects no result: if it is the value without its header, the lookup reads only a fingerprint block.
-func (c Candidate) SeekRow(key, likelyPayload []byte) (value []byte, found bool, err error) {
+// batch may be nil.
+func (c Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value []byte, found bool, err error) {
 	var ctx context.Context = &c.view.counters.lookups
-	if c.view.cached == nil {
+	if batch != nil {
+		batch.readCounter, ctx = &c.view.counters.lookups, batch
+	} else if c.view.cached == nil {
 		ctx = cachedRead{&c.view.counters.lookups}
 	}
 	if value, found, err = c.table.seekRow(ctx, key, likelyPayload); err == nil {
@@ -120,11 +118,15 @@ func (c Candidate) SeekRow(key, likelyPayload []byte) (value []byte, found bool,
 	return value, found, err
 }
 
-// FindCandidates yields the tables whose bounds and filter admit key, newest first.
-func (v *View) FindCandidates(key []byte) iter.Seq[Candidate] {
+// FindCandidatesAfter yields the tables whose bounds and filter admit key, newest first.
+// Unless previous is zero, it is an earlier result for key, and only older tables follow.
+func (v *View) FindCandidatesAfter(key []byte, previous Candidate) iter.Seq[Candidate] {
 	return func(yield func(Candidate) bool) {
-		probe := newFilterProbe(xxhash.Sum64(key))
-		for tables := range slices.Chunk(v.index.findTables(key), probeGroupSize) {
+		probe, covering := newFilterProbe(xxhash.Sum64(key)), v.index.findTables(key)
+		if previous.table != nil {
+			covering = covering[slices.Index(covering, previous.table)+1:]
+		}
+		for tables := range slices.Chunk(covering, probeGroupSize) {
 			var blocks [probeGroupSize]*filterBlock
 			for index, listed := range tables {
 				blocks[index] = listed.getFilter().getBlock(&probe)
@@ -145,8 +147,8 @@ func (v *View) FindCandidates(key []byte) iter.Seq[Candidate] {
 
 // GetRow returns a copy of the value of key, or nil. No row may have an empty value.
 func (v *View) GetRow(key []byte) ([]byte, error) {
-	for candidate := range v.FindCandidates(key) {
-		if value, found, err := candidate.SeekRow(key, nil); found || err != nil {
+	for candidate := range v.FindCandidatesAfter(key, Candidate{}) {
+		if value, found, err := candidate.SeekRow(key, nil, nil); found || err != nil {
 			return value, err
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/diskread"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
@@ -20,7 +21,7 @@ func (s *Store) GetMetrics() Metrics {
 }
 
 // CountDescriptors returns the most files that the tables keep open: one each for
-// lookups, and one for a reader of an earlier state. It never blocks.
+// lookups, one for a reader of an earlier state, and those of direct reads. It never blocks.
 func (s *Store) CountDescriptors() int {
-	return 2 * s.database.CountDescriptors()
+	return 2*s.database.CountDescriptors() + diskread.CountDescriptors()
 }

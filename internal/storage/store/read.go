@@ -83,7 +83,7 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 	return s.readItems(keys, maxBytes, false)
 }
 
-// GetCachedItems is GetItems, but where that would wait for the disk, it starts the read and fails with host.ErrNotCached.
+// GetCachedItems is GetItems, but where that would wait for the disk, it fails with host.ErrNotCached.
 func (s *Store) GetCachedItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
 	page, err := s.readItems(keys, maxBytes, true)
 	if errors.Is(err, host.ErrNotCached) {

@@ -2,95 +2,154 @@ package store
 
 import (
 	"errors"
+	"slices"
+	"sync"
 
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
-// GetSmallEntry is GetEntry, but omits a value above transaction.MaxSmallValueBytes and returns its size.
-// likelyValue may be nil, and affects no result. If it is the key's value, the read seldom needs the disk.
+// GetSmallEntry performs one transaction.Lookup, and blocks while it waits for the disk.
 func (s *Store) GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	return smallLookup{store: s, key: key, likelyValue: likelyValue}.ResumeRead()
-}
-
-// GetCachedEntry is GetSmallEntry, but where that would wait for the disk, it starts the read and fails
-// with host.ErrNotCached. That error has a method ResumeRead, which is cheaper than another call.
-func (s *Store) GetCachedEntry(key, likelyValue []byte) (entry transaction.Entry, omittedBytes int, err error) {
-	return smallLookup{store: s, key: key, likelyValue: likelyValue, isCachedOnly: true}.ResumeRead()
-}
-
-// smallLookup is a call of GetSmallEntry or GetCachedEntry.
-type smallLookup struct {
-	store            *Store
-	key, likelyValue []byte
-	isCachedOnly     bool
-	// pending is the table at which an earlier attempt stopped. The key had no newer write then.
-	pending engine.Candidate
-}
-
-// pendingLookupError is the error of GetCachedEntry.
-type pendingLookupError struct{ smallLookup }
-
-func (*pendingLookupError) Error() string { return host.ErrNotCached.Error() }
-func (*pendingLookupError) Unwrap() error { return host.ErrNotCached }
-
-// ResumeRead returns the entry as of some moment since the lookup's first attempt.
-func (l smallLookup) ResumeRead() (entry transaction.Entry, omittedBytes int, err error) {
-	err = l.store.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
-		if l.isCachedOnly {
-			view = view.GetCachedView()
-		}
-		entry, omittedBytes, err = l.findEntry(state, view)
-		entry = state.Expiry.hideExpiredEntry(entry)
-		return err
+	lookup := transaction.Lookup{Key: key, LikelyValue: likelyValue}
+	err = s.readAtOnePosition(func(state *visibleState, view *engine.View) error {
+		search := entrySearch{store: s, state: state, view: view}
+		search.continueLookup(&lookup, &searchPosition{})
+		return lookup.Err
 	})
-	if errors.Is(err, host.ErrNotCached) {
-		return transaction.Entry{}, 0, &pendingLookupError{l}
-	}
-	if len(entry.Value) > transaction.MaxSmallValueBytes {
-		entry.Value, omittedBytes = nil, len(entry.Value)
-	}
-	return entry, omittedBytes, err
+	return lookup.Entry, lookup.OmittedBytes, err
 }
 
-func (l *smallLookup) findEntry(state *visibleState, view *engine.View) (entry transaction.Entry, omittedBytes int, err error) {
+// StartLookups performs lookups at the current position, and never waits for the disk. It reports true if all have
+// ended. Otherwise they belong to the store until it calls complete, once, on any goroutine; complete must not block.
+// A lookup that ends with host.ErrNotCached needs GetSmallEntry, as on a file system without direct reads.
+func (s *Store) StartLookups(lookups []transaction.Lookup, complete func()) (isComplete bool) {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	if err := s.checkUsable(); err != nil {
+		for index := range lookups {
+			lookups[index].Err = err
+		}
+		return true
+	}
+	b := lookupBatches.Get().(*lookupBatch)
+	b.store, b.batch, b.lookups, b.complete = s, &b.reads, lookups, complete
+	b.state, b.view = s.acquireState()
+	b.positions = slices.Grow(b.positions, len(lookups))[:len(lookups)]
+	return b.advanceLookups()
+}
+
+// lookupBatch is a call of StartLookups. Its view keeps the tables open, also after Close.
+type lookupBatch struct {
+	entrySearch
+	reads   engine.ReadBatch
+	lookups []transaction.Lookup
+	// positions is parallel to lookups.
+	positions []searchPosition
+	complete  func()
+}
+
+var lookupBatches = sync.Pool{New: func() any { return new(lookupBatch) }}
+
+// advanceLookups reports whether the batch has ended. If not, another goroutine may already own b.
+func (b *lookupBatch) advanceLookups() (isComplete bool) {
+	for index := range b.lookups {
+		if position := &b.positions[index]; !position.isFinished {
+			b.continueLookup(&b.lookups[index], position)
+			b.lookups[index].Err = b.store.database.CheckError(b.lookups[index].Err)
+		}
+	}
+	if b.reads.Start(b.resumeLookups) {
+		return false
+	}
+	b.view.Release()
+	b.reads.Reset()
+	clear(b.positions)
+	b.entrySearch, b.lookups, b.positions, b.complete = entrySearch{rowKey: b.rowKey}, nil, b.positions[:0], nil
+	lookupBatches.Put(b)
+	return true
+}
+
+func (b *lookupBatch) resumeLookups() {
+	if complete := b.complete; b.advanceLookups() {
+		complete()
+	}
+}
+
+// entrySearch finds the last writes of keys at one position.
+type entrySearch struct {
+	store *Store
+	state *visibleState
+	view  *engine.View
+	// batch is nil if reads may block.
+	batch  *engine.ReadBatch
+	rowKey []byte
+}
+
+// searchPosition is where a lookup continues. The zero value is its start.
+type searchPosition struct {
+	// space is keyspaceLive, then keyspaceTombstones. pending is the table in it that has not answered.
+	space      keyspace
+	pending    engine.Candidate
+	isFinished bool
+}
+
+func (s *entrySearch) continueLookup(lookup *transaction.Lookup, position *searchPosition) {
 	var found bool
-	if l.pending.BelongsTo(view) {
-		if entry, omittedBytes, _, err = l.readLiveRow(l.pending, keyspaceLive.encodeKey(l.key)); err != nil || entry.HasValue() {
-			return entry, omittedBytes, err
+	if position.space == 0 {
+		lookup.Entry, found = s.state.findEntry(lookup.Key)
+		lookup.OmittedBytes, lookup.Err, position.space = 0, nil, keyspaceLive
+	}
+	if !found && position.space == keyspaceLive {
+		if s.searchTables(lookup, position); lookup.Err == nil && lookup.Entry.ID.IsZero() {
+			position.space, position.pending = keyspaceTombstones, engine.Candidate{}
 		}
 	}
-	if entry, found = state.findEntry(l.key); found {
-		return entry, 0, nil
+	if position.space == keyspaceTombstones {
+		s.searchTables(lookup, position)
 	}
-	rowKey := keyspaceLive.encodeKey(l.key)
-	for candidate := range view.FindCandidates(rowKey) {
-		if entry, omittedBytes, found, err = l.readLiveRow(candidate, rowKey); err != nil {
-			l.pending = candidate
-			return entry, 0, err
-		} else if found {
-			break
-		}
+	position.isFinished = lookup.Err == nil || !errors.Is(lookup.Err, host.ErrNotCached)
+	if lookup.Entry = s.state.Expiry.hideExpiredEntry(lookup.Entry); len(lookup.Entry.Value) > transaction.MaxSmallValueBytes {
+		lookup.Entry.Value, lookup.OmittedBytes = nil, len(lookup.Entry.Value)
 	}
-	if entry.ID.IsZero() {
-		entry, err = readEntry(view, keyspaceTombstones, l.key)
-	}
-	return entry, omittedBytes, err
 }
 
-// readLiveRow returns the zero entry for a delete. It reads no value that the largeRowIndex lists, and adds those that it lacks.
-func (l *smallLookup) readLiveRow(candidate engine.Candidate, rowKey []byte) (entry transaction.Entry, omittedBytes int, found bool, err error) {
-	largeRows := &l.store.largeRows
-	if row, found := largeRows.findRow(candidate.GetTableNumber(), rowKey); found {
-		return transaction.Entry{ID: row.id}, row.valueBytes, true, nil
+// searchTables sets the results of lookup from the newest row of its key in position.space. A deleted row gives the zero entry.
+func (s *entrySearch) searchTables(lookup *transaction.Lookup, position *searchPosition) {
+	s.rowKey = appendRowKey(s.rowKey[:0], position.space, lookup.Key)
+	resumed := position.pending
+	if resumed != (engine.Candidate{}) && s.seekRow(lookup, position.space, resumed) {
+		return
 	}
-	value, found, err := candidate.SeekRow(rowKey, l.likelyValue)
-	if err != nil || value == nil {
-		return entry, 0, found, err
+	for candidate := range s.view.FindCandidatesAfter(s.rowKey, resumed) {
+		if position.pending = candidate; s.seekRow(lookup, position.space, candidate) {
+			return
+		}
 	}
-	if entry, err = decodeEntry(value); len(entry.Value) > transaction.MaxSmallValueBytes {
-		largeRows.addRow(candidate.GetTableNumber(), rowKey, largeRow{entry.ID, len(entry.Value)})
+}
+
+// seekRow reports whether the table has a row of the key, or has failed. It reads no value that the largeRowIndex lists, and adds those that it lacks.
+func (s *entrySearch) seekRow(lookup *transaction.Lookup, space keyspace, candidate engine.Candidate) bool {
+	largeRows := &s.store.largeRows
+	if row, found := largeRows.findRow(candidate.GetTableNumber(), s.rowKey); found {
+		lookup.Entry, lookup.OmittedBytes, lookup.Err = transaction.Entry{ID: row.id}, row.valueBytes, nil
+		return true
 	}
-	return entry, 0, true, engine.MarkDamage(err)
+	likelyValue := lookup.LikelyValue
+	if space != keyspaceLive {
+		likelyValue = nil
+	}
+	value, found, err := candidate.SeekRow(s.rowKey, likelyValue, s.batch)
+	if lookup.Err = err; err != nil || value == nil {
+		return found || err != nil
+	}
+	lookup.Entry, err = decodeEntry(value)
+	if lookup.Err = engine.MarkDamage(err); err == nil && space == keyspaceTombstones {
+		lookup.Entry.Value, lookup.Entry.Deleted = nil, true
+	}
+	if len(lookup.Entry.Value) > transaction.MaxSmallValueBytes {
+		largeRows.addRow(candidate.GetTableNumber(), s.rowKey, largeRow{lookup.Entry.ID, len(lookup.Entry.Value)})
+	}
+	return true
 }

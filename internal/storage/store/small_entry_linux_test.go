@@ -12,44 +12,42 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-func TestResumedLookupReturnsAnEntrySinceItsStart(t *testing.T) {
-	states, options := generateHistory(13, 120), newTestOptions(vfs.Default)
-	options.DataDirectory = t.TempDir()
-	store, resumedCount := openTestStore(t, options), 0
-	for index := store.GetDurableIndex() + 1; index <= states.getLastIndex(); index++ {
-		var lookups []smallLookup
-		var initialEntries []transaction.Entry
-		state, view := store.acquireState()
-		for _, key := range listAllKeys() {
-			entry, err := store.GetEntry(key)
-			require.NoError(t, err)
-			for candidate := range view.GetCachedView().FindCandidates(keyspaceLive.encodeKey(key)) {
-				if _, isInMemory := state.findEntry(key); !isInMemory {
-					lookups, initialEntries = append(lookups, smallLookup{store: store, key: key, isCachedOnly: true, pending: candidate}), append(initialEntries, entry)
-				}
-				break
-			}
-		}
-		for _, path := range view.ListTablePaths() {
-			file, err := os.Open(path)
-			require.NoError(t, err)
-			host.EvictPages(file.Fd(), 0, 0)
-			require.NoError(t, file.Close())
-		}
-		view.Release()
+func evictTables(t *testing.T, store *Store) {
+	for _, path := range store.listTablePaths() {
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		host.EvictPages(file.Fd(), 0, 0)
+		require.NoError(t, file.Close())
+	}
+}
 
-		states.applyThrough(t, store, index)
-		for lookupIndex, lookup := range lookups {
-			actual, _, err := lookup.ResumeRead()
-			for pending := (*pendingLookupError)(nil); errors.As(err, &pending); {
-				actual, _, err = pending.ResumeRead()
+// Without resident filters, each lookup passes several tables, and waits for the disk in each.
+func TestLookupsReturnTheEntriesAtTheirStart(t *testing.T) {
+	for _, cacheBytes := range []int64{1, 1 << 20} {
+		states, options := generateHistory(13, 120), newTestOptions(vfs.Default)
+		options.DataDirectory, options.CacheBytes = t.TempDir(), cacheBytes
+		store := openTestStore(t, options)
+		for index := store.GetDurableIndex() + 1; index <= states.getLastIndex(); index++ {
+			var lookups, expected []transaction.Lookup
+			for keyIndex, key := range listAllKeys() {
+				entry, err := store.GetEntry(key)
+				require.NoError(t, err)
+				lookups = append(lookups, transaction.Lookup{Key: key, LikelyValue: [][]byte{nil, entry.Value, []byte("other")}[keyIndex%3]})
+				expected = append(expected, transaction.Lookup{Key: key, LikelyValue: lookups[keyIndex].LikelyValue, Entry: entry})
 			}
-			require.NoError(t, err)
-			current, err := store.GetEntry(lookup.key)
-			require.NoError(t, err)
-			require.Contains(t, []transaction.Entry{initialEntries[lookupIndex], current}, actual, "key %q at log index %d", lookup.key, index)
-			resumedCount++
+			evictTables(t, store)
+			completed := make(chan struct{})
+			if store.StartLookups(lookups, func() { close(completed) }) {
+				close(completed)
+			}
+			states.applyThrough(t, store, index)
+			<-completed
+			for keyIndex, actual := range lookups {
+				// The file system of the temporary directory may have no direct reads.
+				if !errors.Is(actual.Err, host.ErrNotCached) {
+					require.Equal(t, expected[keyIndex], actual, "log index %d", index)
+				}
+			}
 		}
 	}
-	require.Greater(t, resumedCount, 100)
 }

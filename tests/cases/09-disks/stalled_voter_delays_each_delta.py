@@ -35,8 +35,8 @@ def exceed_wal_retention(cluster, prefix, row_count):
 
 def stall_disk(cluster, node_id):
     process_id = cluster.processes[node_id].pid
-    tracer = harness.start_process(["strace", "-f", "-qq", "-o", os.devnull, "-p", process_id, "-e", f"trace={STALLED_CALLS},preadv2",
-                                    "-e", f"inject={STALLED_CALLS}:delay_enter=110s", "-e", "inject=preadv2:error=EAGAIN"], stderr=subprocess.DEVNULL)
+    tracer = harness.start_process(["strace", "-f", "-qq", "-o", os.devnull, "-p", process_id, "-e", f"trace={STALLED_CALLS},preadv2,mincore,io_submit",
+                                    "-e", f"inject={STALLED_CALLS}:delay_enter=110s", "-e", "inject=preadv2,mincore,io_submit:error=EAGAIN"], stderr=subprocess.DEVNULL)
     status_path = pathlib.Path(f"/proc/{process_id}/status")
     is_traced = harness.wait_until(lambda: f"TracerPid:\t{tracer.pid}\n" in status_path.read_text(), 10)
     harness.require_setup(is_traced, f"strace attaches to node {node_id}", tracer.poll())
