@@ -30,7 +30,8 @@ func (c storeCollector) Collect(output chan<- prometheus.Metric) {
 	addMetric("unmerged_bytes", "Size of the tables that compactions have yet to merge into the bottom run.", prometheus.GaugeValue, float64(metrics.UnmergedBytes))
 	addMetric("index_bytes", "Size of the tables' indexes and filters.", prometheus.GaugeValue, float64(metrics.TailBytes))
 	addMetric("resident_index_bytes", "Size of the indexes and filters in memory. Lookups are slower while this is below index_bytes.", prometheus.GaugeValue, float64(metrics.ResidentTailBytes))
-	addMetric("seeks_total", "Data blocks that lookups have read.", prometheus.CounterValue, float64(metrics.SeekCount))
+	addMetric("cache_bytes", "Size of the fingerprints in memory, which confirm the value of a condition without a read.", prometheus.GaugeValue, float64(metrics.FingerprintBytes))
+	addMetric("seeks_total", "Tables that have answered a lookup, from a data block or a fingerprint.", prometheus.CounterValue, float64(metrics.SeekCount))
 	readDescription := prometheus.NewDesc("ledgerkv_store_read_bytes_total", "Bytes read from tables, also from the page cache.", []string{"source"}, nil)
 	for source, readBytes := range map[string]uint64{"lookup": metrics.LookupReadBytes, "scan": metrics.ScanReadBytes, "compaction": metrics.CompactionReadBytes} {
 		output <- prometheus.MustNewConstMetric(readDescription, prometheus.CounterValue, float64(readBytes), source)

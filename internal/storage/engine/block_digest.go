@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/base/keyedhash"
 )
 
 // Whoever edits a block can recompute its checksum and its tag. A paged table therefore has a hash tree over all
@@ -67,7 +69,7 @@ func (b *hashTreeBuilder) addBlock(block []byte, offset int64) {
 	b.digests = append(b.digests, blockDigest[:]...)
 }
 
-func (b *hashTreeBuilder) encodeTree() []byte {
+func (b *hashTreeBuilder) encodeTree() ([]byte, digestRoot) {
 	var directory []byte
 	for index, group := range slices.Collect(slices.Chunk(b.digests, digestGroupBytes)) {
 		groupDigest := computeDigest(group)
@@ -75,7 +77,7 @@ func (b *hashTreeBuilder) encodeTree() []byte {
 	}
 	directoryDigest := computeDigest(directory)
 	root := append(binary.LittleEndian.AppendUint64(nil, uint64(len(b.digests)/digestBytes)), directoryDigest[:]...)
-	return slices.Concat(b.digests, directory, appendBlockTrailer(root, encodingPlain))
+	return slices.Concat(b.digests, directory, appendBlockTrailer(root, encodingPlain)), digestRoot{int64(len(b.digests) / digestBytes), directoryDigest}
 }
 
 // hashTree verifies the blocks of an open table.
@@ -129,6 +131,28 @@ func (f *tableFile) verifyBlockDigest(ctx context.Context, block []byte, offset 
 	if tree.root.BlockCount == 0 {
 		return nil
 	}
+	tail := f.tail.Load()
+	if tail == nil {
+		return f.searchHashTree(ctx, block, offset, group)
+	}
+	hash := hashBlock(block, offset)
+	if tail.verifiedBlocks.ContainsHash(hash) {
+		return nil
+	}
+	err := f.searchHashTree(ctx, block, offset, group)
+	if err == nil {
+		tail.verifiedBlocks.AddHash(hash)
+	}
+	return err
+}
+
+// hashBlock takes the arguments of computeBlockDigest.
+func hashBlock(block []byte, offset int64) keyedhash.Hash {
+	return keyedhash.HashBytes(uint64(offset), block)
+}
+
+func (f *tableFile) searchHashTree(ctx context.Context, block []byte, offset int64, group *digestGroup) error {
+	tree := &f.hashTree
 	directory, err := f.loadDigestDirectory(ctx)
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ type Options struct {
 	UnpacedFS vfs.FS
 	// Governor gives the rate at which compactions reduce a backlog. It may be nil.
 	Governor *pacing.Governor
-	// MemoryBytes bounds the filters and indexes in memory, which the newest tables get first.
+	// MemoryBytes bounds the filters and indexes in memory, and then the fingerprints. The newest tables get each first.
 	MemoryBytes int64
 	// TailGate, unless nil, delays the loading of filters and indexes, and the compaction of a backlog, until it is closed. Deterministic ignores it.
 	TailGate <-chan struct{}
@@ -68,6 +68,9 @@ type Engine struct {
 	counters  counters
 	rowFilter atomic.Pointer[RowFilter]
 
+	fingerprints   fingerprintState
+	unclaimedHints unclaimedHints
+
 	damage, writeFailure firstError
 
 	// background ends at Close, which waits for workers.
@@ -91,6 +94,7 @@ func newEngine(options Options, directory string) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{options: options, directory: directory}
 	e.background, e.stopBackground = context.WithCancel(context.Background())
+	e.fingerprints.requests = make(chan struct{}, 1)
 	e.current.Store(e.newView(layout{}))
 	return e
 }
@@ -107,6 +111,7 @@ func Open(options Options, directory string) (*Engine, error) {
 	}
 	if !options.Deterministic {
 		e.workers.Go(e.resumeBacklog)
+		e.fingerprints.loader.Go(e.serveFingerprintRequests)
 	}
 	return e, nil
 }
@@ -277,6 +282,7 @@ func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
 	for _, listed := range previous.tables {
 		if !isCurrent[listed] {
 			listed.tail.Store(nil)
+			listed.fingerprints.Store(nil)
 			listed.isObsolete.Store(e.background.Err() == nil)
 			listed.obsoleteBytes.Store(&e.counters.obsoleteBytes)
 			e.counters.obsoleteBytes.Add(listed.fileBytes)
@@ -314,6 +320,7 @@ func (e *Engine) Close() error {
 	e.stopBackground()
 	e.mutex.Unlock()
 	e.workers.Wait()
+	e.fingerprints.loader.Wait()
 	e.current.Swap(e.newView(layout{})).Release()
 	return nil
 }

@@ -21,7 +21,7 @@ func TestOnlyAFailedReadIsDamage(t *testing.T) {
 func TestUnorderedInputOfACompactionIsDamage(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	e := openTestEngine(t, options)
-	writer, err := createPagedTable(options.FS, "/delta", 0, 0)
+	writer, err := createPagedTable(options.FS, "/delta", &pagedWriter{}, 0)
 	require.NoError(t, err)
 	for _, key := range []string{"a", "c", "b", "d"} {
 		// Only the check of the order uses the count.

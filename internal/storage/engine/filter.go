@@ -15,9 +15,9 @@ const (
 	filterName = "ledgerkv.SplitBlockBloom.1"
 	// filterBitsPerKey is high because a lookup probes dozens of filters.
 	filterBitsPerKey = 16
-	// Ingested tables have most of those filters and few of the keys, so they get more.
-	ingestedExtraBitsPerKey = 12
-	filterBlockBytes        = 32
+	// The tiers have most of those filters and few of the keys, so they get more than the bottom run.
+	ingestedExtraBitsPerKey, upperExtraBitsPerKey = 12, 8
+	filterBlockBytes                              = 32
 )
 
 // bloomFilter is a split block Bloom filter: a key sets two bits in each

@@ -39,7 +39,9 @@ type Metrics struct {
 	UnmergedBytes uint64
 	// TailBytes is the size of all indexes and filters, and ResidentTailBytes that of those in memory.
 	TailBytes, ResidentTailBytes uint64
-	// SeekCount is the number of data blocks that lookups have read.
+	// FingerprintBytes is the memory of the fingerprints.
+	FingerprintBytes uint64
+	// SeekCount is the number of tables that have answered a lookup, from a data block or a fingerprint.
 	SeekCount uint64
 	// The read bytes include those from the page cache.
 	LookupReadBytes, ScanReadBytes, CompactionReadBytes uint64
@@ -59,6 +61,7 @@ func (e *Engine) GetMetrics() Metrics {
 	for index, listed := range view.tables {
 		metrics.DiskBytes += uint64(listed.fileBytes)
 		metrics.TailBytes += uint64(listed.getTailBytes())
+		metrics.FingerprintBytes += uint64(listed.fingerprints.Load().GetSizeBytes())
 		if listed.tail.Load() != nil {
 			metrics.ResidentTailBytes += uint64(listed.getTailBytes())
 		}

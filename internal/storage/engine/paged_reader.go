@@ -183,21 +183,6 @@ func (r *pagedReader) estimateBytes(keys KeyRange) (uint64, error) {
 	return uint64(max(offsets[1]-offsets[0], 0)), nil
 }
 
-func (r *pagedReader) confirmRow(ctx context.Context, key, payload []byte) (value []byte, err error) {
-	cursor := r.newCursor(ctx, KeyRange{Start: key})
-	block, found, err := cursor.findNextBlock()
-	if found && block.fingerprints.SizeBytes != 0 {
-		var header []byte
-		if err = cursor.data.loadBlock(ctx, block.fingerprints); err == nil {
-			header, err = findHeader(cursor.data.remainder, key, payload)
-		}
-		if header != nil {
-			value = slices.Concat(header, payload)
-		}
-	}
-	return value, cmp.Or(err, cursor.closeCursor())
-}
-
 // verifyBlocks also checks that a lookup would find each row, and confirm no other.
 func (r *pagedReader) verifyBlocks() error {
 	filter, err := r.readBlock(r.footer.Filter)

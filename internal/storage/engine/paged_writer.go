@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/base/keyedhash"
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
 const (
@@ -44,6 +46,12 @@ type pagedWriter struct {
 	paddingCreditBytes int64
 	buffer             []byte
 	tag                [blockTagBytes]byte
+	// unclaimedHints is nil unless an Engine will open the table. It receives blockHashes and residentFingerprints.
+	unclaimedHints       *unclaimedHints
+	blockHashes          []keyedhash.Hash
+	residentFingerprints fingerprint.Builder
+
+	storesFingerprints bool
 	// unindexed lists the data blocks whose fingerprint blocks are still in fingerprints, at relative offsets.
 	unindexed    []unindexedBlock
 	fingerprints []byte
@@ -59,17 +67,31 @@ type unindexedBlock struct {
 // keyHashBuffers saves each table from growing a list of megabytes, which cannot be preempted.
 var keyHashBuffers = sync.Pool{New: func() any { return new([]uint64) }}
 
-// CreateTable starts a paged table at path, for Ingest. Release 0.1.0 cannot read it.
+// CreateTable starts a paged table at path, for Ingest, with the bytes of a delta of cluster version 2.
 func CreateTable(fs vfs.FS, path string) (TableWriter, error) {
-	return createPagedTable(fs, path, deriveTableID(fs.PathBase(path)), ingestedExtraBitsPerKey)
+	return createPagedTable(fs, path, &pagedWriter{id: deriveTableID(fs.PathBase(path)), storesFingerprints: true}, ingestedExtraBitsPerKey)
 }
 
-func createPagedTable(fs vfs.FS, path string, id tableID, extraBitsPerKey int) (TableWriter, error) {
-	file, err := createBufferedFile(fs, path, host.TableCategory)
-	if err != nil {
+// CreateTable starts a paged table at path. Its bytes do not depend on e, but Ingest
+// gets the writer's tableHints. Cluster version 2 needs storesFingerprints.
+func (e *Engine) CreateTable(fs vfs.FS, path string, storesFingerprints bool) (TableWriter, error) {
+	return createPagedTable(fs, path, e.newPagedWriter(deriveTableID(fs.PathBase(path)), storesFingerprints), ingestedExtraBitsPerKey)
+}
+
+func (e *Engine) newPagedWriter(id tableID, storesFingerprints bool) *pagedWriter {
+	return &pagedWriter{
+		id: id, storesFingerprints: storesFingerprints,
+		unclaimedHints: &e.unclaimedHints, residentFingerprints: fingerprint.NewBuilder(e.fingerprints.getPrefixes()),
+	}
+}
+
+// createPagedTable gives w its file and its filter.
+func createPagedTable(fs vfs.FS, path string, w *pagedWriter, extraBitsPerKey int) (_ TableWriter, err error) {
+	if w.file, err = createBufferedFile(fs, path, host.TableCategory); err != nil {
 		return nil, err
 	}
-	return &pagedWriter{file: file, id: id, filter: filterWriter{*keyHashBuffers.Get().(*[]uint64), extraBitsPerKey}}, nil
+	w.filter = filterWriter{*keyHashBuffers.Get().(*[]uint64), extraBitsPerKey}
+	return w, nil
 }
 
 func (w *pagedWriter) AddRow(key, value []byte) error {
@@ -85,8 +107,11 @@ func (w *pagedWriter) AddRow(key, value []byte) error {
 	}
 	w.data.addRow(key, value)
 	w.filter.AddKey(key)
-	if header, _ := splitValue(value); header != nil {
-		w.fingerprintBlockBytes += fingerprintBytes + len(header)
+	w.residentFingerprints.AddRow(key, value)
+	if w.storesFingerprints {
+		if header, _ := fingerprint.SplitValue(value); header != nil {
+			w.fingerprintBlockBytes += fingerprintBytes + len(header)
+		}
 	}
 	w.footer.RowCount++
 	if w.footer.RowBytes += (&Row{key, value}).getSizeBytes(); value == nil {
@@ -175,6 +200,9 @@ func (w *pagedWriter) writeBlock(block []byte) location {
 	// A vfs.File may modify the buffer of a write.
 	tag := w.id.appendTag(w.tag[:0], block, w.offset)
 	w.hashTree.addBlock(block, w.offset)
+	if w.unclaimedHints != nil {
+		w.blockHashes = append(w.blockHashes, hashBlock(block, w.offset))
+	}
 	written := w.writeBytes(block)
 	w.writeBytes(tag)
 	return written
@@ -201,7 +229,11 @@ func (w *pagedWriter) Close() error {
 	keyHashBuffers.Put(new(w.filter.keyHashes))
 	w.filter.keyHashes = nil
 	w.footer.TopIndex = w.writePlainBlock(top.content)
-	w.writeBytes(w.hashTree.encodeTree())
+	tree, root := w.hashTree.encodeTree()
+	w.writeBytes(tree)
+	if w.unclaimedHints != nil {
+		w.unclaimedHints.addHints(tableHints{root, w.blockHashes, w.residentFingerprints.BuildSet()})
+	}
 	footer, err := binary.Append(nil, binary.LittleEndian, w.footer)
 	w.writeBytes(appendBlockTrailer(binary.LittleEndian.AppendUint64(nil, uint64(w.id)), encodingPlain))
 	w.writeBytes(appendBlockTrailer(footer, encodingPlain))

@@ -103,10 +103,6 @@ func (r *sstableReader) readLastKey() (key []byte, err error) {
 	return key, cursor.closeCursor()
 }
 
-func (*sstableReader) confirmRow(context.Context, []byte, []byte) ([]byte, error) {
-	return nil, nil
-}
-
 func (r *sstableReader) estimateBytes(keys KeyRange) (uint64, error) {
 	return r.EstimateDiskUsage(keys.Start, keys.End, sstable.NoReadEnv)
 }

@@ -218,7 +218,11 @@ func (s *step) createOutput() (TableWriter, error) {
 		// A crash or a rebuild repeats numbers, and the new table may overwrite the file of its namesake.
 		id = tableID(rand.Uint64() | 1)
 	}
-	return createPagedTable(fs, s.engine.getTablePath(s.outputNumber), id, 0)
+	extraBitsPerKey := upperExtraBitsPerKey
+	if s.mergesIntoBottom {
+		extraBitsPerKey = 0
+	}
+	return createPagedTable(fs, s.engine.getTablePath(s.outputNumber), s.engine.newPagedWriter(id, false), extraBitsPerKey)
 }
 
 // finishStep commits the result of mergeRows, unless that is err. The caller holds the engine's mutex.

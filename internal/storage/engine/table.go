@@ -15,6 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/diskread"
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
 // TableSuffix ends the name of each table in an Engine's directory.
@@ -47,8 +48,6 @@ type tableReader interface {
 	openCursor(ctx context.Context, keys KeyRange) (tableCursor, error)
 	// openReverseCursor yields only the newest write of each key, in descending order. keys must be bounded.
 	openReverseCursor(ctx context.Context, keys KeyRange) (tableCursor, error)
-	// confirmRow returns the value of key if that has payload. It returns nil if not, or if only a data block can tell.
-	confirmRow(ctx context.Context, key, payload []byte) ([]byte, error)
 	estimateBytes(keys KeyRange) (uint64, error)
 	// readLastKey needs a table with a row.
 	readLastKey() ([]byte, error)
@@ -71,6 +70,11 @@ type table struct {
 	size   size
 	// tailOffset is the end of the data blocks.
 	tailOffset int64
+	// fingerprints may be nil. missCount counts the lookups that it did not cover, and
+	// missedKey is one of their keys once they have reached getMissLimit.
+	fingerprints atomic.Pointer[fingerprint.Set]
+	missCount    atomic.Int64
+	missedKey    atomic.Pointer[string]
 	// referenceCount counts the views that hold the table. The last one closes it.
 	referenceCount atomic.Int32
 	// isObsolete is set once compactions have consumed the table. A snapshot may keep its file for another minute.
@@ -164,6 +168,11 @@ func (e *Engine) openNewTable(number uint64) (span, error) {
 		whole.table.releaseReference()
 		return span{}, err
 	}
+	hints := e.unclaimedHints.claimHints(whole.table.hashTree.root)
+	whole.table.fingerprints.Store(hints.fingerprints)
+	for _, hash := range hints.blockHashes {
+		whole.table.tail.Load().verifiedBlocks.AddHash(hash)
+	}
 	return whole, nil
 }
 
@@ -210,12 +219,7 @@ func (t *table) readBounds() (bounds KeyRange, err error) {
 }
 
 // seekRow returns a copy of the newest value of key. If that write is a delete, found is true and value is nil.
-func (t *table) seekRow(ctx context.Context, key, likelyPayload []byte) (value []byte, found bool, err error) {
-	if len(likelyPayload) > 0 && len(likelyPayload) < maxFingerprintedBlockBytes {
-		if value, err = t.reader.confirmRow(ctx, key, likelyPayload); value != nil || err != nil {
-			return value, value != nil, t.describeError(err)
-		}
-	}
+func (t *table) seekRow(ctx context.Context, key []byte) (value []byte, found bool, err error) {
 	cursor, err := t.reader.openCursor(ctx, KeyRange{Start: key})
 	if err != nil {
 		return nil, false, t.describeError(err)

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/internal/base/keyedhash"
 )
 
 // After a start, lookups without filters would leave a single worker of a large store little CPU time.
@@ -16,10 +18,13 @@ type tableTail struct {
 	fileRegion
 	// filter aliases content. It is empty if the table has none.
 	filter bloomFilter
+	// verifiedBlocks has the blocks that this process has written, or has verified with the hash tree.
+	verifiedBlocks keyedhash.Set
 }
 
+// getTailBytes returns the memory of the table's tableTail.
 func (t *table) getTailBytes() int64 {
-	return t.fileBytes - t.tailOffset
+	return t.fileBytes - t.tailOffset + keyedhash.GetSetBytes(t.hashTree.root.BlockCount)
 }
 
 // getFilter returns nil unless the filter is in memory.
@@ -31,7 +36,7 @@ func (t *table) getFilter() bloomFilter {
 }
 
 func (t *table) loadTail() error {
-	region := fileRegion{offset: t.tailOffset, content: make([]byte, t.getTailBytes())}
+	region := fileRegion{offset: t.tailOffset, content: make([]byte, t.fileBytes-t.tailOffset)}
 	if err := t.ReadAt(context.Background(), region.content, region.offset); err != nil {
 		return t.describeError(err)
 	}
@@ -39,7 +44,7 @@ func (t *table) loadTail() error {
 	t.tail.Store(&tableTail{fileRegion: region})
 	filter, err := t.reader.findFilter(region)
 	if err == nil {
-		t.tail.Store(&tableTail{fileRegion: region, filter: filter})
+		t.tail.Store(&tableTail{fileRegion: region, filter: filter, verifiedBlocks: keyedhash.NewSet(t.hashTree.root.BlockCount)})
 	}
 	return t.describeError(err)
 }
@@ -75,5 +80,8 @@ func (e *Engine) balanceTails() {
 			workers.Go(listed.loadTail)
 		}
 	}
+	e.balanceFingerprints(view, max(remainingBytes, 0))
 	e.RecordFailure(workers.Wait())
+	for e.options.Deterministic && e.loadNextFingerprints() {
+	}
 }

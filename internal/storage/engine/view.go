@@ -22,6 +22,7 @@ type View struct {
 	tables         []*table
 	index          *rangeIndex
 	counters       *counters
+	fingerprints   *fingerprintState
 	hasHashTrees   bool
 	referenceCount atomic.Int64
 	// cached is the result of GetCachedView, and nil in that view itself.
@@ -29,9 +30,9 @@ type View struct {
 }
 
 func (e *Engine) newView(listed layout) *View {
-	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters}
+	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters, fingerprints: &e.fingerprints}
 	view.index, view.hasHashTrees = buildRangeIndex(view.runs), haveHashTrees(view.tables)
-	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters}
+	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters, fingerprints: view.fingerprints}
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {
 		held.referenceCount.Add(1)
@@ -103,7 +104,7 @@ func (c Candidate) GetTableNumber() uint64 {
 }
 
 // SeekRow returns a copy of the table's value of key. If the table deletes key, found is true and value is nil.
-// likelyPayload may be nil, and affects no result: if it is the value without its header, the lookup reads only a fingerprint block.
+// likelyPayload may be nil, and affects no result: if it is the value without its header, the lookup seldom reads a block.
 // batch may be nil.
 func (c Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value []byte, found bool, err error) {
 	var ctx context.Context = &c.view.counters.lookups
@@ -112,7 +113,12 @@ func (c Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value [
 	} else if c.view.cached == nil {
 		ctx = cachedRead{&c.view.counters.lookups}
 	}
-	if value, found, err = c.table.seekRow(ctx, key, likelyPayload); err == nil {
+	if value = c.view.fingerprints.confirmRow(c.table, key, likelyPayload); value != nil {
+		found = true
+	} else {
+		value, found, err = c.table.seekRow(ctx, key)
+	}
+	if err == nil {
 		c.view.counters.seekCount.Add(1)
 	}
 	return value, found, err

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
@@ -54,8 +56,10 @@ func (w *deltaWriter) addLiveRows(writes *writeList, group, deletes []sortedWrit
 }
 
 // writeDeltaFile writes and syncs the table of flush. It calls pace with the part that it has written, from 0 to 1.
-func writeDeltaFile(options Options, path string, flush *Flush, pace func(progress float64)) error {
-	createTable := engine.CreateTable
+func (s *Store) writeDeltaFile(options Options, path string, flush *Flush, pace func(progress float64)) error {
+	createTable := func(fs vfs.FS, path string) (engine.TableWriter, error) {
+		return s.database.CreateTable(fs, path, flush.metadata.ClusterVersion < ledger.ClusterVersion3)
+	}
 	if flush.metadata.ClusterVersion < ledger.ClusterVersion2 {
 		// Another replica may have written this delta with an earlier release, and the files must be equal.
 		createTable = engine.CreateSSTable

@@ -37,7 +37,7 @@ func (s *Store) writePacedDelta(path string, flush *Flush) error {
 	if s.flushLoad.startFlush(flush.fillTime) && options.FS == options.DatabaseFS && !options.Deterministic {
 		options.FS = options.UnpacedFS
 	}
-	return writeDeltaFile(options, path, flush, s.newFlushPacer(flush))
+	return s.writeDeltaFile(options, path, flush, s.newFlushPacer(flush))
 }
 
 // newFlushPacer spreads the writing of flush over time. All replicas flush at the same log index,

@@ -27,6 +27,12 @@ func init() {
 			replaceText("storage/wal/end_marker.go", "address == c.expectedAddress", "address.offset > 0")),
 		newMutation("block-digest-is-ignored", engine, "TestForgedTableIsDamage", "last_forged_part=blocks",
 			replaceText("storage/engine/block_digest.go", "if tree.root.BlockCount == 0 {", "if tree.root.BlockCount >= 0 {")),
+		newMutation("rejected-block-counts-as-verified", "./internal/storage/engine", "TestVerifiedBlockIsRejectedAfterAnEdit", "Expected error with",
+			replaceText("storage/engine/block_digest.go", "if err == nil {\n\t\ttail.verifiedBlocks", "if true {\n\t\ttail.verifiedBlocks")),
+		newMutation("verified-block-known-by-its-offset", "./internal/storage/engine", "TestVerifiedBlockIsRejectedAfterAnEdit", "Expected error with",
+			replaceText("storage/engine/block_digest.go", "HashBytes(uint64(offset), block)", "HashBytes(uint64(offset), nil)")),
+		newMutation("fingerprint-omits-the-payload", "./internal/storage/engine", "TestNewTableConfirmsRequestedRowsWithoutARead", "Not equal",
+			replaceText("base/keyedhash/keyedhash.go", "first...), second...)", "first...), second[:0]...)")),
 		newMutation("manifest-omits-root", engine, "TestForgedTableIsDamage", "last_forged_part=root",
 			replaceText("storage/engine/table_hash.go", "listed.number), paged.fixedBlocksDigest[:]", "listed.number), paged.fixedBlocksDigest[:0]")),
 	)

@@ -5,11 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
-// A fingerprint block lets a reader that already has a row's payload, such as the value of a
-// condition, confirm it and learn the row's header without the data block. Fingerprint blocks
-// are adjacent in the file, so they stay in the page cache when the data blocks do not.
+// The deltas of cluster version 2 have fingerprint blocks, since their bytes must equal those that release 0.2.0
+// writes. Only that release looks rows up in them; package fingerprint has replaced them with sets in memory.
 //
 // The content is a salt and, for each put of one data block, a fingerprint and the header.
 // The header is the two varints that start the value, and the payload is the rest.
@@ -26,19 +27,6 @@ const (
 
 type fingerprintSalt [saltBytes]byte
 
-// splitValue returns a nil header unless value starts with two varints.
-func splitValue(value []byte) (header, payload []byte) {
-	payload = value
-	for range 2 {
-		_, fieldBytes := binary.Uvarint(payload)
-		if fieldBytes <= 0 {
-			return nil, nil
-		}
-		payload = payload[fieldBytes:]
-	}
-	return value[:len(value)-len(payload)], payload
-}
-
 func computeFingerprint(salt fingerprintSalt, key, payload []byte) [fingerprintBytes]byte {
 	input := binary.AppendUvarint(append(make([]byte, 0, 1024), salt[:]...), uint64(len(key)))
 	hash := sha256.Sum256(append(append(input, key...), payload...))
@@ -54,27 +42,12 @@ func appendFingerprints(output, content []byte) ([]byte, error) {
 		if err := rows.advanceRow(); err != nil {
 			return nil, err
 		}
-		if header, payload := splitValue(rows.Value); header != nil {
-			fingerprint := computeFingerprint(salt, rows.Key, payload)
-			output = append(append(output, fingerprint[:]...), header...)
+		if header, payload := fingerprint.SplitValue(rows.Value); header != nil {
+			stored := computeFingerprint(salt, rows.Key, payload)
+			output = append(append(output, stored[:]...), header...)
 		}
 	}
 	return output, nil
-}
-
-// findHeader returns the header of the put of key that has payload, or nil. It aliases fingerprints.
-func findHeader(fingerprints, key, payload []byte) (header []byte, err error) {
-	if len(fingerprints) < saltBytes {
-		return nil, errors.New("fingerprint block is shorter than its salt")
-	}
-	expected := computeFingerprint(fingerprintSalt(fingerprints), key, payload)
-	for remainder := fingerprints[saltBytes:]; len(remainder) > fingerprintBytes; {
-		isMatch := [fingerprintBytes]byte(remainder) == expected
-		if header, remainder = splitValue(remainder[fingerprintBytes:]); isMatch {
-			return header, nil
-		}
-	}
-	return nil, nil
 }
 
 // verifyFingerprints fails unless fingerprints describes exactly the rows of content.

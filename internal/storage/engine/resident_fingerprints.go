@@ -1,0 +1,139 @@
+package engine
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
+)
+
+// A table gets its fingerprints from its writer. One that an earlier process wrote, or that
+// lacks a prefix, is read once in the background after enough lookups have needed it.
+const (
+	// A table without fingerprints is read after one lookup per this many pages. One with
+	// some is read again only when lookups have read as many pages as it has.
+	pagesPerFirstMiss = 64
+	// That read gets the disk's spare bandwidth, within these bounds.
+	minFingerprintBytesPerSecond, maxFingerprintBytesPerSecond = 16 << 20, 128 << 20
+
+	fingerprintRequestInterval = 100 * time.Millisecond
+)
+
+// fingerprintState is shared by an Engine and its views.
+type fingerprintState struct {
+	demand fingerprint.Demand
+	// budgetBytes is the memory that the tails leave.
+	budgetBytes atomic.Int64
+	// requests has an element if a table may have reached its getMissLimit.
+	requests chan struct{}
+	// loader runs serveFingerprintRequests.
+	loader sync.WaitGroup
+}
+
+// getPrefixes returns the rows for which a new table should have fingerprints.
+func (s *fingerprintState) getPrefixes() fingerprint.Prefixes {
+	if s.budgetBytes.Load() <= 0 {
+		return nil
+	}
+	return s.demand.GetPrefixes()
+}
+
+func (t *table) getMissLimit() int64 {
+	if t.fingerprints.Load() == nil {
+		return t.tailOffset/(pagesPerFirstMiss*pageBytes) + 1
+	}
+	return t.tailOffset/pageBytes + 1
+}
+
+// confirmRow returns the value of key in listed if that has payload. It returns nil if not, or if only a data block can tell.
+func (s *fingerprintState) confirmRow(listed *table, key, payload []byte) []byte {
+	if !fingerprint.IsEligible(payload) {
+		return nil
+	}
+	s.demand.RecordKey(key)
+	set := listed.fingerprints.Load()
+	value := set.ConfirmRow(key, payload)
+	if value == nil && !set.GetPrefixes().CoversKey(key) && listed.missCount.Add(1) >= listed.getMissLimit() {
+		listed.missedKey.Store(new(string(key)))
+		select {
+		case s.requests <- struct{}{}:
+		default:
+		}
+	}
+	return value
+}
+
+// balanceFingerprints keeps those of the newest tables, up to budgetBytes. The caller holds e.tailMutex.
+func (e *Engine) balanceFingerprints(view *View, budgetBytes int64) {
+	e.fingerprints.budgetBytes.Store(budgetBytes)
+	for _, listed := range view.tables {
+		if sizeBytes := listed.fingerprints.Load().GetSizeBytes(); sizeBytes <= budgetBytes {
+			budgetBytes -= sizeBytes
+		} else {
+			listed.fingerprints.Store(nil)
+		}
+	}
+}
+
+// serveFingerprintRequests returns at Close.
+func (e *Engine) serveFingerprintRequests() {
+	for e.waitForTailGate(); e.background.Err() == nil; {
+		select {
+		case <-e.fingerprints.requests:
+			for e.loadNextFingerprints() {
+			}
+			// Lookups repeat the request for as long as a table does not fit.
+			timing.SleepContext(e.background, fingerprintRequestInterval)
+		case <-e.background.Done():
+		}
+	}
+}
+
+// loadNextFingerprints reads the newest table that lookups have requested and that fits, and reports whether there was one.
+func (e *Engine) loadNextFingerprints() bool {
+	view := e.AcquireView()
+	defer view.Release()
+	prefixes, freeBytes := e.fingerprints.getPrefixes(), e.fingerprints.budgetBytes.Load()
+	for _, listed := range view.tables {
+		freeBytes -= listed.fingerprints.Load().GetSizeBytes()
+	}
+	for _, listed := range view.tables {
+		key := listed.missedKey.Swap(nil)
+		if key == nil || !prefixes.CoversKey([]byte(*key)) || listed.size.rowCount*fingerprint.EstimatedRowBytes > freeBytes {
+			continue
+		}
+		set, err := e.readFingerprints(listed, prefixes)
+		if listed.missCount.Store(0); err != nil {
+			_ = e.CheckError(err) // Lookups work without fingerprints, so only damage is recorded.
+			return false
+		}
+		listed.fingerprints.Store(set)
+		listed.missedKey.Store(nil)
+		return true
+	}
+	return false
+}
+
+func (e *Engine) readFingerprints(listed *table, prefixes fingerprint.Prefixes) (*fingerprint.Set, error) {
+	bytesPerSecond := min(max(e.options.Governor.GetSpareRate(), minFingerprintBytesPerSecond), maxFingerprintBytesPerSecond)
+	limiter, builder := rate.NewLimiter(rate.Limit(bytesPerSecond), pacing.BurstBytes), fingerprint.NewBuilder(prefixes)
+	bounds, err := listed.readBounds()
+	if err != nil {
+		return nil, listed.describeError(err)
+	}
+	rows, pacedBytes := newIterator(finalRead{&e.counters.scans}, []spanList{{{listed, bounds}}}, KeyRange{}), int64(0)
+	for row := rows.GetRow(); row != nil && err == nil; row = rows.GetRow() {
+		builder.AddRow(row.Key, row.Value)
+		for rows.Advance(); err == nil && !e.options.Deterministic && rows.consumed.rowBytes-pacedBytes >= pacingUnitBytes; pacedBytes += pacingUnitBytes {
+			err = limiter.WaitN(e.background, pacingUnitBytes)
+			e.options.Governor.YieldToSyncs()
+		}
+	}
+	return builder.BuildSet(), cmp.Or(rows.Close(), err)
+}
