@@ -55,3 +55,5 @@ func NewPacedFileSystem(int64) vfs.FS {
 func setTimerSlack(time.Duration) {}
 
 func getTimerSlack() time.Duration { return 0 }
+
+func startWriteback(uintptr, int64) error { return nil }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -162,7 +163,7 @@ func (s *session) appendToDownload(ctx context.Context, file File, target string
 		}
 		offset += int64(len(block))
 		// Early writeback keeps the final fsync from delaying other writers of the disk.
-		if _, err := output.SyncTo(offset); err != nil {
+		if err := host.StartWriteback(output, offset); err != nil {
 			return s.staging.discardUnsyncedFile(target, err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -175,7 +176,7 @@ func (s *Store) StartWriteback() error {
 			// Each call first waits for the previous one's bytes.
 			for err == nil && startedBytes < alignedBytes {
 				startedBytes = min(startedBytes+WritebackBytes, alignedBytes)
-				_, err = file.SyncTo(startedBytes)
+				err = host.StartWriteback(file, startedBytes)
 			}
 			return err
 		}); err != nil {
