@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Package durable has the same functions, but would link Pebble into every client program.
@@ -26,6 +27,10 @@ func replaceFile(path, temporaryPath string, content []byte, mode fs.FileMode) e
 }
 
 func syncDirectory(path string) error {
+	// Windows refuses to flush a directory that is open for reading.
+	if runtime.GOOS == "windows" {
+		return nil
+	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

@@ -146,3 +146,15 @@ func explainAuditError(err error) error {
 	}
 	return err
 }
+
+func addStorageCredentialsFlag(command *cobra.Command) *string {
+	return command.Flags().String("s3-credentials", "", "AWS credentials `file` for LOCATION (default: the AWS environment variables and ~/.aws)")
+}
+
+// checkLocationLevel refuses the directory of one ledger in place of the location that holds it.
+func checkLocationLevel(location string) error {
+	if archive.IsLedgerDirectory(location) {
+		return newUsageError("LOCATION %q is the directory of one ledger, expected its parent %q", location, filepath.Dir(filepath.Clean(location)))
+	}
+	return nil
+}

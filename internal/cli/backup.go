@@ -1,3 +1,5 @@
+//go:build unix
+
 package cli
 
 import (
@@ -7,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -15,23 +16,10 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
 const minBackupBytesPerSecond = 64 << 10
-
-func addStorageCredentialsFlag(command *cobra.Command) *string {
-	return command.Flags().String("s3-credentials", "", "AWS credentials `file` for LOCATION (default: the AWS environment variables and ~/.aws)")
-}
-
-// checkLocationLevel refuses the directory of one ledger in place of the location that holds it.
-func checkLocationLevel(location string) error {
-	if archive.IsLedgerDirectory(location) {
-		return newUsageError("LOCATION %q is the directory of one ledger, expected its parent %q", location, filepath.Dir(filepath.Clean(location)))
-	}
-	return nil
-}
 
 func openLocation(text, credentialsPath string) (objectstore.Bucket, error) {
 	if err := errors.Join(checkLocationLevel(text), resolveArchiveLocation(&text)); err != nil {

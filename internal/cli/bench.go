@@ -1,3 +1,5 @@
+//go:build unix
+
 package cli
 
 import (
@@ -9,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -124,14 +125,6 @@ bench marks its figures INVALID and also exits with status 1.`,
 		command.MarkFlagsMutuallyExclusive("profile", name)
 	}
 	return command
-}
-
-func joinChoices[T ~string](choices []T) string {
-	names := make([]string, len(choices))
-	for index, choice := range choices {
-		names[index] = string(choice)
-	}
-	return strings.Join(names, ", ")
 }
 
 func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/pflag"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
-	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
 // flagCondition states that a flag has an effect only for some values of another flag.
@@ -19,21 +17,6 @@ type flagCondition struct {
 	// requirement completes "--NAME applies only".
 	requirement string
 	isMet       func(otherValue string) bool
-}
-
-func isNonZero(value string) bool {
-	return value != "" && value != "0" && value != "false" && value != "[]"
-}
-
-var flagConditions = []flagCondition{
-	{"read-terminals", "read-rate", "with --read-rate", isNonZero},
-	{"holds", "hold-rule", "with --hold-rule", isNonZero},
-	{"neighbour-turns", "neighbour", "with a --neighbour", isNonZero},
-	{"neighbour-idle", "neighbour", "with a --neighbour", isNonZero},
-	{"pipeline", "workload", "with --workload handoff-stream", func(value string) bool { return value == string(bench.WorkloadHandoffStream) }},
-	{"event-keys", "workload", "with a handoff --workload", func(value string) bool { return strings.HasPrefix(value, string(bench.WorkloadHandoff)) }},
-	{"fault-interval", "fault", "with a --fault", func(value string) bool { return value != string(bench.FaultNone) }},
-	{"fault-interval", "fault-share", "with a --fault-share above 0", isNonZero},
 }
 
 // checkFlagConditions refuses a given flag that would have no effect.

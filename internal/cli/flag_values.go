@@ -79,3 +79,11 @@ func (v *strictValue) overridesEnvironment() bool {
 func getFlagVariable(name string) string {
 	return "LEDGERKV_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 }
+
+func joinChoices[T ~string](choices []T) string {
+	names := make([]string, len(choices))
+	for index, choice := range choices {
+		names[index] = string(choice)
+	}
+	return strings.Join(names, ", ")
+}

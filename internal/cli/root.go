@@ -52,13 +52,10 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newRejoinCommand(), newForceRejoinCommand())
 	root.AddCommand(newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand(), newTopCommand())
-	root.AddCommand(newMemberCommand(), newUpgradeCommand(), newPrincipalCommand(), newRuleCommand(), newRenewCertificateCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand())
-	root.AddCommand(newAuditCommand(), newFleetCommand())
-	root.AddCommand(newBenchCommand(), newSoakCommand(), newChaosCommand())
+	root.AddCommand(newRuleCommand(), newAuditCommand())
+	addOperatorCommands(root)
 	makeFlagsStrict(root)
 	return root
 }

@@ -13,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/fleet"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -152,5 +153,17 @@ func formatNodeRow(node fleet.NodeReport, referenceID ledger.NodeID) []string {
 	return []string{
 		formatNodeID(node.NodeID), node.Endpoint, status.Role, fmt.Sprint(status.Term), status.Committed.String(),
 		fmt.Sprint(node.Lag), agreement, node.GetBuild().Release, state,
+	}
+}
+
+var upgradeAdvice = map[cluster.UpgradeState]string{
+	cluster.UpgradeInProgress:      " An upgrade is in progress: run every member with the new release.",
+	cluster.UpgradeFinalizePending: " A finalize step is pending: run `ledgerkv upgrade finalize`.",
+	cluster.UpgradeFinalizing:      " The upgrade is being finalized, which completes once every member is up with the new release.",
+}
+
+func (p *resultPrinter) printUpgradeState(versions fleet.Versions) {
+	if versions.ClusterVersion != 0 {
+		fmt.Fprintf(p, "The cluster version is %d.%s\n", versions.ClusterVersion, upgradeAdvice[versions.Upgrade])
 	}
 }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package cli
 
 import (
@@ -8,15 +10,8 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/fleet"
-	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-var upgradeAdvice = map[cluster.UpgradeState]string{
-	cluster.UpgradeInProgress:      " An upgrade is in progress: run every member with the new release.",
-	cluster.UpgradeFinalizePending: " A finalize step is pending: run `ledgerkv upgrade finalize`.",
-	cluster.UpgradeFinalizing:      " The upgrade is being finalized, which completes once every member is up with the new release.",
-}
 
 func newUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -64,12 +59,6 @@ func (p *resultPrinter) printBuilds(report fleet.ClusterReport) {
 	p.printUpgradeState(report.Versions)
 	for _, sentence := range report.DescribeUnusedAuthorities() {
 		fmt.Fprintf(p, "The %s.\n", sentence)
-	}
-}
-
-func (p *resultPrinter) printUpgradeState(versions fleet.Versions) {
-	if versions.ClusterVersion != 0 {
-		fmt.Fprintf(p, "The cluster version is %d.%s\n", versions.ClusterVersion, upgradeAdvice[versions.Upgrade])
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -92,13 +91,6 @@ func ObserveLoad(now time.Time) {
 
 func takeCPUSample() cpuSample {
 	return cpuSample{at: time.Now(), cpuTime: GetCPUTime()}
-}
-
-// GetCPUTime returns the CPU time that this process has used.
-func GetCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails for invalid arguments only.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // addWaitingProcessors returns GOMAXPROCS for coreCount cores. A thread keeps its processor while it waits

@@ -19,11 +19,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
@@ -120,7 +120,8 @@ func (f *FileSystem) moveToTrash(path string) bool {
 	}
 	_ = os.Mkdir(f.directory, 0o700) // If it is missing, Rename fails.
 	// No other file in the trash has this inode number.
-	name := fmt.Sprintf("%d-%d.%s%s", info.Sys().(*syscall.Stat_t).Ino, time.Now().Unix(), getFileKind(path), fileSuffix)
+	inode, _ := host.GetInode(info)
+	name := fmt.Sprintf("%d-%d.%s%s", inode, time.Now().Unix(), getFileKind(path), fileSuffix)
 	if os.Rename(path, filepath.Join(f.directory, name)) != nil {
 		return false
 	}

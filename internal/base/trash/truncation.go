@@ -5,9 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"syscall"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
@@ -49,7 +49,8 @@ func (s *truncationSchedule) truncateFile(ctx context.Context, file *os.File, si
 }
 
 func countLinks(info fs.FileInfo) int {
-	return int(info.Sys().(*syscall.Stat_t).Nlink)
+	_, linkCount := host.GetInode(info)
+	return linkCount
 }
 
 func isLastLinkOfLargeFile(info fs.FileInfo) bool {
@@ -62,7 +63,7 @@ func openUnreferencedFile(path string) (_ *os.File, sizeBytes int64, err error) 
 	if err != nil || !isLastLinkOfLargeFile(info) {
 		return nil, 0, errors.Join(err, fs.ErrInvalid)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|host.NoFollowFlag, 0)
 	if err != nil {
 		return nil, 0, err
 	}

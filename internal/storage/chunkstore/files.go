@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -100,7 +100,7 @@ func (s *Store) truncateChunk(name ledger.ChunkName, sizeBytes int64, isCopyOpti
 		}
 		return s.renameFile(prefixPath, s.getChunkPath(name))
 	}
-	if err := syscall.Ftruncate(int(file.Fd()), sizeBytes); err != nil {
+	if err := host.TruncateDescriptor(file.Fd(), sizeBytes); err != nil {
 		return fmt.Errorf("truncate chunk %s to %d bytes: %w", name, sizeBytes, err)
 	}
 	return nil

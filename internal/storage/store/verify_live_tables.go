@@ -4,8 +4,8 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"syscall"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
@@ -50,9 +50,8 @@ func (s *Store) verifyLiveTables(snapshotNames []string, cursor FileCursor, thro
 // getInode returns 0 if the file is missing, or its file system has no inodes.
 func (s *Store) getInode(path string) uint64 {
 	if info, err := s.options.FS.Stat(path); err == nil {
-		if stat, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
-			return stat.Ino
-		}
+		inode, _ := host.GetInode(info)
+		return inode
 	}
 	return 0
 }
