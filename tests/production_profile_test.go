@@ -48,7 +48,12 @@ func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string) {
 	require.Equal(t, 1001, result.Production.LiveKeyCount)
 
 	costs := result.Production.Costs
-	require.Len(t, costs.Stages, int(stage.StepCount))
+	for step := range stage.StepCount {
+		// Only a follower of this release reads for its own requests, and one that is starved of CPU time may skip them.
+		if step != stage.StepLookup {
+			require.True(t, slices.ContainsFunc(costs.Stages, func(measured bench.StageTime) bool { return measured.Stage == step.String() }), "stage %v", step)
+		}
+	}
 	for _, name := range []string{"WAL", "ledger"} {
 		source := costs.Written[slices.IndexFunc(costs.Written, func(source bench.SourceBytes) bool { return source.Source == name })]
 		require.Greater(t, source.Bytes, 2*128.0, name)
