@@ -22,7 +22,7 @@ Labels are optional, because each follower reports its round trips anyway for th
 ## Pacing
 
 Raft's storage interface does not say for which follower it reads, which is why the old pacer was one token bucket for all. The queue after Raft has a limit for each follower.
-A lagging follower gets as many old bytes as the log gains, and a window on top that follows the delay of its acknowledgements, as in LEDBAT. The minimum delay is measured again every 5 s by all followers at once, as in BBR.
+A lagging follower gets as many old bytes as the log gains, and a window on top that follows the round trip of its heartbeats, as in LEDBAT. [journal/211](211-catch-up-across-sites.md) has the later changes to that window. The minimum delay is measured again every 5 s by all followers at once, as in BBR.
 
 The transport's delivery rate was not used for the window. It shows what a link carries once it is full, but the harm to commits comes from a queue on a link that they share, and only a delay shows that.
 

@@ -44,6 +44,7 @@ func TestInitRefusesInvalidFlags(t *testing.T) {
 		"--member 1,a:1,a:2 --ca-cert ca.crt":                 "missing [ca-key]",
 		"--member 1,a:1,a:2 --valid-days 0":                   "expected an integer from 1",
 		"--insecure --member 1,a:1":                           "not of the form ID,PEER_ADDR,CLIENT_ADDR",
+		"--insecure --member 1,a:1,a:2,quay/1":                `site label "quay/1" is invalid`,
 		"--insecure --member 0,a:1,a:2":                       "expected an integer from 1",
 		"--insecure --member 1,a:1,http://a:2":                "client_address of member 1",
 		"--insecure --member 1,a:1,a:2 --member 1,b:1,b:2":    "ID of member 1 appears twice",

@@ -25,4 +25,5 @@ const (
 	RelayOrderMessage                             // consensus; likewise
 	RelayedAppendMessage                          // consensus; likewise
 	LinkProbeMessage                              // no body: its acknowledgement gives a round trip; likewise
+	LogHoldMessage                                // replica; likewise
 )

@@ -46,7 +46,7 @@ func (s *session) copyLedger(ctx context.Context, version ledger.Version) error 
 	}
 	if first := s.chunks.GetLastID().Version + 1; first <= version {
 		s.startStep("copying ledger versions %d to %d", first, version)
-		if err := s.fetchFrames(ctx, first, version); err != nil {
+		if err := s.fetchFramesOverAnyLink(ctx, version); err != nil {
 			s.unservedVersion = first
 			return fmt.Errorf("copy ledger versions %d to %d: %w", first, version, err)
 		}
@@ -75,9 +75,21 @@ func (s *session) checkRoot(ctx context.Context, version ledger.Version, expecte
 	return err
 }
 
+// fetchFramesOverAnyLink extends the ledger through last. The session's own peer supplies what another fails to.
+func (s *session) fetchFramesOverAnyLink(ctx context.Context, last ledger.Version) error {
+	if s.SelectLedgerPeer != nil {
+		if peer := s.SelectLedgerPeer(s.peer); peer != nil {
+			if err := s.fetchFrames(ctx, peer, s.chunks.GetLastID().Version+1, last); !isPeerError(err) {
+				return err
+			}
+		}
+	}
+	return s.fetchFrames(ctx, s.peer, s.chunks.GetLastID().Version+1, last)
+}
+
 // fetchFrames appends through the chunk store, which makes the files equal to the peer's.
-func (s *session) fetchFrames(ctx context.Context, first, last ledger.Version) error {
-	stream, err := s.peer.OpenFrames(ctx, first, last)
+func (s *session) fetchFrames(ctx context.Context, peer Peer, first, last ledger.Version) error {
+	stream, err := peer.OpenFrames(ctx, first, last)
 	if err != nil {
 		return newPeerError("%v", err)
 	}

@@ -68,6 +68,10 @@ type Options struct {
 	// bytes of its base that another peer would have to send again. It returns
 	// true to try that peer again.
 	WaitForPeer func(stagedBytes int64, failureCount int) bool
+	// SelectLedgerPeer, unless nil, returns a peer that can send records while source sends deltas, over another link, or nil.
+	SelectLedgerPeer func(source Peer) Peer
+	// HoldLog, unless nil, asks the peers to keep their write-ahead logs after index for a LeaseInterval, and reports whether they can.
+	HoldLog func(index cluster.LogIndex) bool
 	// OnProgress, unless nil, is called for each amount received or verified.
 	OnProgress func(Progress)
 }
@@ -220,6 +224,8 @@ type session struct {
 	leaseRenewedAt time.Time
 	// previousDeltaCount is the number of deltas that the previous round applied.
 	previousDeltaCount int
+	// heldIndex is where that round or the present one ends, if the peers' write-ahead logs are held from there, and otherwise 0.
+	heldIndex cluster.LogIndex
 	// stagedBytes counts the verified downloads that the store does not yet hold.
 	stagedBytes atomic.Int64
 	// verifiedPaths holds the downloads that a retry need not verify again.
@@ -278,6 +284,12 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 	if len(deltas) == 0 && s.committed.GetDurableIndex() < s.RequiredIndex {
 		return false, s.rebuildStore(ctx, inventory)
 	}
+	if s.prefersLog(deltas) && s.HoldLog(s.heldIndex) {
+		return true, nil
+	}
+	if s.heldIndex = 0; len(deltas) > 0 && s.HoldLog != nil && s.HoldLog(deltas[len(deltas)-1].Index) {
+		s.heldIndex = deltas[len(deltas)-1].Index
+	}
 	if err := s.applyDeltas(ctx, deltas); err != nil {
 		return false, err
 	}
@@ -289,6 +301,17 @@ func (s *session) refuseLaggingPeer(ctx context.Context, format string, argument
 	s.releaseLease(ctx)
 	s.hasLaggingPeer = true
 	return newPeerError(format, arguments...)
+}
+
+// prefersLog reports whether the rounds shrink so slowly that the held log, which has
+// fewer bytes per transaction, gains faster. On a narrow link the rounds would even grow.
+func (s *session) prefersLog(deltas []Delta) bool {
+	const minDeltaCount, maxRoundRatio = 4, 0.7
+	if s.heldIndex == 0 || s.heldIndex != s.committed.GetDurableIndex() || len(deltas) < minDeltaCount {
+		return false
+	}
+	version, _, _ := s.committed.GetDurableRoot()
+	return float64(len(deltas)) > maxRoundRatio*float64(s.previousDeltaCount) && !s.chunks.IsRootPruned(version)
 }
 
 // isLastRound reports whether a round after the one that applied deltas would not
@@ -323,7 +346,9 @@ func (s *session) renewLease(ctx context.Context) error {
 	defer s.mutex.Unlock()
 	s.reportProgress()
 	if s.holdsLease && time.Since(s.leaseRenewedAt) >= leaseRenewalInterval {
-		_, _ = s.getInventory(ctx)
+		if _, _ = s.getInventory(ctx); s.heldIndex != 0 {
+			s.HoldLog(s.heldIndex)
+		}
 	}
 	if s.checkProgress != nil {
 		return cmp.Or(ctx.Err(), s.checkProgress())

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -232,6 +233,67 @@ func TestRunEndsWhenRoundsStopReducingTheDistance(t *testing.T) {
 			node.requireEqual(reference)
 		})
 	}
+}
+
+func TestRunLeavesTheRestToTheHeldLogWhenRoundsShrinkSlowly(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		flushCounts  []int
+		peersCanHold bool
+		// expectedFlushCount is where the store ends.
+		expectedFlushCount int
+	}{
+		"growing rounds":          {[]int{6, 7}, true, 7},
+		"fast, then slowly":       {[]int{12, 6, 5}, true, 19},
+		"peers of an old release": {[]int{6, 7}, false, 14},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := generateSmallHistory(t, 6, 2*baseFlushCount)
+			source, node := h.newNode(t, 1), h.newNode(t, 1)
+			flushCount, remainingCounts, peer := 1, scenario.flushCounts, source.openSource()
+			options := node.getOptions(writingPeer{peer, func() {
+				require.NotEmpty(t, remainingCounts, "Run continues while the source writes")
+				flushCount, remainingCounts = flushCount+remainingCounts[0], remainingCounts[1:]
+				source.applyThrough(flushCount)
+			}})
+			options.RequiredIndex = getFlushIndex(2)
+			var heldIndex cluster.LogIndex
+			options.HoldLog = func(index cluster.LogIndex) bool {
+				heldIndex = index
+				return scenario.peersCanHold
+			}
+			require.NoError(t, Run(t.Context(), options))
+			require.Equal(t, getFlushIndex(scenario.expectedFlushCount), heldIndex, "the index at which the copy ends")
+			require.Empty(t, peer.leases)
+			reference := h.newNode(t, scenario.expectedFlushCount)
+			reference.openSource()
+			node.requireEqual(reference)
+		})
+	}
+}
+
+func TestLedgerComesFromASecondPeerUnlessThatFails(t *testing.T) {
+	h := generateSmallHistory(t, 6, 8)
+	source := h.newNode(t, len(h.batches))
+	peer := source.openSource()
+	for _, flushCount := range []int{len(h.batches), 2} {
+		node, first, second := h.newNode(t, 1), &frameCountingPeer{Peer: peer}, &frameCountingPeer{Peer: h.newNode(t, flushCount).openSource()}
+		options := node.getOptions(first)
+		options.SelectLedgerPeer = func(Peer) Peer { return second }
+		require.NoError(t, Run(t.Context(), options))
+		node.requireEqual(source)
+		require.Positive(t, second.requestCount)
+		require.Equal(t, flushCount < len(h.batches), first.requestCount > 0, "whether the first peer sent records, with a second at flush %d", flushCount)
+	}
+}
+
+type frameCountingPeer struct {
+	Peer
+	requestCount int
+}
+
+func (p *frameCountingPeer) OpenFrames(ctx context.Context, first, last ledger.Version) (io.ReadCloser, error) {
+	p.requestCount++
+	return p.Peer.OpenFrames(ctx, first, last)
 }
 
 func TestPeerThatFailsWhileItsBaseIsVerifiedCostsNoSecondBase(t *testing.T) {

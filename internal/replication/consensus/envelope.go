@@ -29,6 +29,7 @@ const (
 	receivedIndexField protowire.Number = 1020 + iota
 	siteReportField
 	requestedTransferField
+	heartbeatTimeField
 )
 
 // Envelope is a Raft message and what travels with it.
@@ -53,6 +54,8 @@ type hints struct {
 	report       detector.Report
 	// receivedIndex is the end of a follower's log, synced or not. Only its response to a heartbeat has it.
 	receivedIndex cluster.LogIndex
+	// heartbeatTime is when the leader sent a heartbeat, since the start of its leadership. The response repeats it.
+	heartbeatTime time.Duration
 	// The remaining hints are meaningful from a leader.
 	replicatedIndex   cluster.LogIndex
 	heartbeatInterval time.Duration
@@ -87,6 +90,7 @@ func (e *Envelope) encode() (head, tail []byte) {
 		buffer = appendExtension(buffer, incompleteLedgerField, 1)
 	}
 	buffer = appendExtension(buffer, receivedIndexField, uint64(e.hints.receivedIndex))
+	buffer = appendExtension(buffer, heartbeatTimeField, uint64(e.hints.heartbeatTime.Microseconds()))
 	if e.hints.isRequestedTransfer {
 		buffer = appendExtension(buffer, requestedTransferField, 1)
 	}
@@ -154,6 +158,8 @@ func (e *Envelope) readExtensions(fields []byte) {
 				e.hints.report.Flags = detector.Flags(value)
 			case requestedTransferField:
 				e.hints.isRequestedTransfer = value != 0
+			case heartbeatTimeField:
+				e.hints.heartbeatTime = time.Duration(value) * time.Microsecond
 			case receivedIndexField:
 				e.hints.receivedIndex = cluster.LogIndex(value)
 			}

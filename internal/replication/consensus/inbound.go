@@ -62,9 +62,6 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		}
 	default:
 	}
-	if message.GetType() == raftpb.MsgApp {
-		n.relay.recordAppend(message.Entries)
-	}
 	if isReadQueryMessage(message) {
 		n.handleReadQueryMessage(peerID, message)
 	} else {
@@ -83,6 +80,9 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.leadership.recordResponse(peerID, envelope)
 	} else if n.state.LeaderID == peerID {
 		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
+		if message.GetType() == raftpb.MsgHeartbeat {
+			n.outbox.heartbeatTime = envelope.hints.heartbeatTime
+		}
 		n.replicatedIndex, n.applied.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex
 	}
 	return nil

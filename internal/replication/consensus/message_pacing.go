@@ -63,7 +63,7 @@ func (n *Node) withholdMessage(message *raftpb.Message) bool {
 		recentAt := n.now.Add(-n.detector.GetHeartbeatInterval())
 		// A heartbeat with a context confirms a read.
 		if pacingInterval > 0 && len(message.Context) == 0 && !n.state.Transferring && n.now.Sub(follower.heartbeatSentAt) < maxHeartbeatOmission &&
-			follower.appendSentAt.After(recentAt) && n.leadership.followers[follower.id].at.After(recentAt) {
+			follower.appendSentAt.After(recentAt) && n.leadership.followers[follower.id].at.After(recentAt) && !n.leadership.sender.IsPaced(follower.id) {
 			return true
 		}
 		follower.heartbeatSentAt = n.now

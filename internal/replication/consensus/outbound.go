@@ -24,6 +24,8 @@ type outbox struct {
 	node *Node
 	// lastAcknowledgement lets a follower omit repeats.
 	lastAcknowledgement acknowledgement
+	// heartbeatTime is the hint of the last heartbeat of this node's leader.
+	heartbeatTime time.Duration
 }
 
 // DrainReady hands Raft's output to the network, the Log stage and the caller's
@@ -116,6 +118,7 @@ func (o *outbox) addStorageAppend(write *logWrite, message *raftpb.Message) {
 	if len(message.Entries) > 0 {
 		n.disk.lastPosition = getEndPosition(message.Entries)
 		n.detector.RecordAppend()
+		n.relay.recordAppend(message.Entries)
 	}
 	for _, response := range message.Responses {
 		if response.GetTo() == uint64(n.options.NodeID) {
@@ -187,9 +190,14 @@ func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
 		clockReading:       n.getClockReading(message),
 		siteReport:         n.takeSiteReport(message),
 	}
-	if message.GetType() == raftpb.MsgHeartbeatResp {
-		envelope.hints.receivedIndex = n.disk.lastPosition.Index
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		envelope.hints.heartbeatTime = n.now.Sub(n.leadership.startedAt)
+	case raftpb.MsgHeartbeatResp:
+		envelope.hints.receivedIndex, envelope.hints.heartbeatTime = n.disk.lastPosition.Index, o.heartbeatTime
+	case raftpb.MsgTimeoutNow:
+		envelope.hints.isRequestedTransfer = n.leadership.succession.lastTransferReason == reasonRequest
+	default:
 	}
-	envelope.hints.isRequestedTransfer = message.GetType() == raftpb.MsgTimeoutNow && n.leadership.succession.lastTransferReason == reasonRequest
 	return envelope
 }

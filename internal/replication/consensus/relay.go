@@ -102,19 +102,16 @@ func DecodeRelayedAppend(body []byte) (leaderID ledger.NodeID, envelope *Envelop
 
 // relay executes the orders of leaders.
 type relay struct {
-	// unwritten holds the last received entries, consecutively, until the WAL has them.
+	// unwritten holds the end of the log until the WAL has it.
 	unwritten []*raftpb.Entry
 	// readCount is the number of orders on the Backlog stage, which later ones must not overtake.
 	readCount int
 }
 
-// recordAppend keeps the entries of a MsgApp, so that passing them on does not wait for this node's sync.
+// recordAppend keeps the entries of a submitted write, so that passing them on does not wait for this node's sync.
 func (r *relay) recordAppend(entries []*raftpb.Entry) {
-	if len(entries) == 0 {
-		return
-	}
-	if count := len(r.unwritten); count > 0 && r.unwritten[count-1].GetIndex()+1 != entries[0].GetIndex() {
-		r.unwritten = nil
+	for count := len(r.unwritten); count > 0 && r.unwritten[count-1].GetIndex() >= entries[0].GetIndex(); count-- {
+		r.unwritten = r.unwritten[:count-1]
 	}
 	r.unwritten = append(r.unwritten, entries...)
 }
@@ -126,6 +123,10 @@ func (r *relay) dropWrittenEntries(index cluster.LogIndex) {
 
 // HandleRelayOrder passes an append of leaderID on, if this node has its entries. Otherwise the append is lost.
 func (n *Node) HandleRelayOrder(leaderID ledger.NodeID, order RelayOrder) {
+	if order.lastIndex > n.disk.lastPosition.Index {
+		// The entries may have arrived in this round.
+		n.DrainReady()
+	}
 	r, log, network := &n.relay, n.options.Log, n.options.Network
 	// The WAL supplies the entries in [low, high), and unwritten the rest.
 	low, high := uint64(order.previousIndex)+1, uint64(order.lastIndex)+1

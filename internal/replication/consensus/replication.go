@@ -84,7 +84,11 @@ func (l *leadership) recordResponse(followerID ledger.NodeID, envelope *Envelope
 		l.appendTimers.recordAcknowledgement(followerID, cluster.LogIndex(message.GetIndex()), n.now)
 		n.getSender().RecordAcknowledgement(followerID, cluster.LogIndex(message.GetIndex()))
 	case message.GetType() == raftpb.MsgHeartbeatResp:
-		n.getSender().RecordHeartbeatResponse(followerID, envelope.hints.receivedIndex)
+		var sentAt time.Time
+		if elapsed := envelope.hints.heartbeatTime; elapsed > 0 && elapsed <= n.now.Sub(l.startedAt) {
+			sentAt = l.startedAt.Add(elapsed)
+		}
+		n.getSender().RecordHeartbeatResponse(followerID, envelope.hints.receivedIndex, sentAt)
 	}
 }
 

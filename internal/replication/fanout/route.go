@@ -2,9 +2,9 @@ package fanout
 
 import (
 	"math"
-	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -56,9 +56,10 @@ func (s *Sender) selectRoute(follower *stream) route {
 	}
 	best, sentIndex := direct, follower.getSentIndex()
 	for _, peer := range follower.sitePeers {
-		// What a peer gets through a relay of its own may arrive after the order.
+		// What a peer gets through a relay of its own may arrive after the order, or never. If two
+		// followers relied on each other for such entries, each would restart without end.
 		lastIndex := peer.matchIndex
-		isDirect := peer.relay == nil && peer.isConfirmed()
+		isDirect := peer.relay == nil && !peer.hasRelayedParts() && peer.isConfirmed()
 		if isDirect {
 			lastIndex = max(lastIndex, peer.getSentIndex())
 		}
@@ -95,12 +96,12 @@ func (s *Sender) mayRelay(peer, follower *stream) bool {
 
 func (s *stream) setRelay(relay *stream) {
 	if relay != s.relay {
-		s.relay, s.check, s.window = relay, relayCheck{}, window{}
+		s.relay, s.check, s.window = relay, relayCheck{}, pacing.DelayWindow{}
 	}
 }
 
 func (s *stream) hasRelayedParts() bool {
-	return s.relay != nil && slices.ContainsFunc(s.parts, func(sent part) bool { return sent.isRelayed })
+	return s.relayedIndex > s.matchIndex
 }
 
 // abandonRelay sends the unacknowledged entries again, without the round trips that a rejection would take.
@@ -157,9 +158,12 @@ func (s *Sender) failRelay(follower *stream) {
 }
 
 // GetCheckTime returns when the leader should send a heartbeat, because a commit may wait for a failed relay and
-// only the answers can show that. It is zero if no uncommitted entry is with a relay. heartbeatAt is the last one.
+// only the answers can show that, or because a window needs samples. Otherwise it is zero. heartbeatAt is the last one.
 func (s *Sender) GetCheckTime(heartbeatAt time.Time) (dueAt time.Time) {
 	for _, follower := range s.streams {
+		if follower.isPaced && follower.contactAt.After(heartbeatAt) {
+			return heartbeatAt.Add(minRelayTimeout)
+		}
 		if follower.relay == nil || len(follower.parts) == 0 || follower.getSentIndex() <= max(s.round.CommitIndex, follower.receivedIndex) {
 			continue
 		}

@@ -22,8 +22,15 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxAppendBytes is exceeded only by an append of one entry.
-const maxAppendBytes = 1 << 20
+const (
+	// maxAppendBytes is exceeded only by an append of one entry.
+	maxAppendBytes = 1 << 20
+
+	// A lagging follower gets as many old bytes as the log gains, and a pacing.DelayWindow of at least this size on top of that.
+	minRemoteWindowBytes = 4 << 10
+	// Inside a site, a smaller window would wait for the follower's syncs and spare no link.
+	minLocalWindowBytes = 256 << 10
+)
 
 // Options configures a Sender.
 type Options struct {
@@ -118,7 +125,7 @@ func (s *Sender) RemoveFollower(followerID ledger.NodeID) {
 func (s *Sender) Enqueue(message *raftpb.Message) {
 	follower := s.getStream(ledger.NodeID(message.GetTo()))
 	if follower.lastAppend == nil || cluster.LogIndex(message.GetIndex()) != follower.getEndIndex() {
-		if follower.hasRelayedParts() {
+		if follower.relay != nil && follower.hasRelayedParts() {
 			s.recordLostRun(follower)
 		}
 		follower.restartAt(cluster.LogPosition{Term: ledger.Term(message.GetLogTerm()), Index: cluster.LogIndex(message.GetIndex())})
@@ -137,13 +144,23 @@ func (s *Sender) RecordProposal(payloadBytes int) {
 // RecordAcknowledgement takes a follower's statement that its log durably matches through index.
 func (s *Sender) RecordAcknowledgement(followerID ledger.NodeID, index cluster.LogIndex) {
 	follower := s.getStream(followerID)
-	follower.acknowledge(index, s.round.Now)
+	follower.acknowledge(index)
 	s.recordContact(follower, index)
 }
 
-// RecordHeartbeatResponse takes the end of a follower's log, synced or not. It is 0 from release 0.2.0.
-func (s *Sender) RecordHeartbeatResponse(followerID ledger.NodeID, receivedIndex cluster.LogIndex) {
-	s.recordContact(s.getStream(followerID), receivedIndex)
+// RecordHeartbeatResponse takes the end of a follower's log, synced or not, and the time of the heartbeat. Both are zero from release 0.2.0.
+func (s *Sender) RecordHeartbeatResponse(followerID ledger.NodeID, receivedIndex cluster.LogIndex, sentAt time.Time) {
+	follower := s.getStream(followerID)
+	if follower.isTimed = !sentAt.IsZero(); follower.isTimed {
+		follower.window.RecordLatency(sentAt, s.round.Now)
+	}
+	s.recordContact(follower, receivedIndex)
+}
+
+// IsPaced reports whether entries wait for a follower's window, which then needs every heartbeat.
+func (s *Sender) IsPaced(followerID ledger.NodeID) bool {
+	follower := s.findStream(followerID)
+	return follower != nil && follower.isPaced
 }
 
 // Flush sends what may be sent now.
@@ -170,8 +187,10 @@ func (s *Sender) Flush() {
 }
 
 func (s *Sender) flushStream(follower *stream) {
+	follower.isPaced = false
 	// Entries that queue for an absent follower would cross the link in one burst at its return, beside its site peer's copy.
 	if follower.isRemote && (follower.needsAppend || follower.hasUnsentEntries()) && !s.options.IsConnected(follower.id) {
+		follower.markUnsent()
 		return
 	}
 	for follower.hasUnsentEntries() && (follower.isConfirmed() || follower.sentCount == 0) {
@@ -196,7 +215,11 @@ func (s *Sender) flushStream(follower *stream) {
 
 // takeAllowance returns how many entries the next append may have, and how many of their bytes count towards the window.
 func (s *Sender) takeAllowance(follower *stream, route route) (count, windowBytes int) {
-	limitBytes := follower.window.getLimitBytes(follower.isRemote && route.relay == nil)
+	floorBytes := minLocalWindowBytes
+	if follower.isRemote && follower.isTimed && route.relay == nil {
+		floorBytes = minRemoteWindowBytes
+	}
+	limitBytes := follower.window.GetLimitBytes(floorBytes)
 	freeBytes, totalBytes, maxBytes := limitBytes-follower.windowBytes, 0, maxAppendBytes
 	if follower.isRemote && !follower.isRestarted {
 		// An append is acknowledged as a whole, so on a narrow link a long one delays the commit of its first entry.
@@ -214,7 +237,8 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 		case windowBytes < freeBytes:
 			windowBytes += sizeBytes
 		default:
-			follower.window.isLimiting = true
+			follower.isPaced = true
+			follower.window.RecordWait()
 			return count, windowBytes
 		}
 		count++

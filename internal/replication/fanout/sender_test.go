@@ -67,6 +67,7 @@ func TestOnlyABacklogThatNoCommitNeedsIsPaced(t *testing.T) {
 	const entryCount, entryBytes = 500, minRemoteWindowBytes / 4
 	l := newTestLeader(entryCount, entryBytes)
 	l.round.AppliedIndex = entryCount
+	l.RecordHeartbeatResponse(2, 0, l.round.Now)
 	l.enqueueEntries(2, 0, entryCount)
 	require.Equal(t, minRemoteWindowBytes, l.flushBytes())
 	require.Zero(t, l.flushBytes())
@@ -78,6 +79,19 @@ func TestOnlyABacklogThatNoCommitNeedsIsPaced(t *testing.T) {
 
 	l.round.IsBacklogUrgent = true
 	require.Equal(t, (entryCount-11)*entryBytes, l.flushBytes(), "the bytes that commits wait for")
+}
+
+// Followers 2 and 3 have both lost what is in flight, and 2 restarts first. If 3 then relied on 2 in turn, neither would ever get an entry.
+func TestFollowersDoNotRelyOnEachOtherForLostEntries(t *testing.T) {
+	l := newTestLeader(20, 1)
+	l.enqueueEntries(3, 0, 10)
+	l.flushBytes()
+	l.enqueueEntries(2, 0, 20)
+	l.flushBytes()
+	require.Equal(t, ledger.NodeID(3), l.sent[0].relayID)
+	l.enqueueEntries(3, 0, 20)
+	l.flushBytes()
+	require.Zero(t, l.sent[0].relayID, "the relay of the second restart")
 }
 
 // Raft's appends, the acknowledgements and the time are random. Whatever is sent must be a part of the log that Raft addressed to that follower.
@@ -100,7 +114,7 @@ func TestReleasedAppendsAreRunsOfTheLog(t *testing.T) {
 			case 5, 6, 7:
 				l.RecordAcknowledgement(id, cluster.LogIndex(max(sentIndexes[id]-random.IntN(3), 0)))
 			case 8, 9:
-				l.RecordHeartbeatResponse(id, 0)
+				l.RecordHeartbeatResponse(id, 0, l.round.Now)
 			case 10:
 				l.RecordProposal(random.IntN(30 << 10))
 			default:

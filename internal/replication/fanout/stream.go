@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -36,13 +37,20 @@ type stream struct {
 
 	// creditBytes is negative after an entry that exceeded it.
 	creditBytes int
-	window      window
+	// The window follows the round trips of heartbeats, if isTimed. Those of appends would include their own
+	// transmission and the follower's sync.
+	window  pacing.DelayWindow
+	isTimed bool
+	// isPaced is set while entries wait for the window.
+	isPaced bool
 	// windowBytes is the sum of that field of parts.
 	windowBytes int
 
 	// relay is nil if the last entries went directly.
 	relay *stream
-	check relayCheck
+	// relayedIndex is the last entry in flight that went through any relay, or 0.
+	relayedIndex cluster.LogIndex
+	check        relayCheck
 	// failures holds the site peers that have failed as this follower's relay.
 	failures map[ledger.NodeID]relayFailure
 }
@@ -52,7 +60,6 @@ type part struct {
 	lastIndex   cluster.LogIndex
 	windowBytes int
 	sentAt      time.Time
-	isRelayed   bool
 }
 
 func (s *stream) getSentIndex() cluster.LogIndex {
@@ -79,7 +86,7 @@ func (s *stream) restartAt(start cluster.LogPosition) {
 }
 
 func (s *stream) markUnsent() {
-	s.sentCount, s.parts, s.windowBytes, s.check.suspectedAt = 0, nil, 0, time.Time{}
+	s.sentCount, s.parts, s.windowBytes, s.relayedIndex, s.check.suspectedAt = 0, nil, 0, 0, time.Time{}
 }
 
 // buildAppend returns the append of the next count entries.
@@ -103,19 +110,20 @@ func getPosition(entry *raftpb.Entry) cluster.LogPosition {
 
 func (s *stream) recordPart(count, windowBytes int, now time.Time) {
 	s.sentCount, s.windowBytes = s.sentCount+count, s.windowBytes+windowBytes
-	s.parts = append(s.parts, part{lastIndex: s.getSentIndex(), windowBytes: windowBytes, sentAt: now, isRelayed: s.relay != nil})
+	s.parts = append(s.parts, part{lastIndex: s.getSentIndex(), windowBytes: windowBytes, sentAt: now})
+	if s.relay != nil {
+		s.relayedIndex = s.getSentIndex()
+	}
 }
 
 // acknowledge drops the parts and the entries through index, which may include unsent ones after markUnsent.
-func (s *stream) acknowledge(index cluster.LogIndex, now time.Time) {
+func (s *stream) acknowledge(index cluster.LogIndex) {
 	if index > s.matchIndex {
 		s.check.lostRunCount = 0
 	}
 	s.matchIndex, s.isRestarted = max(s.matchIndex, index), false
 	for ; len(s.parts) > 0 && s.parts[0].lastIndex <= index; s.parts = s.parts[1:] {
-		oldest := s.parts[0]
-		s.windowBytes -= oldest.windowBytes
-		s.window.recordLatency(oldest.sentAt, now)
+		s.windowBytes -= s.parts[0].windowBytes
 	}
 	if index = min(index, s.getEndIndex()); index > s.start.Index {
 		count := int(index - s.start.Index)

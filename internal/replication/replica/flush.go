@@ -62,8 +62,12 @@ func (r *Replica) scheduleFlush(flush *store.Flush) {
 			// Raft reads the entries that it takes for unapplied. A pending flush trims instead.
 			return
 		}
-		replicatedIndex := r.consensus.GetReplicatedIndex()
+		replicatedIndex, heldIndex := r.consensus.GetReplicatedIndex(), r.updateHeldIndex(position.Log.Index)
 		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
+			if sizeBytes := r.log.GetSizeBytes(); sizeBytes > r.options.WALRetentionBytes && !r.options.HasSpaceForWAL(sizeBytes) {
+				heldIndex = 0
+			}
+			r.log.SetHeldIndex(heldIndex)
 			return stage.ReportError(r.log.Trim(position.Log.Index, replicatedIndex, r.options.WALRetentionBytes))
 		})
 	})

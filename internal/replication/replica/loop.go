@@ -41,6 +41,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 		r.advanceReads()
 		r.advanceLedgerWrites()
 		r.shrinkLogIfIdle()
+		r.advanceLogHold()
 		// DrainReady can step Raft and confirm reads, which the steps above must see.
 		before := r.consensus.GetState()
 		r.consensus.DrainReady()

@@ -34,6 +34,8 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 		return func() error { return r.consensus.HandleEnvelope(leaderID, envelope) }, err
 	case cluster.LinkProbeMessage:
 		return stage.NewEvent(func() {}), nil
+	case cluster.LogHoldMessage:
+		return r.decodeLogHold(peerID, body)
 	case cluster.ProbeMessage:
 		probe, err := rejoin.DecodeProbe(body)
 		return func() error { return r.consensus.GetRejoiner().HandleProbe(peerID, probe) }, err

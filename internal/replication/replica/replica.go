@@ -42,6 +42,10 @@ type Options struct {
 	// WAL is completed with the file system, the directory, the Timer and the callbacks.
 	WAL               wal.Options
 	WALRetentionBytes int64
+	// WALRetentionDuration of recent entries are kept for a lagging member even beyond WALRetentionBytes.
+	WALRetentionDuration time.Duration
+	// HasSpaceForWAL reports whether a WAL of sizeBytes may exceed WALRetentionBytes. It may block.
+	HasSpaceForWAL func(sizeBytes int64) bool
 	// BatchInterval and BulkBudget are those of sequencer.Options.
 	BatchInterval time.Duration
 	BulkBudget    *pacing.Budget
@@ -136,6 +140,7 @@ type Replica struct {
 
 	applier       applier
 	walTruncation walTruncationState
+	logHolds      logHoldState
 	reads         readQueue
 	signatures    signatureCollector
 

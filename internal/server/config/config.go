@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/textfile"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -42,12 +43,13 @@ type Config struct {
 	// HasMembershipChecksum is false if an earlier release wrote KnownMembership.
 	HasMembershipChecksum bool
 	// Insecure selects plain HTTP without authentication on both ports.
-	Insecure            bool
-	MemoryBudgetBytes   int64
-	WALRetentionBytes   int64
-	ScrubBytesPerSecond int64
-	TombstoneLimit      uint64
-	Placement           cluster.Placement
+	Insecure             bool
+	MemoryBudgetBytes    int64
+	WALRetentionBytes    int64
+	WALRetentionDuration time.Duration
+	ScrubBytesPerSecond  int64
+	TombstoneLimit       uint64
+	Placement            cluster.Placement
 	// Archive is nil without an [archive] section.
 	Archive *Archive
 	Genesis *ledger.Genesis

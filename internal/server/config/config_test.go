@@ -27,13 +27,33 @@ func TestCommentedSettingsAreTheDefaults(t *testing.T) {
 	content := string(newTemplate().Format())
 	expected, err := document{content: []byte(content)}.parseConfig()
 	require.NoError(t, err)
-	for _, key := range []string{"memory_budget", "wal_retention", "scrub_per_second"} {
+	for _, key := range []string{"memory_budget", "wal_retention", "wal_retention_minutes", "leader_priority", "scrub_per_second"} {
 		require.Contains(t, content, "# "+key)
 		content = strings.Replace(content, "# "+key, key, 1)
 	}
 	actual, err := document{content: []byte(content)}.parseConfig()
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestSiteAndRetentionSettings(t *testing.T) {
+	parseSetting := func(setting string) (*Config, error) {
+		return document{content: append([]byte(setting+"\n"), newTemplate().Format()...)}.parseConfig()
+	}
+	for setting, expected := range map[string]string{
+		`site = "quay 1"`:             `site: site label "quay 1" is invalid`,
+		"leader_priority = 256":       "leader_priority: is 256, expected 0 to 255",
+		"leader_priority = -1":        "leader_priority: is -1, expected 0 to 255",
+		"wal_retention_minutes = 241": "wal_retention_minutes: is 241, expected 0 to 240",
+	} {
+		_, err := parseSetting(setting)
+		require.ErrorContains(t, err, expected)
+	}
+	for setting, expected := range map[string]float64{`wal_retention = "8 GiB"`: 20, `wal_retention = "1 GiB"`: 0, "wal_retention = '1 GiB'\nwal_retention_minutes = 5": 5} {
+		config, err := parseSetting(setting)
+		require.NoError(t, err)
+		require.Equal(t, expected, config.WALRetentionDuration.Minutes(), setting)
+	}
 }
 
 func TestNormalizeAddress(t *testing.T) {
@@ -74,6 +94,7 @@ func FuzzParseConfig(f *testing.F) {
 
 func FuzzParseMember(f *testing.F) {
 	f.Add("1, db1.example:7500, [fd00::1]:7400")
+	f.Add("1,a:1,a:2, quay")
 	f.Fuzz(func(t *testing.T, text string) {
 		member, err := ParseMember(text)
 		if err != nil || validateMembers([]Member{member}) != nil {
@@ -81,6 +102,8 @@ func FuzzParseMember(f *testing.F) {
 		}
 		config, err := document{content: Template{NodeID: member.ID, Members: []Member{member}}.Format()}.parseConfig()
 		require.NoError(t, err)
+		require.Equal(t, member.Site, config.Placement.Site)
+		member.Site = ""
 		require.Equal(t, []Member{member}, config.Members)
 	})
 }

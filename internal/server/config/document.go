@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
@@ -25,6 +26,8 @@ const formatVersion = 1
 const (
 	defaultMemoryBudgetBytes   = 2 << 30
 	defaultWALRetentionBytes   = 2 << 30
+	defaultWALRetentionMinutes = 20
+	maxWALRetentionMinutes     = 240
 	defaultScrubBytesPerSecond = 8 << 20
 	defaultTombstoneLimit      = 1_000_000
 	maxTombstoneLimit          = 1_000_000_000_000
@@ -32,17 +35,18 @@ const (
 
 // schema is the layout of config.toml. A size is an integer or a string.
 type schema struct {
-	FormatVersion  int64          `toml:"format_version"`
-	NodeID         uint64         `toml:"node_id"`
-	Insecure       bool           `toml:"insecure"`
-	MemoryBudget   any            `toml:"memory_budget"`
-	WALRetention   any            `toml:"wal_retention"`
-	ScrubRate      any            `toml:"scrub_per_second"`
-	TombstoneLimit *int64         `toml:"tombstone_limit"`
-	Site           string         `toml:"site"`
-	LeaderPriority int64          `toml:"leader_priority"`
-	Archive        *archiveSchema `toml:"archive"`
-	Members        map[string]struct {
+	FormatVersion       int64          `toml:"format_version"`
+	NodeID              uint64         `toml:"node_id"`
+	Insecure            bool           `toml:"insecure"`
+	MemoryBudget        any            `toml:"memory_budget"`
+	WALRetention        any            `toml:"wal_retention"`
+	WALRetentionMinutes *int64         `toml:"wal_retention_minutes"`
+	ScrubRate           any            `toml:"scrub_per_second"`
+	TombstoneLimit      *int64         `toml:"tombstone_limit"`
+	Site                string         `toml:"site"`
+	LeaderPriority      int64          `toml:"leader_priority"`
+	Archive             *archiveSchema `toml:"archive"`
+	Members             map[string]struct {
 		PeerAddress   string `toml:"peer_address"`
 		ClientAddress string `toml:"client_address"`
 	} `toml:"members"`
@@ -93,6 +97,16 @@ func (d document) parseConfig() (*Config, error) {
 	if err := errors.Join(sizeErrors[:]...); err != nil {
 		return nil, err
 	}
+
+	// A lowered wal_retention is meant to save disk space.
+	var retentionMinutes int64
+	if config.WALRetentionBytes >= defaultWALRetentionBytes {
+		retentionMinutes = defaultWALRetentionMinutes
+	}
+	if retentionMinutes = *cmp.Or(values.WALRetentionMinutes, &retentionMinutes); retentionMinutes < 0 || retentionMinutes > maxWALRetentionMinutes {
+		return nil, d.newKeyError("wal_retention_minutes", fmt.Errorf("is %d, expected 0 to %d", retentionMinutes, maxWALRetentionMinutes))
+	}
+	config.WALRetentionDuration = time.Duration(retentionMinutes) * time.Minute
 	return config, nil
 }
 

@@ -30,6 +30,10 @@ insecure = %[4]t
 # Write-ahead log kept so that a lagging node can catch up from it.
 # wal_retention = %[6]q
 
+# Minutes of that log that are kept beyond wal_retention, while the disk has space.
+# If wal_retention is below its default, the default here is 0.
+# wal_retention_minutes = %[10]d
+
 # Stored data that the background integrity check reads each second.
 # scrub_per_second = %[7]q
 
@@ -68,7 +72,7 @@ func (t Template) Format() []byte {
 		}
 	}
 	content := fmt.Appendf(nil, configTemplate, t.NodeID, t.ClusterName, formatVersion, t.Insecure,
-		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit, siteLine)
+		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit, siteLine, defaultWALRetentionMinutes)
 	for _, member := range t.Members {
 		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
 	}

@@ -24,6 +24,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/trash"
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
+	"hubbard.example/ledgerkv/internal/replication/sitecopy"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
@@ -66,6 +67,7 @@ type Node struct {
 	localLedgerBytes atomic.Int64
 	directory        *dataDirectory
 	transport        *transport.Transport
+	sites            *sitecopy.Coordinator
 	repairs          *repairState
 	ledger           *ledgerService
 	admission        *admission.Controller
@@ -146,6 +148,7 @@ func (n *Node) startTransport(listener net.Listener) {
 	// An announcement can arrive before Start returns, and updatePeers uses the transport.
 	n.members.updateMutex.Lock()
 	defer n.members.updateMutex.Unlock()
+	n.sites = n.newSiteCoordinator()
 	n.transport = transport.Start(transport.Options{
 		NodeID:      n.config.NodeID,
 		LedgerID:    n.config.Genesis.LedgerID,
@@ -156,7 +159,7 @@ func (n *Node) startTransport(listener net.Listener) {
 		Peers:       n.members.getPeers(),
 		OnRemoved:   n.handleRemoval,
 		Handler:     peerHandler{n},
-		Routes:      n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.addRelayRoutes(n.repairs)))))),
+		Routes:      n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.addRelayRoutes(n.sites.AddRoute(n.repairs))))))),
 		Logger:      n.logger,
 	})
 	n.members.setPeers = n.transport.SetPeers

@@ -182,7 +182,9 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		StoreDamaged: s.repairs.needsRebuild(),
 		Throttle:     newThrottle(ctx, newLimiter(catchUpBytesPerSecond), s.repairs.metrics.receivedBytes),
 		WaitForPeer:  newSourceWait(ctx),
+		HoldLog:      s.holdPeerLogs,
 		OnProgress: func(progress catchup.Progress) {
+			s.sites.RecordProgress()
 			host.ObserveLoad(time.Now())
 			latestProgress.Store(&progress)
 			s.setUnavailableReason("catching up from peers: %s; %s received", progress.Step, humanize.IBytes(uint64(progress.ReceivedBytes)))
@@ -192,7 +194,13 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 	if behind, isBehind := errors.AsType[*consensus.BehindError](cause); isBehind {
 		options.RequiredIndex, leaderID = max(requiredIndex, behind.RequiredIndex), behind.LeaderID
 	}
+	if options.RequiredIndex > requiredIndex || options.StoreDamaged {
+		if err := s.waitForSitePeer(ctx, options.RequiredIndex); err != nil {
+			return err
+		}
+	}
 	options.Peers, options.Confirmer = s.listPeers(leaderID), s.newConfirmer(leaderID, s.recordUnconfirmedCopy)
+	options.SelectLedgerPeer = func(source catchup.Peer) catchup.Peer { return s.selectLedgerPeer(options.Peers, source) }
 	options.DamagedChunk, _ = errors.AsType[*chunkstore.DamageError](cause)
 
 	s.logger.Info("catching up from peers", "cause", cause)
@@ -206,6 +214,7 @@ func (s *supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 	err := catchup.Run(ctx, options)
 	s.repairs.metrics.recordRepair(getRepairKind(options), err)
 	if err != nil {
+		s.sites.RecordFailure()
 		return err
 	}
 	s.logger.Info("caught up from peers", "duration", time.Since(startedAt), "received", humanize.IBytes(uint64(latestProgress.Load().ReceivedBytes)))
@@ -243,7 +252,7 @@ func getRepairKind(options catchup.Options) string {
 	}
 }
 
-// listPeers puts connected peers first, and the leader last among them. Each
+// listPeers puts connected peers first, and among those the ones of this site. The leader is the last of its group. Each
 // node starts at its successor, so concurrent repairs use different sources.
 func (n *Node) listPeers(leaderID ledger.NodeID) []catchup.Peer {
 	var lowerIDs, higherIDs []ledger.NodeID
@@ -254,17 +263,20 @@ func (n *Node) listPeers(leaderID ledger.NodeID) []catchup.Peer {
 			higherIDs = append(higherIDs, member.ID)
 		}
 	}
-	var followers, leaders, disconnected []catchup.Peer
+	const leaderRank, remoteRank, disconnectedRank = 1, 2, 4
+	var peersByRank [disconnectedRank + 1][]catchup.Peer
 	for _, peerID := range slices.Concat(higherIDs, lowerIDs) {
-		peer := catchup.Client{PeerID: peerID, Get: n.transport.Get, StallTimeout: peerStallTimeout}
-		switch {
-		case !n.transport.IsConnected(peerID):
-			disconnected = append(disconnected, peer)
-		case peerID == leaderID:
-			leaders = append(leaders, peer)
-		default:
-			followers = append(followers, peer)
+		rank := 0
+		if peerID == leaderID {
+			rank += leaderRank
 		}
+		if n.sites.IsRemote(peerID) {
+			rank += remoteRank
+		}
+		if !n.transport.IsConnected(peerID) {
+			rank = disconnectedRank
+		}
+		peersByRank[rank] = append(peersByRank[rank], n.newPeerClient(peerID))
 	}
-	return slices.Concat(followers, leaders, disconnected)
+	return slices.Concat(peersByRank[:]...)
 }

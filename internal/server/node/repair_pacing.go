@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/network/transport"
 )
 
 const (
@@ -144,9 +145,9 @@ func newVerificationThrottle(ctx context.Context, getCopyRate func() float64) pa
 // paceResponses limits a catch-up at its source, since the receiver has no commits by which to judge a disk.
 func (n *Node) paceResponses(handler http.Handler) http.Handler {
 	limiter := rebuildLimiter{n, newLimiter(catchUpBytesPerSecond)}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return n.sites.PaceResponses(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(pacedResponseWriter{writer, func(bytes int) error { return limiter.WaitN(request.Context(), bytes) }}, request)
-	})
+	}), transport.GetSenderID)
 }
 
 // pacedResponseWriter does not delay a small write, for which a peer's client may be waiting.

@@ -162,6 +162,8 @@ type Log struct {
 	// segments is in manifest order. Those after activeIndex are spares.
 	segments    []*segment
 	activeIndex int
+	// heldIndex is that of SetHeldIndex.
+	heldIndex cluster.LogIndex
 	// writeErr is the reason why writes are refused.
 	writeErr error
 	closed   bool

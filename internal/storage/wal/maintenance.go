@@ -75,6 +75,13 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 	return nil
 }
 
+// SetHeldIndex exempts the entries above index from the retentionBytes of Trim. An index of 0 exempts none.
+func (l *Log) SetHeldIndex(index cluster.LogIndex) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.heldIndex = index
+}
+
 // evictOldSegments keeps the segments that only a lagging follower needs from displacing the store in the page cache.
 func (l *Log) evictOldSegments() {
 	l.mutex.Lock()
@@ -101,6 +108,8 @@ func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, reten
 		maxIndex := durableIndex
 		if usedBytes <= retentionBytes {
 			maxIndex = min(durableIndex, replicatedIndex)
+		} else if l.heldIndex != 0 {
+			maxIndex = min(durableIndex, max(replicatedIndex, l.heldIndex))
 		}
 		recordCount := l.index.countRecordsBefore(l.segments[segmentCount+1])
 		if recordCount > 0 && l.index.records[recordCount-1].position.Index > maxIndex {

@@ -8,8 +8,10 @@ import (
 	"iter"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -27,9 +29,19 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 	if known := p.node.knownMembership.Current; known == nil || known.IsVoter(p.node.ID) || p.node.staysIncomplete {
 		options.MinChunkHolderCount = len(c.Nodes)/2 + 1
 	}
+	options.HoldLog = func(index cluster.LogIndex) bool {
+		var peerIDs []ledger.NodeID
+		for _, peer := range c.GetOtherNodes(p.node) {
+			peerIDs = append(peerIDs, peer.ID)
+		}
+		return replica.SendLogHold(p, p.getPeerBuild, peerIDs, index)
+	}
 	var err error
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
 		options.Peers = p.listPeers(yield)
+		if c.config.Sites != nil {
+			options.SelectLedgerPeer = func(catchup.Peer) catchup.Peer { return options.Peers[len(options.Peers)-1] }
+		}
 		err = catchup.Run(context.Background(), options)
 	})
 	p.stopCatchUp = stop

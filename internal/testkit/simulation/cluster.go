@@ -50,11 +50,14 @@ type Config struct {
 	// ClusterVersion is that of the genesis record.
 	ClusterVersion ledger.ClusterVersion
 
-	FlushBytes        int
-	WALSegmentBytes   int64
-	WALCacheBytes     int
-	WALRetentionBytes int64
-	RequestLimits     requesttable.Limits
+	FlushBytes           int
+	WALSegmentBytes      int64
+	WALCacheBytes        int
+	WALRetentionBytes    int64
+	WALRetentionDuration time.Duration
+	// LacksSpaceForWAL keeps every WAL within WALRetentionBytes.
+	LacksSpaceForWAL bool
+	RequestLimits    requesttable.Limits
 
 	// Sites, unless nil, adds its links to NetworkLatency until HealFaults. It also gives the default of NodeCount.
 	Sites *sitenet.Topology

@@ -107,17 +107,19 @@ func (p *process) getReplicaOptions() replica.Options {
 	syncMarker, err := rejoin.OpenSyncMarker(n.volatileDisk, syncMarkerPath, fmt.Sprint(n.bootCount))
 	c.check(err)
 	return replica.Options{
-		Signer:             n.signer,
-		Store:              p.getStoreOptions(),
-		WAL:                wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes, OnDroppedDamage: p.checkDroppedDamage},
-		WALRetentionBytes:  c.config.WALRetentionBytes,
-		GetCPUTime:         func() time.Duration { return 0 },
-		MaxContactInterval: c.config.MaxContactInterval,
-		GetCrowding:        func() float64 { return c.config.Crowding },
-		Clock:              n.clock,
-		LookupCounters:     &c.Lookups,
-		SyncMarker:         syncMarker,
-		HasJoined:          n.hasJoined,
+		Signer:               n.signer,
+		Store:                p.getStoreOptions(),
+		WAL:                  wal.Options{CacheBytes: c.config.WALCacheBytes, MinSegmentBytes: c.config.WALSegmentBytes, MaxSegmentBytes: c.config.WALSegmentBytes, OnDroppedDamage: p.checkDroppedDamage},
+		WALRetentionBytes:    c.config.WALRetentionBytes,
+		WALRetentionDuration: c.config.WALRetentionDuration,
+		HasSpaceForWAL:       func(int64) bool { return !c.config.LacksSpaceForWAL },
+		GetCPUTime:           func() time.Duration { return 0 },
+		MaxContactInterval:   c.config.MaxContactInterval,
+		GetCrowding:          func() float64 { return c.config.Crowding },
+		Clock:                n.clock,
+		LookupCounters:       &c.Lookups,
+		SyncMarker:           syncMarker,
+		HasJoined:            n.hasJoined,
 		OnJoined: func() error {
 			n.hasJoined = n.hasJoined || !p.ended
 			return nil

@@ -1,10 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -38,10 +38,10 @@ func (r loadResult) getP99() time.Duration {
 }
 
 // startSiteLoad gives each link the bandwidth of copyCount copies of the log, and runs the load until the round trips are known.
-func startSiteLoad(t *testing.T, config Config, copyCount float64) *siteLoad {
+func startSiteLoad(reporter Reporter, config Config, copyCount float64) *siteLoad {
 	config.Sites = sitenet.NewTopology([]int{2, 2, 1}, sitenet.Conditions{RoundTrip: siteRoundTrip, Jitter: time.Millisecond, Mbit: copyCount * siteLogMbit})
-	config.WALSegmentBytes, config.ChunkSizeBytes = 4<<20, 4<<20
-	c := NewCluster(t, config)
+	config.WALSegmentBytes, config.ChunkSizeBytes = cmp.Or(config.WALSegmentBytes, 4<<20), 4<<20
+	c := NewCluster(reporter, config)
 	c.ElectLeader(c.Nodes[0])
 	c.WaitUntilReady()
 	load := &siteLoad{Cluster: c, entryNodes: c.Nodes[:2]}

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -130,6 +132,41 @@ func TestReturningSiteTakesTheSpareBandwidth(t *testing.T) {
 	elapsed := time.Second/2 + outage + load.runLoadUntil(2*shortest, func() bool { return returning[0].IsReady() && returning[1].IsReady() })
 	require.Less(t, elapsed, shortest*10/8, "the duration of the catch-up")
 	load.CheckInvariants()
+}
+
+// The two nodes of the second site fail in random ways and at random times, and return under load. Neither may keep the other from catching up.
+func TestRandomReturnsOfASite(t *testing.T) {
+	checkSeeds(t, max(*seedCount/12, 1), func(seed uint64, trace io.Writer) (SeedResult, error) {
+		return recoverSeedFailure(seed, func(reporter Reporter) SeedResult {
+			random := rand.New(rand.NewPCG(seed, 6))
+			load := startSiteLoad(reporter, Config{Seed: seed, Trace: trace, LabelsSites: seed%2 == 0, WALCacheBytes: drawElement(random, 64<<10, 0)}, 1.8)
+			site := load.Nodes[2:4]
+			for _, node := range site {
+				start, duration := drawMultiple(random, time.Millisecond, 0, 0, 5, 200), drawMultiple(random, time.Millisecond, 20, 500, 500, 800)
+				fault := random.IntN(4)
+				load.timeline.scheduleStep(start, func() {
+					switch fault {
+					case 0:
+						load.timeline.scheduleStep(duration, load.IsolateNodes(node).Remove)
+					case 1:
+						load.timeline.scheduleStep(duration, load.HoldMessages(Across(node)).Remove)
+					default:
+						drawElement(random, node.KillProcess, node.CutPower)()
+						load.timeline.scheduleStep(duration, node.StartProcess)
+					}
+				})
+			}
+			load.runLoad(time.Second)
+			// The spare bandwidth clears the longest lag in about 1.5 s.
+			const timeout = 4 * time.Second
+			isCurrent := func(node *Node) bool { return node.GetStatus().Applied+20 > load.Nodes[0].GetStatus().Applied }
+			if load.runLoadUntil(timeout, func() bool { return isCurrent(site[0]) && isCurrent(site[1]) }) >= timeout {
+				load.check(fmt.Errorf("the site has not caught up after timeout=%v", timeout))
+			}
+			load.CheckInvariants()
+			return SeedResult{TraceHash: load.GetTraceHash(), Coverage: load.Coverage}
+		})
+	})
 }
 
 func TestLeaderReportsTheStallAfterTheNextFailure(t *testing.T) {
