@@ -25,9 +25,9 @@ func parseMetric(text []byte) (usage.Metric, *service.Error) {
 	return usage.Metric(index), nil
 }
 
-// countRefusal returns 1 for a failure that the request itself caused, apart from a missing key.
+// countRefusal returns 1 for a failure that the request itself caused, apart from a missing key, and the answer from which a client learns its principal.
 func countRefusal(failure *service.Error) int {
-	if failure == nil || failure.Code == service.CodeNotFound || httpStatuses[failure.Code] >= http.StatusInternalServerError {
+	if failure == nil || failure.Code == service.CodeNotFound || failure.Principal != nil || httpStatuses[failure.Code] >= http.StatusInternalServerError {
 		return 0
 	}
 	return 1
