@@ -1,4 +1,6 @@
-# One long queue for all peer links interrupts commits (open)
+# One long queue for all peer links interrupts commits
+
+**Fixed** by the [peer session and its measured limits](205-peer-session.md). The text below describes the build that had the bug.
 
 **Found by** a model developer, in `tests/cases/04-elections/shared_link_queue_interrupts_commits.py`.
 

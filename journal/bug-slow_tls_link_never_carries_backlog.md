@@ -1,4 +1,6 @@
-# A slow TLS link never carries a large entry (open)
+# A slow TLS link never carries a large entry
+
+**Fixed** by the [peer session and its measured limits](205-peer-session.md). The text below describes the build that had the bug.
 
 Open. Case: `slow_tls_link_never_carries_backlog`. Found by a model tester. 0.2.0-dev has it too.
 

@@ -1,4 +1,6 @@
-# Writes stall beside a slow leader (open)
+# Writes stall beside a slow leader
+
+**Fixed** by the [peer session and its measured limits](205-peer-session.md). The text below describes the build that had the bug.
 
 Case: `stalls_beside_a_slow_leader`. A model developer wrote it for the limit of [the check for saturated links](bug-leader_with_saturated_links_is_not_replaced.md).
 

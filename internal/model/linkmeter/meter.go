@@ -5,6 +5,7 @@
 package linkmeter
 
 import (
+	"math"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -25,10 +26,21 @@ type Estimate struct {
 	DeliveredBytes uint64
 	// PendingBytes counts the data that is queued or unacknowledged.
 	PendingBytes int
+	// MaxPendingBytes is what a link that was recently saturated or has stalled delivers within maxQueueDelay, and 0 for any other link.
+	MaxPendingBytes int
 	// QueueDelay is the time that further data is expected to wait behind PendingBytes.
 	QueueDelay time.Duration
-	// Silence is the time for which a control message has waited for an acknowledgement without any arriving, or 0.
-	Silence time.Duration
+	// ControlDelay is RoundTrip, or else the time for which a control message has been unacknowledged, if that is longer.
+	ControlDelay time.Duration
+}
+
+// GetBudgetBytes returns how much further data the link should be given. Other data should stay with its producer,
+// where it has one copy and ends at its deadline. In a queue or in the buffers of the kernel and of proxies, neither holds.
+func (e Estimate) GetBudgetBytes() int {
+	if e.MaxPendingBytes == 0 {
+		return math.MaxInt
+	}
+	return max(e.MaxPendingBytes-e.PendingBytes, 0)
 }
 
 // Channel selects one of the two ordered byte streams to a peer.
@@ -57,21 +69,32 @@ const (
 
 	// The window holds one round trip of data, and a queue of minQueueDelay or of another MinRoundTrip, whichever is longer.
 	minQueueDelay = 20 * time.Millisecond
-	// The round trip counts for at most maxSharedQueueDelay above its minimum. The window thus competes with other traffic
-	// for an ordinary router queue, and does not fill a very long one, in which votes and heartbeats would wait too.
-	maxSharedQueueDelay = 100 * time.Millisecond
+	// The round trip counts for at most maxSharedQueueDelay above its minimum. The window thus competes with other traffic for an ordinary
+	// router queue and follows a longer path, but does not fill a very long queue, in which votes and heartbeats would wait too.
+	maxSharedQueueDelay = 250 * time.Millisecond
 	// The window is at least minWindowBytes while the link has recently been saturated, and defaultWindowBytes otherwise.
-	minWindowBytes, defaultWindowBytes = 4 << 10, 128 << 10
+	minWindowBytes, defaultWindowBytes = 8 << 10, 128 << 10
 	maxWindowBytes                     = 16 << 20
-	// acknowledgementsPerWindow keeps the window open while the link has spare bandwidth.
-	acknowledgementsPerWindow = 4
+	// Producers keep about maxQueueDelay of data pending on a saturated link, and may always have minPendingBytes.
+	maxQueueDelay   = 500 * time.Millisecond
+	minPendingBytes = 4 << 10
+	// AcknowledgementsPerWindow keeps the window open while the link has spare bandwidth.
+	AcknowledgementsPerWindow = 4
 )
 
 // Meter measures the link to one peer. Its zero value is ready for use. It is not safe for concurrent use.
 type Meter struct {
-	flows     [ChannelCount]flow
-	roundTrip roundTripFilter
-	rate      rateFilter
+	flows                [ChannelCount]flow
+	roundTrip            roundTripFilter
+	rate                 rateFilter
+	acknowledgementDelay time.Duration
+}
+
+// SetAcknowledgementsDelayed says whether the peer ignores requests, and acknowledges once per SampleInterval, as release 0.2.0 does.
+func (m *Meter) SetAcknowledgementsDelayed(isDelayed bool) {
+	if m.acknowledgementDelay = 0; isDelayed {
+		m.acknowledgementDelay = SampleInterval
+	}
 }
 
 // flow counts the bytes of one channel since the Meter's start.
@@ -85,9 +108,9 @@ type flow struct {
 
 // request asks the peer to acknowledge at once when it has received offset bytes.
 type request struct {
-	offset uint64
-	sentAt time.Time
-	load   load
+	offset       uint64
+	sentAt       time.Time
+	mayHaveQueue bool
 }
 
 func (f *flow) getInFlightBytes() int {
@@ -117,25 +140,20 @@ func (m *Meter) RecordSent(channel Channel, sizeBytes int, now time.Time) (reque
 	f.sentOffset += uint64(sizeBytes)
 	isDue := now.Sub(f.lastRequest.sentAt) >= SampleInterval
 	if channel == Data {
-		isDue = isDue || int(f.sentOffset-f.lastRequest.offset) >= m.GetWindowBytes(now)/acknowledgementsPerWindow
+		isDue = isDue || int(f.sentOffset-f.lastRequest.offset) >= m.GetWindowBytes(now)/AcknowledgementsPerWindow
 	} else {
 		isDue = isDue || len(f.requests) == 0 && m.roundTrip.needsConfirmation()
 	}
 	if isDue {
-		f.lastRequest = request{offset: f.sentOffset, sentAt: now, load: m.getLoad(now)}
+		f.lastRequest = request{offset: f.sentOffset, sentAt: now, mayHaveQueue: m.mayHaveQueue(now)}
 		f.requests = append(f.requests, f.lastRequest)
 	}
 	return isDue
 }
 
-func (m *Meter) getLoad(now time.Time) load {
-	switch data := &m.flows[Data]; {
-	case data.getInFlightBytes() <= 2*minWindowBytes:
-		return negligibleLoad
-	case m.rate.lastSaturatedRate > 0 || m.rate.wasRecentlySaturated(now):
-		return saturatingLoad
-	}
-	return moderateLoad
+// mayHaveQueue reports whether a round trip may include a standing queue of this node's own data, which a smaller window would shorten.
+func (m *Meter) mayHaveQueue(now time.Time) bool {
+	return m.flows[Data].getInFlightBytes() > 2*minWindowBytes && (m.hasLongSharedQueue(now) || m.rate.lastSaturatedRate > 0 || m.rate.wasRecentlySaturated(now))
 }
 
 // GetSentOffset returns the number of bytes that RecordSent has counted.
@@ -144,7 +162,7 @@ func (m *Meter) GetSentOffset(channel Channel) uint64 {
 }
 
 // RecordAcknowledgement notes that the peer has received the bytes before offset. isPrompt is unset if
-// the acknowledgement may have waited for a timer or a new connection, and so shows no round trip.
+// the acknowledgement may have waited for a new connection, and so shows no round trip.
 func (m *Meter) RecordAcknowledgement(channel Channel, offset uint64, isPrompt bool, now time.Time) {
 	f := &m.flows[channel]
 	if offset = min(offset, f.sentOffset); offset <= f.acknowledgedOffset {
@@ -158,14 +176,19 @@ func (m *Meter) RecordAcknowledgement(channel Channel, offset uint64, isPrompt b
 	if channel == Data {
 		m.rate.advanceSample(f, m.roundTrip.getCurrent()+minQueueDelay, now)
 	} else if answeredCount > 0 && isPrompt {
-		m.roundTrip.addSample(f.requests[answeredCount-1], now)
+		answered := f.requests[answeredCount-1]
+		// A delayed acknowledgement shows only a lower bound, which must not lower the minimum of the handshake.
+		if m.acknowledgementDelay > 0 {
+			answered.sentAt = now.Add(-max(now.Sub(answered.sentAt)-m.acknowledgementDelay, m.roundTrip.getMinimum()))
+		}
+		m.roundTrip.addSample(answered, now)
 	}
 	f.requests = append(f.requests[:0], f.requests[answeredCount:]...)
 }
 
 // RecordHandshake takes a round trip of a new connection, which was measured from sentAt to now.
 func (m *Meter) RecordHandshake(sentAt, now time.Time) {
-	m.roundTrip.addSample(request{sentAt: sentAt, load: m.getLoad(now)}, now)
+	m.roundTrip.addSample(request{sentAt: sentAt, mayHaveQueue: m.mayHaveQueue(now)}, now)
 }
 
 // DiscardPending forgets the bytes that are queued or unacknowledged. They count as sent, but not as delivered.
@@ -183,8 +206,23 @@ func (m *Meter) getWindowDuration() time.Duration {
 	return min(m.roundTrip.getCurrent(), minRoundTrip+maxSharedQueueDelay) + max(minQueueDelay, minRoundTrip)
 }
 
+func (m *Meter) getControlDelay(now time.Time) time.Duration {
+	if requests := m.flows[Control].requests; len(requests) > 0 {
+		return max(m.roundTrip.getCurrent(), now.Sub(requests[0].sentAt)-m.acknowledgementDelay)
+	}
+	return m.roundTrip.getCurrent()
+}
+
+// hasLongSharedQueue reports a delay of twice what a window can cause. The rate is then outdated, and its next sample is far away.
+func (m *Meter) hasLongSharedQueue(now time.Time) bool {
+	return m.getControlDelay(now) > 2*(2*m.roundTrip.getMinimum()+maxSharedQueueDelay)
+}
+
 // GetWindowBytes returns how much data may be unacknowledged.
 func (m *Meter) GetWindowBytes(now time.Time) int {
+	if m.hasLongSharedQueue(now) {
+		return minWindowBytes
+	}
 	floorBytes := defaultWindowBytes
 	if m.rate.wasRecentlySaturated(now) {
 		floorBytes = minWindowBytes
@@ -212,14 +250,19 @@ func (m *Meter) GetEstimate(now time.Time) Estimate {
 		IsSaturated:    m.rate.isSaturated() && len(data.requests) > 0,
 		DeliveredBytes: data.acknowledgedOffset - m.rate.discardedBytes,
 		PendingBytes:   int(data.queuedOffset - data.acknowledgedOffset),
-		Silence:        m.flows[Control].getSilence(now),
+		ControlDelay:   m.getControlDelay(now),
 	}
 	bytesPerSecond := estimate.BytesPerSecond
-	if !estimate.IsSaturated {
+	if !m.rate.wasRecentlySaturated(now) {
 		// The rate may only show how little was sent. The link is assumed to deliver its window.
 		bytesPerSecond = max(bytesPerSecond, float64(m.GetWindowBytes(now))/m.getWindowDuration().Seconds())
 	}
 	drainTime := time.Duration(float64(estimate.PendingBytes) / bytesPerSecond * float64(time.Second))
-	estimate.QueueDelay = max(max(drainTime, data.getSilence(now))-estimate.RoundTrip, 0)
+	estimate.QueueDelay = max(max(drainTime, data.getSilence(now))-estimate.RoundTrip-m.acknowledgementDelay, 0)
+	if m.hasLongSharedQueue(now) || data.getSilence(now) >= estimate.RoundTrip+m.acknowledgementDelay+maxQueueDelay {
+		estimate.MaxPendingBytes = minPendingBytes
+	} else if m.rate.wasRecentlySaturated(now) {
+		estimate.MaxPendingBytes = max(int(bytesPerSecond*(m.getWindowDuration()+m.acknowledgementDelay+maxQueueDelay).Seconds()), minPendingBytes)
+	}
 	return estimate
 }

@@ -54,7 +54,7 @@ func (l *testLink) offerLoad(bytesPerSecond int, duration time.Duration) float64
 		l.RecordQueued(Data, bytesPerSecond/1000, l.now)
 		l.unsentBytes += bytesPerSecond / 1000
 		for window := l.GetWindowBytes(l.now); l.unsentBytes > 0 && l.GetInFlightBytes(Data) < window; {
-			sizeBytes := min(l.unsentBytes, window/acknowledgementsPerWindow)
+			sizeBytes := min(l.unsentBytes, window/AcknowledgementsPerWindow)
 			l.unsentBytes -= sizeBytes
 			l.sendBytes(Data, sizeBytes)
 		}
@@ -95,7 +95,7 @@ func TestOneStallChangesNoEstimate(t *testing.T) {
 	link.offerLoad(5e6, time.Second)
 	link.idleAt = link.now.Add(time.Second)
 	link.offerLoad(5e6, 900*time.Millisecond)
-	require.Greater(t, link.GetEstimate(link.now).Silence, 500*time.Millisecond)
+	require.Greater(t, link.GetEstimate(link.now).ControlDelay, 500*time.Millisecond)
 	require.Greater(t, link.GetEstimate(link.now).QueueDelay, 500*time.Millisecond)
 	for range 2000 {
 		link.offerLoad(5e6, time.Millisecond)
@@ -109,7 +109,7 @@ func TestEstimateFollowsChangesOfThePath(t *testing.T) {
 	link := newTestLink(time.Millisecond, 10e6)
 	link.offerLoad(1e6, time.Second)
 	link.roundTrip = time.Second
-	link.offerLoad(1e6, 30*time.Second)
+	link.offerLoad(1e6, time.Minute)
 	require.InEpsilon(t, 1e6, link.offerLoad(1e6, 10*time.Second), 0.1)
 	require.InEpsilon(t, time.Second, link.GetEstimate(link.now).MinRoundTrip, 0.1)
 
@@ -118,7 +118,7 @@ func TestEstimateFollowsChangesOfThePath(t *testing.T) {
 	link.bytesPerSecond = 200_000
 	link.offerLoad(1e6, time.Minute)
 	require.InEpsilon(t, 200_000, link.GetEstimate(link.now).BytesPerSecond, 0.2)
-	require.Less(t, link.GetEstimate(link.now).RoundTrip, 300*time.Millisecond)
+	require.Less(t, link.GetEstimate(link.now).RoundTrip, 2*maxSharedQueueDelay)
 }
 
 func TestDiscardedBytesAreNeitherPendingNorDelivered(t *testing.T) {
@@ -130,4 +130,14 @@ func TestDiscardedBytesAreNeitherPendingNorDelivered(t *testing.T) {
 	require.Equal(t, expected, actual.DeliveredBytes)
 	require.Zero(t, actual.PendingBytes)
 	require.Zero(t, actual.QueueDelay)
+}
+
+func TestDelayedAcknowledgementsShowOnlyLongRoundTrips(t *testing.T) {
+	link := newTestLink(10*time.Millisecond, 19e6)
+	link.SetAcknowledgementsDelayed(true)
+	for _, test := range []struct{ acknowledgementTime, expected time.Duration }{{150 * time.Millisecond, 10 * time.Millisecond}, {time.Second, time.Second - SampleInterval}} {
+		link.roundTrip = test.acknowledgementTime
+		link.offerLoad(0, 4*time.Second)
+		require.InDelta(t, test.expected, link.GetEstimate(link.now).RoundTrip, float64(2*time.Millisecond))
+	}
 }

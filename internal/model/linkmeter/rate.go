@@ -25,7 +25,8 @@ func (r *rateFilter) startSample(data *flow, now time.Time) {
 // advanceSample follows an acknowledgement. minDuration exceeds a round trip, so data that is still unacknowledged after it has waited for the link.
 func (r *rateFilter) advanceSample(data *flow, minDuration time.Duration, now time.Time) {
 	elapsed := now.Sub(r.sampleStartAt)
-	isDrained := data.acknowledgedOffset >= r.backlogOffset
+	// An acknowledgement that was not requested takes up to SampleInterval longer.
+	isDrained := data.acknowledgedOffset >= r.backlogOffset && elapsed < minDuration+SampleInterval*3/2
 	if isDrained {
 		r.lastSaturatedRate = 0
 	}

@@ -7,13 +7,12 @@ import (
 	"time"
 )
 
-// connectInterval is the time between overlapping attempts to connect. The kernel would
-// repeat a lost SYN only after a second, which a link would add to each cut.
-const connectInterval = 100 * time.Millisecond
+// maxOverlappingAttempts bounds the attempts to connect besides the first, which stays open in case the round trip is long.
+const maxOverlappingAttempts = 10
 
-// connectRepeatedly calls connect once per interval, and returns the first result.
+// connectRepeatedly calls connect after each getInterval until ctx ends, and returns the first result.
 // wasPathDown is set if that is not the result of the first call, which has then lost packets.
-func connectRepeatedly(ctx context.Context, interval time.Duration, connect func(context.Context) (net.Conn, error)) (_ net.Conn, wasPathDown bool, _ error) {
+func connectRepeatedly(ctx context.Context, getInterval func() time.Duration, connect func(context.Context) (net.Conn, error)) (_ net.Conn, wasPathDown bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
@@ -23,8 +22,18 @@ func connectRepeatedly(ctx context.Context, interval time.Duration, connect func
 	}
 	results := make(chan attempt)
 	for index := 0; ; index++ {
+		interval := getInterval()
 		go func() {
-			socket, err := connect(ctx)
+			attemptContext, endAttempt := ctx, func() {}
+			if index > 0 {
+				attemptContext, endAttempt = context.WithCancel(ctx)
+				defer time.AfterFunc(maxOverlappingAttempts*interval, endAttempt).Stop()
+			}
+			defer endAttempt()
+			socket, err := connect(attemptContext)
+			if err != nil && attemptContext.Err() != nil {
+				return
+			}
 			select {
 			case results <- attempt{index, socket, err}:
 			case <-ctx.Done():

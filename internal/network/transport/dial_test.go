@@ -13,11 +13,11 @@ import (
 )
 
 func TestConnectionFollowsTheEndOfACutWithinOneInterval(t *testing.T) {
-	const roundTrip = 3 * connectInterval / 2
+	const roundTrip = 3 * minConnectInterval / 2
 	for _, cutDuration := range []time.Duration{0, 450 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			healedAt := time.Now().Add(cutDuration)
-			_, wasPathDown, err := connectRepeatedly(t.Context(), connectInterval, func(ctx context.Context) (net.Conn, error) {
+			_, wasPathDown, err := connectRepeatedly(t.Context(), func() time.Duration { return minConnectInterval }, func(ctx context.Context) (net.Conn, error) {
 				if time.Now().Before(healedAt) {
 					<-ctx.Done()
 				}
@@ -27,7 +27,7 @@ func TestConnectionFollowsTheEndOfACutWithinOneInterval(t *testing.T) {
 			})
 			require.NoError(t, err)
 			require.Equal(t, cutDuration > 0, wasPathDown)
-			require.Less(t, time.Since(healedAt), connectInterval+roundTrip)
+			require.Less(t, time.Since(healedAt), minConnectInterval+roundTrip)
 		})
 	}
 }

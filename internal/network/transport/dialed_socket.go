@@ -24,7 +24,7 @@ type dialedSocket struct {
 	wasPathDown bool
 	// mutex is needed because a read of TLS can write an alert.
 	mutex sync.Mutex
-	// output is set during writeFrames.
+	// output is set during writeCoalesced.
 	output *bufio.Writer
 	// onClose is set by addTLS.
 	onClose func()
@@ -64,17 +64,8 @@ func (s *dialedSocket) replaceOutput(output *bufio.Writer) (err error) {
 	return err
 }
 
-// writeFrames buffers above TLS, so that messages share a record, and below, so that records share a system call.
-func writeFrames(connection net.Conn, messages []splitMessage) error {
-	writeMessages := func(output *bufio.Writer) error {
-		for _, message := range messages {
-			// Flush returns the errors.
-			_, _ = output.Write(appendFrameHeader(output.AvailableBuffer(), message))
-			_, _ = output.Write(message.head)
-			_, _ = output.Write(message.tail)
-		}
-		return output.Flush()
-	}
+// writeCoalesced buffers above TLS, so that messages share a record, and below, so that records share a system call.
+func writeCoalesced(connection net.Conn, writeMessages func(*bufio.Writer) error) error {
 	socket := getSocket(connection).(*dialedSocket)
 	if connection == socket {
 		return writeBuffered(socket, writeMessages)

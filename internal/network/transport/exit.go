@@ -35,7 +35,7 @@ const (
 // watchPeerExit reports the end of peer's exit connection, unless ctx ends first.
 func (t *Transport) watchPeerExit(ctx context.Context, peer *peerState) {
 	connection, err := t.dialUpgraded(ctx, peer, exitPath)
-	for err != nil && timing.SleepContext(ctx, handshakeTimeout) {
+	for err != nil && timing.SleepContext(ctx, minHandshakeTimeout) {
 		connection, err = t.dialUpgraded(ctx, peer, exitPath)
 	}
 	if err != nil {
@@ -45,7 +45,7 @@ func (t *Transport) watchPeerExit(ctx context.Context, peer *peerState) {
 	socket := getSocket(connection.Conn).(*dialedSocket).Socket
 	socket.Register(nil)
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	if requestActivation(connection, peer) != nil {
+	if _, err := requestActivation(connection, peer, activation{kind: plainActivation}); err != nil {
 		return
 	}
 	_, _ = socket.Write([]byte{subscriptionByte}) // The next read reports a failure.
@@ -81,7 +81,7 @@ func (t *Transport) serveExitConnection(writer http.ResponseWriter, request *htt
 	}
 	// Closing a TLS connection would tell the peer.
 	defer getSocket(connection).Close()
-	if acceptUpgrade(connection, writer.Header()) == nil && host.HoldUntilExit(socket) == nil {
+	if _, err := acceptUpgrade(connection, writer.Header()); err == nil && host.HoldUntilExit(socket) == nil {
 		_ = writeAcknowledgement(connection, 0) // Without it, the peer closes the connection.
 	}
 }

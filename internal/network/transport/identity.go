@@ -10,7 +10,7 @@ import (
 	"strings"
 	"unicode"
 
-	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -93,7 +93,7 @@ func (t *Transport) admitSender(id ledger.NodeID, path string) (*peerState, erro
 	switch {
 	case t.isRetired(id):
 		return nil, fmt.Errorf("request is from node %d, and %w", id, errRemoved)
-	case peer == nil || peer.address == "" && path != getStreamPath(cluster.ControlStream) && path != getStreamPath(cluster.DataStream):
+	case peer == nil || peer.address == "" && path != getStreamPath(linkmeter.Control) && path != getStreamPath(linkmeter.Data):
 		return nil, fmt.Errorf("request is from node %d, which is not a peer of node %d", id, t.options.NodeID)
 	}
 	return peer, nil

@@ -5,45 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
+	"hubbard.example/ledgerkv/internal/network/session"
 )
 
+// The time between the starts of two dials doubles between these bounds.
 const (
-	// The time between the starts of two dials doubles between these bounds.
 	minRedialInterval = 5 * time.Millisecond
 	maxRedialInterval = 500 * time.Millisecond
-
-	// stallTimeout is how long sent bytes may go without an acknowledgement
-	// before a second connection tests the path. A false alarm costs one handshake.
-	stallTimeout = 750 * time.Millisecond
-	// resumeTimeout is how long a stalled stream gets to deliver an
-	// acknowledgement after the peer has answered on the second connection.
-	resumeTimeout = acknowledgementInterval + 300*time.Millisecond
-	// maxStallDuration is how long a stream to a paused peer keeps its queue.
-	maxStallDuration = 10 * time.Second
 )
 
 var (
-	errPeerRestarted = errors.New("the peer restarted")
-	errStalled       = errors.New("the peer acknowledged nothing")
+	errPeerRestarted  = errors.New("the peer restarted")
+	errStalled        = errors.New("the peer acknowledged nothing")
+	errReplaced       = errors.New("the peer acknowledged nothing, but answered on a new connection")
+	errQueueDiscarded = errors.New("this node discarded the stream's queue, which held the entries of its earlier leadership")
 )
 
-// link keeps one stream type to one peer supplied with a working outboundStream.
+// link keeps the session of one channel to one peer supplied with a working outboundStream.
 //
 // TCP alone cannot do this. A proxy that has stopped forwarding still
 // acknowledges segments, and TCP_USER_TIMEOUT also closes the connection to a
 // paused peer whose receive buffer is full.
 type link struct {
-	transport  *Transport
-	peer       *peerState
-	streamType cluster.StreamType
-	logger     *slog.Logger
+	transport *Transport
+	peer      *peerState
+	channel   linkmeter.Channel
+	logger    *slog.Logger
 
+	// Only maintainStream stores to session and stream. Each is nil while there is none.
+	session atomic.Pointer[outboundSession]
 	stream  atomic.Pointer[outboundStream]
 	stopped atomic.Bool
 
@@ -53,12 +54,12 @@ type link struct {
 	dialLog, mismatchLog, endLog, oversizeLog rate.Sometimes
 }
 
-func newLink(transport *Transport, peer *peerState, streamType cluster.StreamType) *link {
+func newLink(transport *Transport, peer *peerState, channel linkmeter.Channel) *link {
 	return &link{
 		transport:     transport,
 		peer:          peer,
-		streamType:    streamType,
-		logger:        transport.options.Logger.With("peer_id", peer.id, "peer_address", peer.address, "stream", streamType.String()),
+		channel:       channel,
+		logger:        transport.options.Logger.With("peer_id", peer.id, "peer_address", peer.address, "stream", channelProperties[channel].name),
 		peerConnected: make(chan struct{}, 1),
 		dialLog:       rate.Sometimes{Interval: logInterval},
 		mismatchLog:   rate.Sometimes{Interval: logInterval},
@@ -72,18 +73,21 @@ func (l *link) isConnected() bool {
 	return stream != nil && stream.isOpen()
 }
 
-func (l *link) sendMessage(message splitMessage) bool {
-	if limit := getMaxMessageBytes(l.streamType); message.getSizeBytes() > limit {
+func (l *link) sendMessage(streamType cluster.StreamType, message session.Message) bool {
+	if limit := getMaxMessageBytes(l.channel); message.GetSizeBytes() > limit {
 		l.oversizeLog.Do(func() {
-			l.logger.Error("dropped an oversized message", "size_bytes", message.getSizeBytes(), "limit_bytes", limit)
+			l.logger.Error("dropped an oversized message", "size_bytes", message.GetSizeBytes(), "limit_bytes", limit)
 		})
 		return false
 	}
-	stream := l.stream.Load()
-	if stream != nil && l.isHandshakeOutdated(stream) {
-		stream.cancel(errMinVersionRaised)
+	current := l.session.Load()
+	if current == nil || !current.Enqueue(streamType, message) {
+		return false
 	}
-	return stream != nil && stream.enqueueMessage(message)
+	if stream := l.stream.Load(); stream != nil {
+		stream.writer.Wake()
+	}
+	return true
 }
 
 // flushAndStop stops redialing and writes out the queue until ctx ends.
@@ -91,6 +95,16 @@ func (l *link) flushAndStop(ctx context.Context) {
 	l.stopped.Store(true)
 	if stream := l.stream.Load(); stream != nil {
 		stream.flushQueue(ctx)
+	}
+}
+
+// discardQueue loses the undelivered messages, including those in the kernel's buffer. A new session follows.
+func (l *link) discardQueue() {
+	if current := l.session.Load(); current != nil {
+		current.Close()
+		if stream := l.stream.Load(); stream != nil && stream.session == current {
+			stream.abortConnection(errQueueDiscarded)
+		}
 	}
 }
 
@@ -109,96 +123,135 @@ func (l *link) handlePeerConnected(peerInstanceID string) {
 
 // maintainStream dials, supervises and redials until the peer leaves or the Transport closes.
 func (l *link) maintainStream() {
-	interval := minRedialInterval
-	for !l.stopped.Load() {
+	defer l.endSession()
+	var disconnectedAt time.Time
+	for interval := minRedialInterval; !l.stopped.Load(); interval = min(2*interval, maxRedialInterval) {
 		dialTime := time.Now()
-		connection, err := l.dialPeer()
-		var stream *outboundStream
+		connection, err := l.dialPeer(l.peer.ctx)
 		if err == nil {
-			stream, err = l.activateStream(connection)
+			err = l.activateStream(connection)
 		}
 		if err == nil {
-			l.superviseStream(stream)
-			interval = minRedialInterval
+			l.superviseStream()
+			interval, disconnectedAt = minRedialInterval, time.Now()
 		} else {
 			l.logDialFailure(err)
+		}
+		if isRefusal(err) || time.Since(disconnectedAt) > l.peer.getTimeouts().session {
+			l.endSession()
 		}
 		select {
 		case <-time.After(interval - time.Since(dialTime)):
 		case <-l.peerConnected:
 		case <-l.peer.ctx.Done():
 		}
-		interval = min(2*interval, maxRedialInterval)
+	}
+}
+
+// isRefusal reports whether err, of a handshake, shows that no connection will continue the session.
+func isRefusal(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ECONNREFUSED, errUnknownSession, errRemoved, ErrIdentityMismatch}, func(refusal error) bool { return errors.Is(err, refusal) })
+}
+
+func (l *link) endSession() {
+	if previous := l.session.Swap(nil); previous != nil {
+		previous.Close()
 	}
 }
 
 // dialPeer returns context.Canceled if handlePeerConnected interrupts it.
-func (l *link) dialPeer() (upgradedConnection, error) {
-	ctx, cancel := context.WithCancel(l.peer.ctx)
+func (l *link) dialPeer(ctx context.Context) (upgradedConnection, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l.cancelDial.Store(&cancel)
-	return l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.streamType))
+	return l.transport.dialUpgraded(ctx, l.peer, getStreamPath(l.channel))
 }
 
-// activateStream makes connection the stream type's stream at both ends.
-func (l *link) activateStream(connection upgradedConnection) (*outboundStream, error) {
-	stop := context.AfterFunc(l.peer.ctx, func() { connection.Close() })
-	defer stop()
-	if err := requestActivation(connection, l.peer); err != nil {
-		connection.Close()
-		return nil, fmt.Errorf("activate stream: %w", err)
+// activateStream makes connection the channel's stream at both ends. It resumes the session if the same process of the peer answers.
+func (l *link) activateStream(connection upgradedConnection) error {
+	defer context.AfterFunc(l.peer.ctx, func() { connection.Close() })()
+	current, request := l.session.Load(), activation{kind: plainActivation}
+	if current != nil && connection.hasSessions && current.peerInstanceID == connection.peerInstanceID && !current.IsClosed() {
+		request = activation{resumeSession, current.id}
+	} else if connection.hasSessions {
+		request = activation{startSession, rand.Uint64()}
 	}
-	stream := l.transport.startOutboundStream(l.peer.ctx, connection, l.streamType)
-	l.stream.Store(stream)
-	l.logger.Debug("opened a stream to a peer")
-	if l.streamType == cluster.DataStream {
+	receivedBytes, err := requestActivation(connection, l.peer, request)
+	if err != nil {
+		connection.Close()
+		return fmt.Errorf("activate stream: %w", err)
+	}
+	// Before the activation, the peer would have taken the end of a control stream for a crash.
+	if previous := l.stream.Load(); previous != nil {
+		previous.abortConnection(errReplaced)
+		l.removeStream(previous)
+	}
+	if request.kind != resumeSession {
+		l.endSession()
+		current = &outboundSession{id: request.sessionID, peerInstanceID: connection.peerInstanceID, Sender: session.NewSender(session.SenderOptions{
+			Meter: &l.peer.meter, Channel: l.channel, MaxQueuedBytes: channelProperties[l.channel].maxQueuedBytes, IsLegacy: !connection.hasSessions,
+		})}
+	} else if err := current.Resume(receivedBytes); err != nil {
+		l.endSession()
+		connection.Close()
+		return fmt.Errorf("resume session: %w", err)
+	}
+	l.startStream(connection, current)
+	l.logger.Debug("opened a stream to a peer", "is_resumed", request.kind == resumeSession)
+	if l.channel == linkmeter.Data {
 		l.transport.options.Handler.HandleConnect(l.peer.id)
 	}
-	return stream, nil
+	return nil
 }
 
-// superviseStream returns when stream has ended without a replacement.
-func (l *link) superviseStream(stream *outboundStream) {
-	for stream.waitUntilStalled(); stream.isOpen(); stream.waitUntilStalled() {
-		replacement, err := l.resolveStall(stream)
-		switch {
-		case err != nil:
-			stream.abortConnection(fmt.Errorf("%w: %w", errStalled, err))
-		case replacement != nil:
-			stream.abortConnection(errStalled)
-			l.logStreamEnd(stream)
-			stream = replacement
+// superviseStream returns when the stream has ended without a replacement.
+func (l *link) superviseStream() {
+	for stream := l.stream.Load(); stream != nil; stream = l.stream.Load() {
+		if stream.waitUntilStalled(); stream.isOpen() {
+			l.resolveStall(stream)
+		} else {
+			l.removeStream(stream)
 		}
 	}
-	l.stream.Store(nil)
-	l.logStreamEnd(stream)
 }
 
-// resolveStall opens a second connection to learn why stream is stalled.
-//
-//   - The connection fails: the path is down. It returns the error.
-//   - It is accepted but not answered: the peer is paused. It keeps trying.
-//   - It is answered and stream stays stalled: it returns the replacement.
-//   - An acknowledgement arrives on stream: it returns nil, nil.
-func (l *link) resolveStall(stream *outboundStream) (*outboundStream, error) {
-	deadline := time.Now().Add(maxStallDuration)
-	for {
-		connection, err := l.dialPeer()
+// removeStream follows the end of stream. Afterwards, nothing writes its session.
+func (l *link) removeStream(stream *outboundStream) {
+	l.stream.Store(nil)
+	stream.tasks.Wait()
+	if !stream.isResumable() {
+		l.endSession()
+	}
+	if cause := context.Cause(stream.ctx); !l.stopped.Load() && !errors.Is(cause, errMinVersionRaised) {
+		l.endLog.Do(func() { l.logger.Warn("lost the stream to a peer", "error", cause) })
+	}
+}
+
+// resolveStall opens other connections until stream gets an acknowledgement, is replaced by one of them, or ends.
+// A connection that fails says nothing about stream: the peer may be paused, or the handshake may wait in a long queue.
+func (l *link) resolveStall(stream *outboundStream) {
+	ctx, cancel := context.WithCancel(stream.ctx)
+	defer cancel()
+	stream.onAcknowledgement.Store(&cancel)
+	defer stream.onAcknowledgement.Store(nil)
+	stalledAt := time.Now()
+	for interval := minRedialInterval; ctx.Err() == nil; interval = min(2*interval, maxRedialInterval) {
+		dialTime := time.Now()
+		connection, err := l.dialPeer(ctx)
 		if err == nil {
 			// After a cut, the stream's next retransmission may be as far away as the cut was long.
-			if !getSocket(connection.Conn).(*dialedSocket).wasPathDown && stream.waitForAcknowledgement(resumeTimeout) {
+			if !getSocket(connection.Conn).(*dialedSocket).wasPathDown && !timing.SleepContext(ctx, l.peer.getTimeouts().resume) {
 				connection.Close()
-				return nil, nil
+				return
 			}
-			return l.activateStream(connection)
+			if err = l.activateStream(connection); err == nil {
+				return
+			}
 		}
-		if stream.waitForAcknowledgement(minRedialInterval) {
-			return nil, nil
+		if ctx.Err() == nil && (isRefusal(err) || time.Since(stalledAt) > l.peer.getTimeouts().session) {
+			stream.abortConnection(fmt.Errorf("%w: %w", errStalled, err))
 		}
-		mayBePaused := errors.Is(err, errNoResponse) || errors.Is(err, context.Canceled)
-		if !mayBePaused || !stream.isOpen() || time.Now().After(deadline) {
-			return nil, err
-		}
+		timing.SleepContext(ctx, interval-time.Since(dialTime))
 	}
 }
 
@@ -213,11 +266,5 @@ func (l *link) logDialFailure(err error) {
 		l.mismatchLog.Do(func() { l.logger.Error("refused a peer", "error", err) })
 	default:
 		l.dialLog.Do(func() { l.logger.Warn("cannot reach a peer", "error", err) })
-	}
-}
-
-func (l *link) logStreamEnd(stream *outboundStream) {
-	if !l.stopped.Load() && !errors.Is(context.Cause(stream.ctx), errMinVersionRaised) {
-		l.endLog.Do(func() { l.logger.Warn("lost the stream to a peer", "error", context.Cause(stream.ctx)) })
 	}
 }

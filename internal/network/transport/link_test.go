@@ -4,13 +4,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
@@ -44,10 +44,10 @@ func TestSilentlyDeadStreamIsReplacedWithoutDisconnect(t *testing.T) {
 			t.Parallel()
 			first, second, proxy := startProxiedPair(t)
 			proxy.discardOpenConnections()
-			require.True(t, first.Send(2, streamType, []byte("stale")))
-			require.Equal(t, "new", sendUntilReceived(t, first, second, streamType))
+			require.True(t, first.Send(2, streamType, []byte("first")))
+			require.Equal(t, "first", sendUntilReceived(t, first, second, streamType))
 			require.Zero(t, second.disconnectCount.Load())
-			if streamType == cluster.DataStream {
+			if streamType != cluster.ControlStream {
 				waitUntilConnectCount(t, 3, first, second)
 			}
 		})
@@ -58,11 +58,11 @@ func TestStreamIsReplacedAfterPartitionHeals(t *testing.T) {
 	t.Parallel()
 	first, second, proxy := startProxiedPair(t)
 	proxy.discardThrough.Store(math.MaxInt64)
-	require.True(t, first.Send(2, cluster.DataStream, []byte("stale")))
+	require.True(t, first.Send(2, cluster.DataStream, []byte("first")))
 	initialCount := proxy.connectionCount.Load()
 	waitUntil(t, "the path is tested twice", func() bool { return proxy.connectionCount.Load() >= initialCount+2 })
 	proxy.discardOpenConnections()
-	require.Equal(t, "new", sendUntilReceived(t, first, second, cluster.DataStream))
+	require.Equal(t, "first", sendUntilReceived(t, first, second, cluster.DataStream))
 }
 
 func TestStalledStreamToUnreachablePeerIsClosed(t *testing.T) {
@@ -85,11 +85,11 @@ func TestPausedPeerResumesWithoutLoss(t *testing.T) {
 	for number := range messageCount {
 		require.True(t, first.Send(2, cluster.DataStream, newNumberedMessage(number, 1<<20)))
 	}
-	time.Sleep(stallTimeout + 2*handshakeTimeout)
+	time.Sleep(minStallTimeout + 2*minHandshakeTimeout)
 	proxy.pauseLock.Unlock()
 
 	second.receiveSequence(t, messageCount)
-	time.Sleep(2 * resumeTimeout)
+	time.Sleep(2 * minResumeTimeout)
 	require.EqualValues(t, 2, second.connectCount.Load())
 	require.Zero(t, second.disconnectCount.Load())
 }
@@ -99,10 +99,9 @@ func TestIdleStreamIsNotTested(t *testing.T) {
 	first, second, proxy := startProxiedPair(t)
 	require.True(t, first.Send(2, cluster.DataStream, []byte("last")))
 	second.receiveMessage(t)
-	stream := first.getPeer(2).links[cluster.DataStream].stream.Load()
-	waitUntil(t, "the message is acknowledged", func() bool { return stream.acknowledgedBytes.Load() == frameHeaderBytes+4 })
+	waitUntil(t, "the message is acknowledged", func() bool { return first.GetLinkEstimate(2, time.Now()).PendingBytes == 0 })
 	expected := proxy.connectionCount.Load()
-	time.Sleep(2 * stallTimeout)
+	time.Sleep(2 * minStallTimeout)
 	require.Equal(t, expected, proxy.connectionCount.Load())
 }
 
@@ -124,7 +123,7 @@ func TestRestartedPeerIsRedialedWithoutTraffic(t *testing.T) {
 
 func TestAbandonedHandshakeKeepsCurrentStream(t *testing.T) {
 	first, second := startDirectPair(t)
-	connection, err := first.dialUpgraded(t.Context(), first.getPeer(2), getStreamPath(cluster.ControlStream))
+	connection, err := first.dialUpgraded(t.Context(), first.getPeer(2), getStreamPath(linkmeter.Control))
 	require.NoError(t, err)
 	connection.Close()
 	require.True(t, first.Send(2, cluster.ControlStream, []byte("heartbeat")))
@@ -141,35 +140,44 @@ func TestCorruptFrameClosesStream(t *testing.T) {
 	require.Contains(t, second.getLog(), "corrupt frame")
 }
 
-func TestOrderHoldsAcrossReconnections(t *testing.T) {
+func TestNoMessageIsLostOrRepeatedAcrossReconnections(t *testing.T) {
 	first, second, proxy := startProxiedPair(t)
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	done := make(chan struct{})
-	defer close(done)
-	sender.Go(func() {
-		for number := 0; ; number++ {
-			first.Send(2, cluster.DataStream, newNumberedMessage(number, 512))
-			if number%50 == 0 {
-				select {
-				case <-done:
-					return
-				case <-time.After(100 * time.Microsecond):
-				}
-			}
-		}
-	})
-
 	random := rand.New(rand.NewPCG(1, 2))
-	previous := -1
-	for second.connectCount.Load() < 30 {
-		number := getMessageNumber(second.receiveMessage(t))
-		require.Greater(t, number, previous)
-		previous = number
-		if random.IntN(300) == 0 {
+	for sentCount, receivedCount := 0, 0; second.connectCount.Load() < 30; {
+		for ; sentCount < receivedCount+200; sentCount++ {
+			require.True(t, first.Send(2, cluster.DataStream, newNumberedMessage(sentCount, 4<<random.IntN(16))))
+		}
+		require.Equal(t, receivedCount, getMessageNumber(second.receiveMessage(t)))
+		if receivedCount++; random.IntN(300) == 0 {
 			proxy.closeConnections()
 			// The Handler stays blocked while the replacement is activated.
 			time.Sleep(2 * minRedialInterval)
+		}
+	}
+}
+
+func TestSessionDoesNotReachTheNextProcessOfAPeer(t *testing.T) {
+	first, second, proxy := startProxiedPair(t)
+	proxy.discardOpenConnections()
+	require.True(t, first.Send(2, cluster.DataStream, []byte("for the first process")))
+	options := second.options
+	options.Listener, options.Handler = listenOnLoopback(t), nil
+	proxy.target.Store(options.Listener.Addr().String())
+	second.stop()
+	require.Equal(t, "new", sendUntilReceived(t, first, startNode(t, options), cluster.DataStream))
+}
+
+func TestLegacyFramingWorksInBothDirections(t *testing.T) {
+	firstOptions, secondOptions := newPairOptions(t)
+	secondOptions.usesLegacyFraming = true
+	first, second := startPair(t, firstOptions, secondOptions)
+	for sender, recipient := range map[*testNode]*testNode{first: second, second: first} {
+		require.False(t, sender.getPeer(recipient.options.NodeID).links[linkmeter.Data].stream.Load().hasSessions)
+		for streamType := range cluster.StreamTypeCount {
+			for number := range 4 {
+				require.True(t, sender.Send(recipient.options.NodeID, streamType, newNumberedMessage(number, 200_000)))
+			}
+			recipient.receiveSequence(t, 4)
 		}
 	}
 }

@@ -1,126 +1,102 @@
 package transport
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/reactor"
-	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/ledger"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
+	"hubbard.example/ledgerkv/internal/network/session"
 )
-
-// queueEntryOverheadBytes is charged per queued message, so that the byte bound
-// also bounds the number of empty messages.
-const queueEntryOverheadBytes = 64
 
 // maxAttachedWriteBytes take a worker about 0.1 ms.
 const maxAttachedWriteBytes = 128 << 10
 
-// outboundStream is the sending end of one connection. Its queue ends with it:
-// a replacement never carries stale messages.
-type outboundStream struct {
-	connection     net.Conn
+// outboundSession holds the messages of one channel to one process of a peer.
+type outboundSession struct {
+	*session.Sender
+	id             uint64
 	peerInstanceID string
-	peerBuild      cluster.Build
-	peerMinVersion ledger.ClusterVersion
-	maxQueuedBytes int
+}
+
+// outboundStream is the sending end of the connection that carries a session at present.
+type outboundStream struct {
+	upgradedConnection
+	link    *link
+	session *outboundSession
 
 	// ctx ends with the stream; its cause is the reason.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	mutex sync.Mutex
-	queue []splitMessage
-	// queuedBytes includes the messages being written.
-	queuedBytes int
-	flushing    bool
-	congestion  congestionMeter
-
-	sentBytes         atomic.Uint64
-	acknowledgedBytes atomic.Uint64
-
-	writer       *reactor.Task
-	writeStarted chan struct{}
-	acknowledged chan struct{}
+	writer, reader *reactor.Task
+	tasks          sync.WaitGroup
+	writeStarted   chan struct{}
+	// onAcknowledgement, unless nil, is called for each acknowledgement.
+	onAcknowledgement atomic.Pointer[context.CancelFunc]
 }
 
-// startOutboundStream takes ownership of an activated connection.
-func (t *Transport) startOutboundStream(ctx context.Context, connection upgradedConnection, streamType cluster.StreamType) *outboundStream {
-	s := &outboundStream{
-		connection:     connection.Conn,
-		peerInstanceID: connection.peerInstanceID,
-		peerBuild:      connection.peerBuild,
-		peerMinVersion: connection.peerMinVersion,
-		maxQueuedBytes: streamProperties[streamType].maxQueuedBytes,
-		writeStarted:   make(chan struct{}, 1),
-		acknowledged:   make(chan struct{}, 1),
-	}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	socket := getSocket(s.connection).(*dialedSocket)
-	if streamType == cluster.ControlStream {
+// startStream takes ownership of a connection that was activated for current.
+func (l *link) startStream(connection upgradedConnection, current *outboundSession) {
+	s := &outboundStream{upgradedConnection: connection, link: l, session: current, writeStarted: make(chan struct{}, 1)}
+	s.ctx, s.cancel = context.WithCancelCause(l.peer.ctx)
+	socket := getSocket(s.Conn).(*dialedSocket)
+	if l.channel == linkmeter.Control {
 		// The end of this stream starts an election.
 		context.AfterFunc(s.ctx, host.CloseFirstAtExit(socket.Conn))
 	}
-	s.writer = reactor.NewTask(reactor.Urgent, s.writeMessages)
+	s.writer, s.reader = reactor.NewTask(reactor.Urgent, s.writeMessages), reactor.NewTask(reactor.Urgent, s.readAcknowledgements)
 	socket.Register(nil)
 	socket.SetWriter(s.writer)
-	t.goroutines.Go(s.writer.Run)
-	t.goroutines.Go(s.readAcknowledgements)
-	return s
+	socket.SetReader(s.reader)
+	context.AfterFunc(s.ctx, func() {
+		s.Close()
+		s.writer.Wake()
+	})
+	// The writer's first run finds the messages that were queued without a stream.
+	l.session.Store(current)
+	l.stream.Store(s)
+	s.tasks.Go(s.writer.Run)
+	s.tasks.Go(s.reader.Run)
 }
 
 func (s *outboundStream) isOpen() bool {
 	return s.ctx.Err() == nil
 }
 
-func (s *outboundStream) enqueueMessage(message splitMessage) bool {
-	sizeBytes := message.getSizeBytes() + queueEntryOverheadBytes
-	s.mutex.Lock()
-	accepted := s.isOpen() && !s.flushing && s.queuedBytes+sizeBytes <= s.maxQueuedBytes
-	if accepted {
-		s.queue = append(s.queue, message)
-		s.queuedBytes += sizeBytes
-		s.congestion.recordFrame(frameHeaderBytes+message.getSizeBytes(), s.acknowledgedBytes.Load())
-	}
-	s.mutex.Unlock()
-	if accepted {
-		s.writer.Wake()
-	}
-	return accepted
-}
-
-// writeMessages sends everything that is queued together. It runs after the task that
-// queued the messages, so those of one round of the loop share a system call.
+// writeMessages runs after the task that queued the messages, so those of one round of the loop share a system call.
 func (s *outboundStream) writeMessages(task *reactor.Task) {
-	var batch []splitMessage
-	for ; s.isOpen(); task.Suspend() {
-		s.mutex.Lock()
-		batch, s.queue = s.queue, batch[:0]
-		batchBytes, flushing := s.queuedBytes, s.flushing
-		s.mutex.Unlock()
-
-		if batchBytes > maxAttachedWriteBytes {
+	detach, writeBatch := task.Detach, s.session.WriteBatch
+	for s.isOpen() {
+		batch := s.session.PrepareBatch(detach)
+		// The check follows the choice of the messages, so it sees every raise that preceded one of them.
+		if batch.SizeBytes > 0 && s.link.isHandshakeOutdated(s) {
+			s.cancel(errMinVersionRaised)
+			return
+		}
+		if batch.SizeBytes > maxAttachedWriteBytes {
 			task.Detach()
 		}
-		s.sentBytes.Add(uint64(batchBytes + len(batch)*(frameHeaderBytes-queueEntryOverheadBytes)))
-		sendSignal(s.writeStarted)
-		if err := writeFrames(s.connection, batch); err != nil {
-			s.cancel(fmt.Errorf("write messages: %w", err))
-			return
+		if batch.SizeBytes > 0 {
+			sendSignal(s.writeStarted)
+			if err := writeCoalesced(s.Conn, writeBatch); err != nil {
+				s.cancel(fmt.Errorf("write messages: %w", err))
+				return
+			}
 		}
-		clear(batch)
-
-		s.mutex.Lock()
-		s.queuedBytes -= batchBytes
-		s.mutex.Unlock()
-		if flushing {
+		if batch.IsLast {
 			s.closeWrite()
 			return
+		}
+		if !batch.HasMore {
+			task.Suspend()
 		}
 	}
 }
@@ -128,7 +104,7 @@ func (s *outboundStream) writeMessages(task *reactor.Task) {
 // closeWrite sends EOF. The peer closes the connection once it has read
 // everything, which ends the stream.
 func (s *outboundStream) closeWrite() {
-	if connection, ok := s.connection.(interface{ CloseWrite() error }); ok {
+	if connection, ok := s.Conn.(interface{ CloseWrite() error }); ok {
 		if err := connection.CloseWrite(); err != nil {
 			s.cancel(err)
 		}
@@ -136,46 +112,41 @@ func (s *outboundStream) closeWrite() {
 }
 
 // readAcknowledgements also detects at once that the peer closed the connection.
-func (s *outboundStream) readAcknowledgements() {
-	context.AfterFunc(s.ctx, func() {
-		s.connection.Close()
-		s.writer.Wake()
-	})
+func (s *outboundStream) readAcknowledgements(*reactor.Task) {
+	// A read that the socket cannot fill tells it that the next must wait, which saves a system call.
+	input := bufio.NewReaderSize(s.Conn, 16*acknowledgementBytes)
 	for {
-		receivedBytes, err := readAcknowledgement(s.connection)
+		receivedBytes, err := readAcknowledgement(input)
+		mayWrite := false
+		if err == nil {
+			mayWrite, err = s.session.Acknowledge(receivedBytes)
+		}
 		if err != nil {
 			s.cancel(fmt.Errorf("read acknowledgement: %w", err))
 			return
 		}
-		s.acknowledgedBytes.Store(receivedBytes)
-		sendSignal(s.acknowledged)
-	}
-}
-
-// waitForAcknowledgement reports whether an acknowledgement arrived since the
-// previous call or within timeout.
-func (s *outboundStream) waitForAcknowledgement(timeout time.Duration) bool {
-	select {
-	case <-s.acknowledged:
-		return true
-	case <-time.After(timeout):
-	case <-s.ctx.Done():
-	}
-	return false
-}
-
-// waitUntilStalled returns when sent bytes have had no acknowledgement for
-// stallTimeout, or the stream has ended. No timer runs on an idle stream.
-func (s *outboundStream) waitUntilStalled() {
-	for {
-		for s.acknowledgedBytes.Load() < s.sentBytes.Load() {
-			if !s.waitForAcknowledgement(stallTimeout) {
-				return
-			}
+		if s.link.peer.activityCount.Add(1); mayWrite {
+			s.writer.Wake()
 		}
-		select {
-		case <-s.writeStarted:
-		case <-s.ctx.Done():
+		if callback := s.onAcknowledgement.Load(); callback != nil {
+			(*callback)()
+		}
+	}
+}
+
+// waitUntilStalled returns when sent bytes have had no acknowledgement for the
+// stall timeout, or the stream has ended. No timer runs on an idle stream.
+func (s *outboundStream) waitUntilStalled() {
+	for s.isOpen() {
+		startAt := s.session.GetStallStart()
+		if startAt.IsZero() {
+			select {
+			case <-s.writeStarted:
+			case <-s.ctx.Done():
+			}
+		} else if remaining := s.link.peer.getTimeouts().stall - time.Since(startAt); remaining > 0 {
+			timing.SleepContext(s.ctx, remaining)
+		} else {
 			return
 		}
 	}
@@ -184,9 +155,7 @@ func (s *outboundStream) waitUntilStalled() {
 // flushQueue refuses further messages and waits until the peer has read the
 // queued ones or ctx ends.
 func (s *outboundStream) flushQueue(ctx context.Context) {
-	s.mutex.Lock()
-	s.flushing = true
-	s.mutex.Unlock()
+	s.session.Seal()
 	s.writer.Wake()
 	select {
 	case <-s.ctx.Done():
@@ -197,6 +166,12 @@ func (s *outboundStream) flushQueue(ctx context.Context) {
 // abortConnection ends the stream and also discards the kernel's send buffer,
 // which a plain close would keep retransmitting.
 func (s *outboundStream) abortConnection(cause error) {
-	_ = getSocket(s.connection).(*dialedSocket).DiscardAtClose() // Fails only if the connection is already closed.
+	_ = getSocket(s.Conn).(*dialedSocket).DiscardAtClose() // Fails only if the connection is already closed.
 	s.cancel(cause)
+}
+
+// isResumable reports whether another connection may continue the session of this stream, which has ended.
+func (s *outboundStream) isResumable() bool {
+	cause := context.Cause(s.ctx)
+	return s.hasSessions && !errors.Is(cause, session.ErrCorrupt) && !errors.Is(cause, errPeerRestarted) && !errors.Is(cause, errStalled)
 }

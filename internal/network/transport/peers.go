@@ -5,14 +5,13 @@ import (
 	"errors"
 	"maps"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/linkmeter"
+	"hubbard.example/ledgerkv/internal/network/session"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -47,15 +46,16 @@ type peerState struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	client     *http.Transport
-	links      [cluster.StreamTypeCount]*link
-	receivers  [cluster.StreamTypeCount]*receiver
+	links      [linkmeter.ChannelCount]*link
+	receivers  [linkmeter.ChannelCount]*receiver
 	refusalLog rate.Sometimes
-	// mutex guards meter.
-	mutex sync.Mutex
-	meter linkmeter.Meter
-	// handshakeDuration is the time.Duration of the fastest first step of a handshake since the last measurement.
-	handshakeDuration atomic.Int64
-	isMeasuring       atomic.Bool
+	meter      session.SharedMeter
+	// handshakeTimeoutCount counts the handshakes that have timed out since the last activation.
+	handshakeTimeoutCount atomic.Int32
+	// activityCount counts the reads from the peer's streams. meter guards the other fields of getConnectInterval.
+	activityCount          atomic.Uint64
+	lastActivityCount      uint64
+	lastAttemptAt, heardAt time.Time
 }
 
 func (t *Transport) getPeer(id ledger.NodeID) *peerState {
@@ -68,8 +68,8 @@ func (t *Transport) GetLinkEstimate(id ledger.NodeID, now time.Time) linkmeter.E
 	if peer == nil {
 		return linkmeter.Estimate{}
 	}
-	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
+	peer.meter.Lock()
+	defer peer.meter.Unlock()
 	return peer.meter.GetEstimate(now)
 }
 
@@ -127,9 +127,9 @@ func (t *Transport) newPeer(id ledger.NodeID, address string) *peerState {
 	peer := &peerState{id: id, address: address, refusalLog: rate.Sometimes{Interval: logInterval}}
 	peer.ctx, peer.cancel = context.WithCancel(t.ctx)
 	peer.client = t.newHTTPClient(peer)
-	for streamType := range cluster.StreamTypeCount {
-		peer.links[streamType] = newLink(t, peer, streamType)
-		peer.receivers[streamType] = newReceiver(t, peer, streamType)
+	for channel := range linkmeter.ChannelCount {
+		peer.links[channel] = newLink(t, peer, channel)
+		peer.receivers[channel] = newReceiver(t, peer, channel)
 	}
 	return peer
 }

@@ -1,12 +1,13 @@
 // Package transport carries all node-to-node traffic over the peer port.
 //
-// The port is an HTTP server. Each node dials each peer once per stream type and
+// The port is an HTTP server. Each node dials each peer once per channel and
 // upgrades the connection to a stream, which carries messages in one direction
 // and acknowledgements in the other. Any other request goes to Options.Routes.
+// The messages belong to a session, which continues on the next stream if one ends.
 //
 // Invariant: the messages that a node receives from one peer on one stream type are a
 // subsequence of those sent, never duplicated or reordered. A message that Send
-// accepted is lost only when its stream ends.
+// accepted is lost only when its session ends, and it reaches no later process of the peer.
 package transport
 
 import (
@@ -25,11 +26,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/network/session"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// MaxMessageBytes is the size of the largest message on the data stream type.
+// MaxMessageBytes is the size of the largest message on the data channel.
 const MaxMessageBytes = 32 << 20
 
 const (
@@ -43,25 +46,27 @@ const (
 	serverTimeout = 5 * time.Second
 )
 
-var streamProperties = [cluster.StreamTypeCount]struct {
+var channelProperties = [linkmeter.ChannelCount]struct {
+	// name is part of the peer protocol.
+	name            string
 	maxQueuedBytes  int
 	readBufferBytes int
 }{
-	cluster.ControlStream: {maxQueuedBytes: 1 << 20, readBufferBytes: 4 << 10},
-	cluster.DataStream:    {maxQueuedBytes: 64 << 20, readBufferBytes: 64 << 10},
+	linkmeter.Control: {name: "control", maxQueuedBytes: 1 << 20, readBufferBytes: 4 << 10},
+	linkmeter.Data:    {name: "data", maxQueuedBytes: 64 << 20, readBufferBytes: 64 << 10},
 }
 
-// getMaxMessageBytes returns the size of the largest message that streamType carries.
-func getMaxMessageBytes(streamType cluster.StreamType) int {
-	return min(MaxMessageBytes, streamProperties[streamType].maxQueuedBytes-queueEntryOverheadBytes)
+// getMaxMessageBytes returns the size of the largest message that channel carries.
+func getMaxMessageBytes(channel linkmeter.Channel) int {
+	return min(MaxMessageBytes, channelProperties[channel].maxQueuedBytes-session.QueueEntryOverheadBytes)
 }
 
 // Handler receives messages and connection events. Its methods are called
 // concurrently, possibly before Start returns, and never after Close returns.
 type Handler interface {
-	// HandleMessage takes ownership of message. Calls for one peer and stream type are
+	// HandleMessage takes ownership of message. Calls for one peer and channel are
 	// sequential. They run in a reactor.Task, so blocking delays other work for some
-	// milliseconds, and then applies backpressure to that stream type only.
+	// milliseconds, and then applies backpressure to that channel only.
 	HandleMessage(from ledger.NodeID, message []byte)
 	// HandleConnect reports that a data stream to or from peer was
 	// established. Earlier messages may have been lost.
@@ -94,6 +99,9 @@ type Options struct {
 	Routes http.Handler
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// usesLegacyFraming lets a test run the streams of release 0.2.0.
+	usesLegacyFraming bool
 }
 
 // Transport is one node's end of the connections to all of its peers. Its
@@ -151,8 +159,8 @@ func Start(options Options) *Transport {
 
 // Send queues message for peer and takes ownership of it: nobody may modify it
 // afterwards, but it may be passed to Send again. Send never blocks. It returns
-// false if it dropped message because the stream type has no stream, its queue is
-// full, or message exceeds the stream type's limit.
+// false if it dropped message because the stream type's channel has no session, its
+// queue is full, or message exceeds its limit.
 func (t *Transport) Send(peer ledger.NodeID, streamType cluster.StreamType, message []byte) bool {
 	return t.SendParts(peer, streamType, message, nil)
 }
@@ -160,14 +168,21 @@ func (t *Transport) Send(peer ledger.NodeID, streamType cluster.StreamType, mess
 // SendParts is Send for the concatenation of head and tail. Messages can thus share a tail without a copy.
 func (t *Transport) SendParts(peer ledger.NodeID, streamType cluster.StreamType, head, tail []byte) bool {
 	state := t.getPeer(peer)
-	return state != nil && state.links[streamType].sendMessage(splitMessage{head, tail})
+	return state != nil && state.links[linkmeter.SelectChannel(streamType)].sendMessage(streamType, session.Message{Head: head, Tail: tail})
 }
 
-// IsConnected reports whether both stream types have a stream to peer. A paused peer
-// counts as connected for up to maxStallDuration.
+// IsConnected reports whether both channels have a stream to peer. A paused or
+// cut-off peer counts as connected until the session's timeout.
 func (t *Transport) IsConnected(peer ledger.NodeID) bool {
 	state := t.getPeer(peer)
-	return state != nil && state.links[cluster.ControlStream].isConnected() && state.links[cluster.DataStream].isConnected()
+	return state != nil && state.links[linkmeter.Control].isConnected() && state.links[linkmeter.Data].isConnected()
+}
+
+// ResetDataStream ends the data channel's session with peer, and so loses its undelivered messages.
+func (t *Transport) ResetDataStream(peer ledger.NodeID) {
+	if state := t.getPeer(peer); state != nil {
+		state.links[linkmeter.Data].discardQueue()
+	}
 }
 
 // Close writes out queued messages for at most 100 ms, closes every connection
@@ -234,8 +249,8 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 	}
 	t.setVersionHeaders(writer.Header())
 	markIdentified(request.Context())
-	for streamType, receiver := range peer.receivers {
-		if request.URL.Path == getStreamPath(cluster.StreamType(streamType)) {
+	for _, receiver := range peer.receivers {
+		if request.URL.Path == getStreamPath(receiver.channel) {
 			receiver.serveStream(writer, request)
 			return
 		}

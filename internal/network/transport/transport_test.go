@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -44,7 +45,7 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 func TestSendEnforcesLimits(t *testing.T) {
 	first, second := startDirectPair(t)
 	for streamType := range cluster.StreamTypeCount {
-		limit := getMaxMessageBytes(streamType)
+		limit := getMaxMessageBytes(linkmeter.SelectChannel(streamType))
 		require.False(t, first.Send(2, streamType, make([]byte, limit+1)))
 		require.True(t, first.Send(2, streamType, make([]byte, limit)))
 		require.Len(t, second.receiveMessage(t), limit)
@@ -86,7 +87,7 @@ func TestBackpressureBoundsOneStreamTypeAndKeepsItsStream(t *testing.T) {
 	require.True(t, first.Send(2, cluster.ControlStream, []byte("vote")))
 	require.Equal(t, "vote", string(<-handler.controlMessages))
 
-	time.Sleep(2 * (stallTimeout + resumeTimeout))
+	time.Sleep(2 * (minStallTimeout + minResumeTimeout))
 	handler.receiveSequence(t, acceptedCount)
 	require.EqualValues(t, 2, handler.connectCount.Load())
 	waitUntil(t, "the queue accepts messages", func() bool { return first.Send(2, cluster.DataStream, make([]byte, 1<<20)) })
@@ -147,7 +148,7 @@ func TestPeerPortRefusesOtherRequests(t *testing.T) {
 		{"Upgrade", "websocket", http.StatusUpgradeRequired, upgradeProtocol},
 		{"Padding", strings.Repeat("x", 2*maxHeaderBytes), http.StatusRequestHeaderFieldsTooLarge, "Too Large"},
 	} {
-		request, err := first.newRequest(t.Context(), first.getPeer(2), getStreamPath(cluster.ControlStream), nil)
+		request, err := first.newRequest(t.Context(), first.getPeer(2), getStreamPath(linkmeter.Control), nil)
 		require.NoError(t, err)
 		request.Header.Set(testCase.header, testCase.value)
 		response, err := first.getPeer(2).client.RoundTrip(request)

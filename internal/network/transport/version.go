@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/buildinfo"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -93,7 +94,7 @@ func (t *Transport) checkResponse(peerID ledger.NodeID, response *http.Response)
 // A control stream carries no record and its end starts an election, so it stays if the peer's build is sufficient.
 func (l *link) isHandshakeOutdated(stream *outboundStream) bool {
 	ownMin := l.transport.options.MinVersion.GetMinClusterVersion()
-	return stream.peerBuild.MaxClusterVersion < ownMin || l.streamType == cluster.DataStream && stream.peerMinVersion < ownMin
+	return stream.peerBuild.MaxClusterVersion < ownMin || l.channel == linkmeter.Data && stream.peerMinVersion < ownMin
 }
 
 func parseBuildHeaders(header http.Header) cluster.Build {
@@ -113,7 +114,7 @@ func (t *Transport) GetPeerBuild(peer ledger.NodeID) cluster.Build {
 	if state == nil {
 		return cluster.Build{}
 	}
-	data, control := state.links[cluster.DataStream].stream.Load(), state.links[cluster.ControlStream].stream.Load()
+	data, control := state.links[linkmeter.Data].stream.Load(), state.links[linkmeter.Control].stream.Load()
 	if data == nil || !data.isOpen() || control != nil && control.peerInstanceID != data.peerInstanceID && control.isOpen() {
 		return cluster.Build{}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -39,8 +40,8 @@ func (m *memoryMinVersion) RaiseMinClusterVersion(version ledger.ClusterVersion)
 func TestPeerBuildIsUnknownWhileTheStreamsReachDifferentProcesses(t *testing.T) {
 	firstOptions, secondOptions := newPairOptions(t)
 	first, _ := startPair(t, firstOptions, secondOptions)
-	control := &first.getPeer(2).links[cluster.ControlStream].stream
-	original := control.Swap(&outboundStream{peerInstanceID: "restarted", ctx: t.Context()})
+	control := &first.getPeer(2).links[linkmeter.Control].stream
+	original := control.Swap(&outboundStream{upgradedConnection: upgradedConnection{peerInstanceID: "restarted"}, ctx: t.Context()})
 	build := first.GetPeerBuild(2)
 	control.Store(original)
 	require.Zero(t, build)
@@ -56,13 +57,20 @@ func TestMinimumVersionReachesAPeerBeforeTheNextDataMessage(t *testing.T) {
 	secondMin := secondOptions.MinVersion.(*memoryMinVersion)
 	secondMin.failsToRaise.Store(true)
 	require.NoError(t, firstOptions.MinVersion.RaiseMinClusterVersion(ledger.MaxClusterVersion))
-	sendMessage := func() bool { return first.Send(2, cluster.DataStream, []byte("record")) }
-	require.False(t, sendMessage(), "a stream from before the raise carried a message")
-	waitUntil(t, "the peer has refused the new stream", func() bool { return strings.Contains(first.getLog(), "disk is full") })
-	require.False(t, sendMessage())
+	require.True(t, first.Send(2, cluster.DataStream, []byte("record")))
+	isDelivered := false
+	waitUntil(t, "the peer has refused a new stream", func() bool {
+		select {
+		case <-second.messages:
+			isDelivered = true
+		default:
+		}
+		return isDelivered || strings.Contains(first.getLog(), "disk is full")
+	})
+	require.False(t, isDelivered, "a stream from before the raise carried a message")
 
 	secondMin.failsToRaise.Store(false)
-	waitUntil(t, "a new stream accepts the message", sendMessage)
+	waitUntil(t, "a new stream accepts a message", func() bool { return first.IsConnected(2) && first.Send(2, cluster.DataStream, []byte("record")) })
 	require.Equal(t, "record", string(second.receiveMessage(t)))
 	require.Equal(t, ledger.MaxClusterVersion, secondMin.GetMinClusterVersion())
 	require.Zero(t, second.disconnectCount.Load(), "the end of a control stream starts an election")
@@ -109,7 +117,7 @@ func TestPeersThatCannotUpgradeInPlaceAreRefusedInBothDirections(t *testing.T) {
 		node := startNode(t, options)
 		waitUntil(t, "the node logs its refusal of the response", func() bool { return strings.Contains(node.getLog(), expected) })
 
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+options.Listener.Addr().String()+getStreamPath(cluster.DataStream), nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+options.Listener.Addr().String()+getStreamPath(linkmeter.Data), nil)
 		require.NoError(t, err)
 		request.Header = http.Header{protocolHeader: {protocolVersion}, ledgerHeader: {testLedgerID}, senderHeader: {"2"}, receiverHeader: {"1"}}
 		maps.Copy(request.Header, peerHeader)

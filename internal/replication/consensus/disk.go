@@ -13,6 +13,9 @@ import (
 
 // diskState is what the WAL holds once the pending writes have completed.
 type diskState struct {
+	// sentPartIndexes holds the index after which each peer was last sent a part of the log.
+	sentPartIndexes map[ledger.NodeID]uint64
+
 	options *Options
 	startID uint64
 

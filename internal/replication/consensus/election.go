@@ -129,7 +129,7 @@ func (e *election) deferCampaign() {
 	const maxDoublingCount = 8
 	n := e.node
 	backoff := min(minRoundTimeout<<min(e.failedRoundCount, maxDoublingCount), maxBackoff)
-	timeout := backoff + 3*max(n.detector.GetCommitLatency(), n.disk.writer.syncLatency)
+	timeout := backoff + 3*max(n.detector.GetMajorityLatency(), n.disk.writer.syncLatency)
 	e.campaignTimeout = detector.NewTimeout(n.now, timeout+time.Duration(n.options.Random.Int64N(int64(timeout))))
 }
 
@@ -138,6 +138,9 @@ func (e *election) handleVoteRequest(message *raftpb.Message) {
 	candidateLog := cluster.LogPosition{Term: ledger.Term(message.GetLogTerm()), Index: cluster.LogIndex(message.GetIndex())}
 	if candidateLog.Compare(n.disk.metadata.MinVoteLogPosition) < 0 {
 		return
+	}
+	if n.state.Role == cluster.RoleLeader {
+		n.leadership.quorumCheck.recordCandidate(n, ledger.NodeID(message.GetFrom()))
 	}
 	n.stepRaft(message)
 	// A granted vote defers this node's own campaign, which may be due in this round.

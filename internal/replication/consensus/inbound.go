@@ -27,6 +27,11 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		// link has recovered, the response restores the sender's quorum. It acknowledges nothing.
 		if message.GetType() == raftpb.MsgHeartbeat {
 			n.outbox.sendEmptyResponse(peerID, term)
+		} else if len(message.Entries) > 0 && n.election.failedRoundCount > 1 {
+			// No election succeeds, so this leader may stay, and would send the entries again over links that may be slow.
+			n.stepRaft(message)
+			_ = n.raft.ForgetLeader()
+			n.refreshState()
 		}
 		return nil
 	}

@@ -36,6 +36,9 @@ type leadership struct {
 	// pacedFollowers is not a map, so that the order of messages is deterministic.
 	pacedFollowers []*pacedFollower
 
+	quorumCheck quorumCheck
+	replication replicationProgress
+
 	// One proposal at a time is timed, for the commit latency.
 	timedIndex cluster.LogIndex
 	timedAt    time.Time
@@ -73,7 +76,7 @@ func newLeadership(n *Node) leadership {
 		}
 	})
 	l.appendTimers.recordProposal(l.firstIndex, n.now)
-	l.succession.saturation = n.detector.NewSaturationMonitor(l.firstIndex)
+	l.succession.saturation = n.detector.NewSaturationMonitor()
 	return l
 }
 
@@ -87,7 +90,6 @@ func (l *leadership) recordProposal(payloadBytes int) {
 	}
 	l.appendTimers.recordProposal(n.disk.lastPosition.Index, n.now)
 	n.detector.RecordProposal(payloadBytes)
-	l.succession.saturation.RecordProposal(n.disk.lastPosition.Index, payloadBytes)
 }
 
 // checkTimers returns when the next timer is due.
@@ -127,13 +129,14 @@ func (l *leadership) checkTimers() time.Time {
 // getTickInterval lengthens interval, so that Raft's quorum check lasts for checkQuorumLatencies commit latencies.
 func (l *leadership) getTickInterval(interval time.Duration) time.Duration {
 	const checkQuorumLatencies = 3
-	return max(interval, checkQuorumLatencies*l.node.detector.GetCommitLatency()/checkQuorumHeartbeats)
+	return max(interval, checkQuorumLatencies*l.node.detector.GetMajorityLatency()/checkQuorumHeartbeats)
 }
 
 // sendHeartbeat ticks Raft, which counts its quorum check in ticks. While the
-// majority is silent the ticks are frequent, so a cut-off leader steps down soon.
+// majority is silent the heartbeats are frequent, so the followers soon learn of that, and of its end.
 func (l *leadership) sendHeartbeat() {
 	n := l.node
+	l.replication.updateProgress(n)
 	n.replicatedIndex = n.disk.lastPosition.Index
 	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		n.replicatedIndex = min(n.replicatedIndex, cluster.LogIndex(progress.Match))
@@ -143,6 +146,6 @@ func (l *leadership) sendHeartbeat() {
 		l.heartbeatAt = n.now.Add(l.getTickInterval(n.detector.GetHeartbeatInterval()))
 	}
 	l.heartbeatSentAt = n.now
-	n.raft.Tick()
+	l.quorumCheck.sendHeartbeats(n)
 	n.refreshState()
 }

@@ -129,6 +129,14 @@ func (d *diskState) sendLogEntries(log entryReader, peerID ledger.NodeID, reques
 	if logEnd.Compare(request.MinEnd) < 0 || afterIndex >= uint64(logEnd.Index) {
 		return nil
 	}
+	// A session delivers a part across reconnections, so a repeated request needs no second copy behind it. PendingBytes depends on no time.
+	if last, found := d.sentPartIndexes[peerID]; found && last == afterIndex && d.options.Network.GetLinkEstimate(peerID, time.Time{}).PendingBytes > 0 {
+		return nil
+	}
+	if d.sentPartIndexes == nil {
+		d.sentPartIndexes = map[ledger.NodeID]uint64{}
+	}
+	d.sentPartIndexes[peerID] = afterIndex
 	entries, err := log.ReadAvailableEntries(afterIndex+1, uint64(logEnd.Index)+1, maxAppendBytes)
 	if len(entries) > 0 {
 		afterIndex = entries[0].GetIndex() - 1

@@ -69,7 +69,6 @@ type logWriter struct {
 // submitWrite queues write behind the earlier ones.
 func (n *Node) submitWrite(write *logWrite) {
 	write.queuedAt = n.now
-	n.detector.RecordLogSubmission()
 	n.disk.writer.queueWrite(write)
 }
 
@@ -147,7 +146,6 @@ func sendMessages(network Network, messages []outboundMessage) {
 
 func (n *Node) completeWrites(writes []*logWrite) error {
 	n.disk.writer.pendingCount -= len(writes)
-	n.detector.RecordLogCompletion(n.now.Sub(writes[0].queuedAt), n.disk.writer.pendingCount > 0)
 	if writes[0].hasUpdate() {
 		n.disk.writer.syncLatency = detector.SmoothLatency(n.disk.writer.syncLatency, n.now.Sub(writes[0].queuedAt))
 	}

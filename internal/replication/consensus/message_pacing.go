@@ -22,6 +22,7 @@ const maxHeartbeatOmission = 500 * time.Millisecond
 type pacedFollower struct {
 	id                            ledger.NodeID
 	appendSentAt, heartbeatSentAt time.Time
+	heartbeatFlags                detector.Flags
 	// notice is nil unless a commit notice is deferred until noticeDueAt.
 	notice      *raftpb.Message
 	noticeDueAt time.Time
@@ -60,6 +61,12 @@ func (n *Node) withholdMessage(message *raftpb.Message) bool {
 		n.omitRepeatedEntries(follower, message)
 		follower.notice, follower.notifiedIndex = nil, message.GetCommit()
 	case raftpb.MsgHeartbeat:
+		// A slow link gets few, and a heartbeat that announces a change is never dropped.
+		if flags := n.detector.GetReport().Flags; flags != follower.heartbeatFlags {
+			follower.heartbeatFlags = flags
+		} else if len(message.Context) == 0 && !n.state.Transferring && n.now.Sub(follower.heartbeatSentAt) < n.detector.GetMinHeartbeatSpacing(follower.id) {
+			return true
+		}
 		recentAt := n.now.Add(-n.detector.GetHeartbeatInterval())
 		// A heartbeat with a context confirms a read.
 		if pacingInterval > 0 && len(message.Context) == 0 && !n.state.Transferring && n.now.Sub(follower.heartbeatSentAt) < maxHeartbeatOmission &&

@@ -182,7 +182,7 @@ func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
 			appliedIndex:      n.applied.index,
 			replicatedIndex:   n.replicatedIndex,
 			heartbeatInterval: n.detector.GetHeartbeatInterval(),
-			report:            n.detector.GetReport(),
+			report:            n.detector.GetReportFor(ledger.NodeID(message.GetTo())),
 			successorID:       n.leadership.succession.successorID,
 		},
 		message:            message,

@@ -21,11 +21,12 @@ const maxPacedCommitDelay = 200 * time.Millisecond
 
 func (n *Node) newSender() *fanout.Sender {
 	return fanout.NewSender(fanout.Options{
-		Send:          n.sendAppend,
-		SharesLink:    n.sites.SharesLink,
-		IsRemote:      n.sites.IsRemote,
-		IsConnected:   n.detector.IsConnected,
-		SupportsRelay: n.supportsRelay,
+		Send:            n.sendAppend,
+		GetLinkEstimate: n.detector.GetLinkEstimate,
+		SharesLink:      n.sites.SharesLink,
+		IsRemote:        n.sites.IsRemote,
+		IsConnected:     n.detector.IsConnected,
+		SupportsRelay:   n.supportsRelay,
 		OnRelayFailure: func(relayID, followerID ledger.NodeID) {
 			n.options.Logger.Info("relay passes no entries on; sending them directly", "relay_id", relayID, "follower_id", followerID)
 		},

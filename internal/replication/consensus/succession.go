@@ -81,7 +81,7 @@ func (s *succession) advanceTransfer() time.Time {
 	n := s.node
 	progress := detector.Progress{
 		LastIndex: n.disk.lastPosition.Index, CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
-		TransmissionTime: n.leadership.transmissionTime,
+		TransmissionTime: n.leadership.transmissionTime, ReplicatedAt: n.leadership.replication.replicatedAt,
 	}
 	if stall := cmp.Or(n.detector.CheckStall(&s.stalls, progress, n.requestProgress), s.saturation.CheckProgress(progress)); stall != detector.NotSlow {
 		s.replaceStalledLeader(stall)

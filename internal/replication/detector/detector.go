@@ -63,8 +63,7 @@ const (
 	FlagUncommittedTerm
 	// FlagHoldsWrites marks a node whose clients wait for the leader's answer to a write.
 	FlagHoldsWrites
-	// FlagFastLog marks a node whose last and current log writes are within maxFastLogLatency.
-	FlagFastLog
+	// Release 0.2.0 uses the next bit, which this release ignores.
 )
 
 // RequestsElection reports whether the sender is a leader that should be replaced.
@@ -91,9 +90,6 @@ type Detector struct {
 	resignedUntil  time.Time
 	bulkProposedAt time.Time
 	diskBackoff    stalledDiskBackoff
-	logLatency     logLatencyMeter
-	// maySaturateLinks is set by the SaturationMonitor of a leadership.
-	maySaturateLinks bool
 	// FlagResigned is not reported before resignedFrom.
 	resignedFrom time.Time
 
@@ -103,7 +99,7 @@ type Detector struct {
 	// negligibleDelay is the delay of a round that clients hardly notice.
 	negligibleDelay time.Duration
 	router          router
-	roundTrip       roundTripMeter
+	links           linkSummary
 }
 
 type peer struct {
@@ -113,9 +109,12 @@ type peer struct {
 	// link and flags are maintained while this node leads.
 	link  linkMonitor
 	flags Flags
-	// healthySince is the start of the time in which the peer has explained no delay of a commit, or zero.
-	healthySince time.Time
+	// sampledBytes had been delivered at the last sample of the SaturationMonitor.
+	sampledBytes uint64
 	probe        pathProbe
+	// lastQueryAt outlives a probe.
+	lastQueryAt time.Time
+	estimate    linkmeter.Estimate
 }
 
 // New returns the detector of a node that knows no leader. SetMembership must follow.
@@ -164,14 +163,10 @@ func (d *Detector) isMajority(includesSelf bool, isSelected func(*peer) bool) bo
 	return voterCount >= d.majority
 }
 
-// GetLinkEstimate describes the link to a peer at the start of the current round.
-func (d *Detector) GetLinkEstimate(peerID ledger.NodeID) linkmeter.Estimate {
-	return d.options.GetLinkEstimate(peerID, d.round.now)
-}
-
 // StartRound starts a round of the loop, which was due delay before now.
 func (d *Detector) StartRound(now time.Time, delay time.Duration) {
 	d.round = round{now: now, delay: delay}
+	d.updateLinks()
 	if !d.pacer.needsKeepAlives() {
 		// The loop's timers are too sparse to sample its delays.
 		d.stalls = newStallMeter(now)
@@ -219,7 +214,7 @@ func (d *Detector) isLeading() bool {
 
 // GetReport returns the Report for a message that is sent now.
 func (d *Detector) GetReport() Report {
-	report := Report{Interval: d.pacer.interval, CommitLatency: d.commitLatency, FalseAlarm: d.leader.falseAlarm.getValue(d.round.now)}
+	report := Report{Interval: d.pacer.interval, CommitLatency: d.GetMajorityLatency(), FalseAlarm: d.leader.falseAlarm.getValue(d.round.now)}
 	if d.stalls.isDelayed(d.round.now) {
 		report.Flags |= FlagDelayed
 	}
@@ -238,9 +233,6 @@ func (d *Detector) GetReport() Report {
 	if d.holdsWrites {
 		report.Flags |= FlagHoldsWrites
 	}
-	if d.logLatency.isFast(d.round.now) {
-		report.Flags |= FlagFastLog
-	}
 	if d.quorum.isHealthy {
 		report.Flags |= FlagHealthyMajority
 	}
@@ -257,17 +249,15 @@ func (d *Detector) RecordMessage(peerID ledger.NodeID, term ledger.Term, report 
 		d.pacer.interval = max(report.Interval, minInterval)
 		d.adoptCommitLatency(report)
 		d.leader.recordReport(term, report, d.round)
-		d.sendDuePing()
 		if report.Flags&FlagStalledDisk != 0 {
 			d.RecordStalledDiskTransfer()
 		}
 	} else if member := d.findPeer(peerID); member != nil && d.isLeading() {
 		member.flags = report.Flags
-		member.updateHealth(d.round.now)
 		if report.Interval == 0 {
 			report.Interval = d.GetHeartbeatInterval()
 		}
-		member.link.recordContact(report.Interval, getElectionCost(d.commitLatency), d.round)
+		member.link.recordContact(report.Interval, d.getFollowerTimeout(), d.round)
 		if d.quorum.isLost {
 			d.updateQuorum()
 		}

@@ -20,7 +20,7 @@ func applyLoad(d *Detector, rate, payloadBytes int, duration time.Duration) {
 }
 
 func TestContactIntervalFollowsLoad(t *testing.T) {
-	d := New(Options{NodeID: 1, GetCPUTime: getZeroCPUTime}, startTime)
+	d := New(Options{NodeID: 1, GetLinkEstimate: getZeroEstimate, GetCPUTime: getZeroCPUTime}, startTime)
 	d.SetLeader(1, 1)
 	for _, step := range []struct {
 		name               string
@@ -52,7 +52,7 @@ func TestSilenceTimeoutCoversOneSlowdown(t *testing.T) {
 
 func TestPacingEndsKeepAlivesButSparesTheFullLoad(t *testing.T) {
 	const pacingInterval = 20 * time.Millisecond
-	d := New(Options{NodeID: 1, GetCPUTime: getZeroCPUTime}, startTime)
+	d := New(Options{NodeID: 1, GetLinkEstimate: getZeroEstimate, GetCPUTime: getZeroCPUTime}, startTime)
 	d.SetLeader(1, 1)
 	d.SetPacingInterval(pacingInterval)
 	applyLoad(d, 30_000, 400, 5*time.Second)

@@ -40,11 +40,12 @@ func (d *Detector) sendDueKeepAlives() (dueAt time.Time) {
 		if !d.isLeading() && member.id != d.leaderID {
 			continue
 		}
-		if d.round.now.Sub(member.sentAt) >= d.pacer.interval {
+		interval := max(d.pacer.interval, member.getMinSpacing())
+		if d.round.now.Sub(member.sentAt) >= interval {
 			member.sentAt = d.round.now
 			d.sendMessage(member.id, cluster.ControlStream, Message{Type: KeepAlive, Term: d.term}.Encode())
 		}
-		dueAt = SelectEarlier(dueAt, member.sentAt.Add(d.pacer.interval))
+		dueAt = SelectEarlier(dueAt, member.sentAt.Add(interval))
 	}
 	return dueAt
 }
@@ -63,7 +64,7 @@ func (d *Detector) HandleStallNotice(peerID ledger.NodeID) {
 	if peerID == d.leaderID && !d.leader.report.RequestsElection() {
 		d.leader.link.recordStallNotice(d.leader.getMinTimeout(d.round.now), d.round)
 	} else if member := d.findPeer(peerID); member != nil && d.isLeading() {
-		member.link.recordStallNotice(getElectionCost(d.commitLatency), d.round)
+		member.link.recordStallNotice(d.getFollowerTimeout(), d.round)
 	}
 }
 
@@ -74,7 +75,7 @@ func (d *Detector) handleKeepAlive(member *peer, term ledger.Term) {
 	case member.id == d.leaderID:
 		d.leader.recordContact(d.round)
 	case d.isLeading() && !member.link.contactAt.IsZero():
-		member.link.recordContact(member.link.interval, getElectionCost(d.commitLatency), d.round)
+		member.link.recordContact(member.link.interval, d.getFollowerTimeout(), d.round)
 	}
 }
 

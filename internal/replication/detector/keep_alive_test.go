@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -14,7 +15,7 @@ func TestKeepAlivesGoOnlyWhereNothingElseDoes(t *testing.T) {
 	var recipientIDs []ledger.NodeID
 	builds := map[ledger.NodeID]cluster.Build{2: cluster.OwnBuild, 3: cluster.OwnBuild}
 	d := New(Options{
-		NodeID: 1, GetCPUTime: getZeroCPUTime, MaxContactInterval: minInterval, GetPeerBuild: func(id ledger.NodeID) cluster.Build { return builds[id] },
+		NodeID: 1, GetLinkEstimate: getZeroEstimate, GetCPUTime: getZeroCPUTime, MaxContactInterval: minInterval, GetPeerBuild: func(id ledger.NodeID) cluster.Build { return builds[id] },
 		Send: func(id ledger.NodeID, _ cluster.StreamType, _ []byte) bool {
 			recipientIDs = append(recipientIDs, id)
 			return true
@@ -34,10 +35,14 @@ func TestKeepAlivesGoOnlyWhereNothingElseDoes(t *testing.T) {
 	require.Equal(t, []ledger.NodeID{2, 3}, recipientIDs, "a message behind a large entry replaces no keep-alive")
 }
 
+func getZeroEstimate(ledger.NodeID, time.Time) linkmeter.Estimate {
+	return linkmeter.Estimate{}
+}
+
 // newThreeNodeDetector returns the detector of node 1 in term 1.
 func newThreeNodeDetector(leaderID ledger.NodeID) *Detector {
 	d := New(Options{
-		NodeID: 1, GetCPUTime: getZeroCPUTime, MaxContactInterval: minInterval, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+		NodeID: 1, GetLinkEstimate: getZeroEstimate, GetCPUTime: getZeroCPUTime, MaxContactInterval: minInterval, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
 		Send: func(ledger.NodeID, cluster.StreamType, []byte) bool { return true },
 	}, startTime)
 	d.SetMembership((&ledger.Genesis{Members: []ledger.Member{{ID: 1}, {ID: 2}, {ID: 3}}}).GetMembership())

@@ -20,7 +20,7 @@ const (
 	RouteQuery
 	// RouteAnswer names the leader of Term to which its sender can relay requests, if there is one.
 	RouteAnswer
-	// Ping asks for a Pong. Its Term is a sequence number.
+	// Ping asks for a Pong. Only release 0.2.0 sends it, to measure its round trip. Its Term is a sequence number.
 	Ping
 	// Pong repeats the Term of a Ping.
 	Pong
@@ -67,6 +67,5 @@ func (d *Detector) HandleMessage(peerID ledger.NodeID, message Message) {
 	case Ping:
 		d.sendMessage(peerID, cluster.ControlStream, Message{Type: Pong, Term: message.Term}.Encode())
 	case Pong:
-		d.handlePong(peerID, uint64(message.Term))
 	}
 }

@@ -19,9 +19,9 @@ const (
 	// A false alarm costs a few messages.
 	maxOverdueDelay = 50 * time.Millisecond
 	// A false report of an unreachable peer makes clients reconnect. It needs unreachableIntervalCount contact
-	// intervals without an answer under a load that has keep-alives, and lightUnreachableDelay otherwise.
+	// intervals without an answer under a load that has keep-alives, and lightUnreachableDelay otherwise or across sites.
 	unreachableIntervalCount = 10
-	lightUnreachableDelay    = 200 * time.Millisecond
+	lightUnreachableDelay    = maxPathStall
 	// A query waits behind the requests that precede it, for at most maxSendBacklog at minSendBytesPerSecond.
 	minSendBytesPerSecond = 20 << 20
 	maxSendBacklog        = time.Second
@@ -80,8 +80,6 @@ type router struct {
 	readsWaitingSince, writesWaitingSince       time.Time
 	probingSince, relayingSince, routelessSince time.Time
 	queryAt, relayUntil, backlogEndAt           time.Time
-	// majorityTimeout runs from the last confirmed read, which shows that a majority is reachable.
-	majorityTimeout Timeout
 	// readConfirmedAt is zero once a later read has stayed unconfirmed. Unlike readsWaitingSince, unconfirmedSince ignores replies to writes.
 	readConfirmedAt, unconfirmedSince time.Time
 }
@@ -90,7 +88,6 @@ type router struct {
 func (d *Detector) RecordReply() {
 	d.router.readsWaitingSince = time.Time{}
 	d.router.readConfirmedAt, d.router.unconfirmedSince = d.round.now, time.Time{}
-	d.router.majorityTimeout = NewTimeout(d.round.now, d.router.getUnreachableDelay())
 }
 
 // RecordWriteReply notes that the leader has answered a write.
@@ -150,7 +147,7 @@ func (r *router) getOverdueDelay() time.Duration {
 
 func (r *router) getUnreachableDelay() time.Duration {
 	d := r.detector
-	if d.pacer.needsKeepAlives() && d.commitLatency > 0 {
+	if d.pacer.needsKeepAlives() && d.commitLatency > 0 && d.getPathStallAllowance() == 0 {
 		return unreachableIntervalCount*d.pacer.interval + d.getJitter() + 2*d.getAnswerLatency()
 	}
 	return lightUnreachableDelay + jitterFactor*d.getJitter() + 2*d.getAnswerLatency()
@@ -189,13 +186,18 @@ func (r *router) sendDueQueries() {
 	}
 	r.queryAt = now.Add(min(max(now.Sub(r.probingSince)/queryBackoffDivisor, minQueryInterval), maxQueryInterval))
 	query := Message{Type: RouteQuery, Term: d.term, LeaderID: d.leaderID}.Encode()
-	// The query to the leader may wait behind requests, and its answer behind log entries. If no peer offers a relay, only
-	// the leader's reachability matters, which the control stream shows.
-	if d.findPeer(d.leaderID) != nil && now.After(r.probingSince) && !slices.ContainsFunc(d.peers, r.canRelay) {
-		d.sendMessage(d.leaderID, cluster.ControlStream, Message{Type: RouteQuery}.Encode())
-	}
 	unreachableDelay := r.getUnreachableDelay()
 	for _, member := range d.peers {
+		// A session loses no query, so one per round trip suffices.
+		if now.Sub(member.lastQueryAt) < member.getMinSpacing()*messagesPerRoundTrip {
+			continue
+		}
+		member.lastQueryAt = now
+		// The query to the leader may wait behind requests, and its answer behind log entries. If no peer offers a relay, only
+		// the leader's reachability matters, which the control stream shows.
+		if member.id == d.leaderID && now.After(r.probingSince) && !slices.ContainsFunc(d.peers, r.canRelay) {
+			d.sendMessage(d.leaderID, cluster.ControlStream, Message{Type: RouteQuery}.Encode())
+		}
 		d.sendMessage(member.id, selectProbeStream(member.id == d.leaderID), query)
 		if member.probe.queriedAt.IsZero() {
 			if member.probe.queriedAt = now; member.id == d.leaderID && r.backlogEndAt.After(now) {
@@ -210,7 +212,7 @@ func (r *router) sendDueQueries() {
 // requests and replies. Those may stall alone, for example until a retransmission.
 func selectProbeStream(probesLeader bool) cluster.StreamType {
 	if probesLeader {
-		return cluster.DataStream
+		return cluster.RequestStream
 	}
 	return cluster.ControlStream
 }
@@ -219,7 +221,8 @@ func (r *router) chooseRoute() Route {
 	d, now := r.detector, r.detector.round.now
 	direct := Route{Term: d.term, LeaderID: d.leaderID}
 	leader := d.findPeer(d.leaderID)
-	if d.leaderID == 0 || leader != nil && r.isOverdue(leader.probe.queriedAt) {
+	// If all links are slow, a relay only doubles the traffic.
+	if d.leaderID == 0 || leader != nil && r.isOverdue(leader.probe.queriedAt) && now.Sub(leader.probe.queriedAt) >= 2*d.links.majorityRoundTrip {
 		if !r.relayingSince.IsZero() {
 			r.relayUntil = now.Add(min(relayHoldFactor*now.Sub(r.relayingSince), maxRelayHold))
 		}
@@ -259,7 +262,7 @@ func (r *router) getReachability() Reachability {
 		return Reachable
 	case r.route.RelayID != 0:
 		return RelayOnly
-	case !d.isMajority(true, isReachable) && r.majorityTimeout.checkExpiry(d.round), r.route.LeaderID == 0 && d.round.now.Sub(r.routelessSince) >= LeaderlessTimeout:
+	case !d.isMajority(true, isReachable), r.route.LeaderID == 0 && d.round.now.Sub(r.routelessSince) >= LeaderlessTimeout:
 		return Unreachable
 	}
 	return Reachable
@@ -290,7 +293,6 @@ func (r *router) getNextCheckTime() time.Time {
 	}
 	addTime(r.routelessSince.Add(LeaderlessTimeout))
 	addTime(r.getDepositionTime())
-	addTime(r.majorityTimeout.DueAt)
 	for _, member := range r.detector.peers {
 		addTime(member.probe.queriedAt.Add(overdueDelay))
 		addTime(member.probe.timeout.DueAt)

@@ -30,6 +30,9 @@ const (
 
 	// On a busy host, any node is undelayed for a moment. A majority counts as healthy after minHealthyMajorityTime.
 	minHealthyMajorityTime = 500 * time.Millisecond
+
+	// typicalPeerCount keeps a slice with one value for each peer on the stack.
+	typicalPeerCount = 8
 )
 
 // linkMonitor times the messages from one peer. Its zero value is silent.
@@ -87,6 +90,8 @@ type leaderMonitor struct {
 	suspicion   suspicion
 	// ownStallAt is the last time that this node's loop was late.
 	ownStallAt time.Time
+	// roundTrip is this node's own measurement. A report that has waited in a queue is older than that queue.
+	roundTrip time.Duration
 	// falseAlarm is that of Report.
 	falseAlarm decayingMax
 }
@@ -131,7 +136,7 @@ func (m *leaderMonitor) recordContact(current round) {
 }
 
 func (m *leaderMonitor) getMinTimeout(now time.Time) time.Duration {
-	return max(getElectionCost(m.report.CommitLatency), m.falseAlarm.getValue(now)*3/2)
+	return max(getElectionCost(m.report.CommitLatency), m.roundTrip, m.falseAlarm.getValue(now)*3/2)
 }
 
 // shareSuspicion halves the margin for jitter in the current silence, which a peer has found too long. Most
@@ -181,8 +186,8 @@ func (d *Detector) GetLeaderTimeout() time.Duration {
 // quorumMonitor is a leader's view of its majority.
 type quorumMonitor struct {
 	// wasReached is unset for the first round trip of a term, whose duration may be unknown.
-	wasReached, isLost, isHealthy bool
-	lostSince, undelayedSince     time.Time
+	wasReached, isLost, isHealthy             bool
+	unreachedSince, lostSince, undelayedSince time.Time
 }
 
 // CheckFollowers runs on the leader. It returns when to call it again, or the zero time.
@@ -202,9 +207,23 @@ func (d *Detector) updateQuorum() {
 	trackCondition(&quorum.undelayedSince, isUndelayed, now)
 	quorum.isHealthy = isUndelayed && now.Sub(quorum.undelayedSince) >= minHealthyMajorityTime &&
 		d.isMajority(!d.stalls.isDelayed(now), func(member *peer) bool { return member.flags&FlagDelayed == 0 && isResponsive(member) })
-	quorum.isLost = quorum.wasReached && !isReached
+	trackCondition(&quorum.unreachedSince, quorum.wasReached && !isReached, now)
+	quorum.isLost = !quorum.unreachedSince.IsZero() && now.Sub(quorum.unreachedSince) >= d.getPathStallAllowance()
 	trackCondition(&quorum.lostSince, quorum.isLost, now)
 	quorum.wasReached = quorum.wasReached || isReached
+}
+
+// getFollowerTimeout returns the shortest silence after which a leader does not count on a follower.
+func (d *Detector) getFollowerTimeout() time.Duration {
+	return getElectionCost(d.GetMajorityLatency())
+}
+
+// GetQuorumLossDuration returns for how long this leader has lacked a majority, or 0.
+func (d *Detector) GetQuorumLossDuration() time.Duration {
+	if !d.quorum.isLost {
+		return 0
+	}
+	return d.round.now.Sub(d.quorum.lostSince)
 }
 
 // HasResponsiveMajority returns the result of the last CheckFollowers.
@@ -225,7 +244,6 @@ func (d *Detector) getJitter() time.Duration {
 	if !d.isLeading() || len(d.peers) == 0 {
 		return d.leader.link.jitter.getValue(d.round.now)
 	}
-	const typicalPeerCount = 8
 	jitters := make([]time.Duration, 0, typicalPeerCount)
 	for _, member := range d.peers {
 		jitters = append(jitters, member.link.jitter.getValue(d.round.now))

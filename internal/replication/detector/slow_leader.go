@@ -47,6 +47,8 @@ type Progress struct {
 	LastIndex, CommitIndex, SyncedIndex, AppliedIndex cluster.LogIndex
 	// TransmissionTime is at least the GetTransmissionTime of the largest uncommitted proposal.
 	TransmissionTime time.Duration
+	// ReplicatedAt is the last time at which each voter of some majority either held the whole log or gained entries.
+	ReplicatedAt time.Time
 }
 
 // stalledDiskBackoff follows the transfers for StalledDisk of all leaders.
@@ -61,7 +63,7 @@ func (b *stalledDiskBackoff) getTimeout(now time.Time) time.Duration {
 }
 
 func (d *Detector) getStalledDiskTimeout() time.Duration {
-	return max(d.diskBackoff.getTimeout(d.round.now), getElectionCost(d.commitLatency))
+	return max(d.diskBackoff.getTimeout(d.round.now), getElectionCost(d.GetMajorityLatency()))
 }
 
 // RecordStalledDiskTransfer notes that the current leader has started a transfer because of a stall.

@@ -48,8 +48,8 @@ type StallMonitor struct {
 // CheckStall runs in each round of the leader. After a stall, the leader's messages ask its followers for an election.
 func (d *Detector) CheckStall(m *StallMonitor, progress Progress, requests RequestProgress) Slowness {
 	now := d.round.now
-	if d.majority == 1 || now.Sub(m.checkedAt) > d.GetHeartbeatInterval()+d.commitLatency+maxRetryGap {
-		*m = StallMonitor{} // No other voter could lead, or this process did not run.
+	if d.majority == 1 || d.quorum.isLost || now.Sub(m.checkedAt) > d.GetHeartbeatInterval()+d.commitLatency+maxRetryGap {
+		*m = StallMonitor{} // No other voter could lead, FlagLacksQuorum already asks for that, or this process did not run.
 	}
 	isSamePrefetch := requests.OldestPrefetch != 0 && requests.OldestPrefetch == m.requests.OldestPrefetch
 	hasRead := isSamePrefetch && requests.ReadCount != m.requests.ReadCount
@@ -57,7 +57,8 @@ func (d *Detector) CheckStall(m *StallMonitor, progress Progress, requests Reque
 
 	hasProgress := progress.CommitIndex != m.progress.CommitIndex
 	if progress.LastIndex > progress.CommitIndex {
-		m.waitedAt = now
+		// A follower that the commits need may first have to catch up, which no other leader could shorten.
+		m.waitedAt, hasProgress = now, hasProgress || progress.ReplicatedAt.After(m.progress.ReplicatedAt)
 	} else {
 		// StalledDisk covers the wait for committed entries, which all nodes may share.
 		hasProgress = hasProgress || hasRead || requests.ReplyCount != m.requests.ReplyCount || progress.AppliedIndex < progress.CommitIndex

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -36,6 +37,8 @@ const (
 type Options struct {
 	// Send transmits an append through relayID, or directly if that is 0.
 	Send func(message *raftpb.Message, relayID ledger.NodeID)
+	// GetLinkEstimate describes the link to a follower.
+	GetLinkEstimate func(ledger.NodeID) linkmeter.Estimate
 	// SharesLink reports whether two followers are in one site, and the leader in another.
 	SharesLink func(first, second ledger.NodeID) bool
 	// IsRemote reports whether a follower is in another site than the leader.
@@ -224,6 +227,9 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 	if follower.isRemote && !follower.isRestarted {
 		// An append is acknowledged as a whole, so on a narrow link a long one delays the commit of its first entry.
 		maxBytes = min(maxBytes, limitBytes)
+	}
+	if pendingBytes := s.options.GetLinkEstimate(follower.id).MaxPendingBytes; pendingBytes > 0 {
+		maxBytes = min(maxBytes, pendingBytes)
 	}
 	for _, entry := range follower.entries[follower.sentCount:] {
 		index, sizeBytes := cluster.LogIndex(entry.GetIndex()), len(entry.Data)

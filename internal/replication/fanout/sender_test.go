@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -32,6 +33,7 @@ func newTestLeader(entryCount, entryBytes int) *testLeader {
 		l.log = append(l.log, &raftpb.Entry{Term: new(uint64(1 + index/7)), Index: new(uint64(index)), Data: make([]byte, entryBytes)})
 	}
 	l.Sender = NewSender(Options{
+		GetLinkEstimate: func(ledger.NodeID) linkmeter.Estimate { return linkmeter.Estimate{} },
 		Send: func(message *raftpb.Message, relayID ledger.NodeID) {
 			l.sent = append(l.sent, sentAppend{message, relayID})
 		},

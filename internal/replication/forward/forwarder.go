@@ -109,13 +109,18 @@ func (f *Forwarder) ResubmitAll() {
 	f.firstUnsent, f.sendAt = f.arrivalOrder.Front(), time.Time{}
 }
 
+// HasUnsentRequests reports whether a request waits for SendRequests.
+func (f *Forwarder) HasUnsentRequests() bool {
+	return f.firstUnsent != nil
+}
+
 // DeferResends notes that sent requests are still in transit at now, so that their answers are not overdue.
 func (f *Forwarder) DeferResends(now time.Time) {
 	f.resendsDeferredUntil = now.Add(initialResendInterval)
 }
 
-// SendRequests passes the unsent requests to send, one message per call.
-func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
+// SendRequests passes the unsent requests to send, one message per call. It stops after the submission that reaches budgetBytes.
+func (f *Forwarder) SendRequests(now time.Time, budgetBytes int, send func([]Request)) {
 	if f.firstUnsent == nil {
 		f.unsentSince = time.Time{}
 		return
@@ -123,7 +128,7 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 	if f.unsentSince.IsZero() {
 		f.unsentSince = f.Timer.StartStep()
 	}
-	if f.isSendDeferred(now) {
+	if f.isSendDeferred(now) || budgetBytes <= 0 {
 		return
 	}
 	f.Timer.FinishStep(stage.StepForward, f.unsentSince)
@@ -131,14 +136,14 @@ func (f *Forwarder) SendRequests(now time.Time, send func([]Request)) {
 	requests := make([]Request, 0, min(f.addedRequests, f.heldRequests))
 	f.addedRequests, f.sendAt = 0, now.Add(max(maxSendInterval, f.PacingInterval))
 	messageBytes := 0
-	for f.firstUnsent != nil {
+	for f.firstUnsent != nil && budgetBytes > 0 {
 		submission := f.firstUnsent.Value.(*Submission)
 		f.firstUnsent = f.firstUnsent.Next()
 		submission.lastSentAt, submission.resendAt = now, now.Add(submission.resendInterval)
 		requests = submission.appendUnanswered(requests)
-		messageBytes += submission.sizeBytes
+		messageBytes, budgetBytes = messageBytes+submission.sizeBytes, budgetBytes-submission.sizeBytes
 		// The leader evaluates a message when it has read all of its keys, so a bulk submission shares none.
-		if f.firstUnsent == nil || messageBytes >= maxMessageBytes || submission.cost.IsBulk() || f.firstUnsent.Value.(*Submission).cost.IsBulk() {
+		if f.firstUnsent == nil || budgetBytes <= 0 || messageBytes >= maxMessageBytes || submission.cost.IsBulk() || f.firstUnsent.Value.(*Submission).cost.IsBulk() {
 			submission.sentAt = f.Timer.StartStep()
 			f.recordTransmission(now, messageBytes)
 			send(requests)

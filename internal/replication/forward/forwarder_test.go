@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -47,7 +48,7 @@ func newRequests(requestCount, valueBytes int) []transaction.Request {
 }
 
 func collectMessages(forwarder *Forwarder, now time.Time) (messages [][]Request) {
-	forwarder.SendRequests(now, func(requests []Request) { messages = append(messages, requests) })
+	forwarder.SendRequests(now, math.MaxInt, func(requests []Request) { messages = append(messages, requests) })
 	return messages
 }
 

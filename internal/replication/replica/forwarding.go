@@ -1,27 +1,37 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // congestionPollInterval is how often a node checks a congested stream that it waits for.
-const congestionPollInterval = 50 * time.Millisecond
+const congestionPollInterval = 5 * time.Millisecond
 
 func (r *Replica) resubmitHeldRequests() {
 	r.forwarder.ResubmitAll()
 	r.reads.restartRounds()
 }
 
+// getLinkBudget is GetBudgetBytes of the link to id, which may be this node.
+func (r *Replica) getLinkBudget(id ledger.NodeID) int {
+	if id == r.nodeID {
+		return math.MaxInt
+	}
+	return r.detector.GetLinkEstimate(id).GetBudgetBytes()
+}
+
 // resetCongestedStreams runs when another node has succeeded this leader. The peers ignore the entries
 // that are still queued, and this node's requests would wait behind them. Its acknowledgements use the control stream.
 func (r *Replica) resetCongestedStreams() {
 	for _, member := range r.verifier.GetMembership().Nodes {
-		if member.ID != r.nodeID && r.options.IsCongested(member.ID) {
+		if r.getLinkBudget(member.ID) == 0 {
 			r.options.ResetDataStream(member.ID)
 		}
 	}
@@ -68,13 +78,17 @@ func (r *Replica) advanceForwarder() {
 	default:
 		r.sendToLeader(forward.EncodeCancellation(abandoned))
 	}
-	// In the forwarder, a request has one copy and ends at its deadline. In a stream's queue, neither holds.
-	if r.forwarder.GetHeldCount() > 0 && r.options.IsCongested(r.getNextHop(r.routing.route.RelayID, leaderID)) {
-		r.forwarder.DeferResends(r.now)
-		r.wakeBy(r.now.Add(congestionPollInterval))
-		return
+	budgetBytes := math.MaxInt
+	if r.forwarder.GetHeldCount() > 0 {
+		budgetBytes = r.getLinkBudget(r.getNextHop(r.routing.route.RelayID, leaderID))
 	}
-	r.forwarder.SendRequests(r.now, func(requests []forward.Request) {
+	if budgetBytes == 0 {
+		r.forwarder.DeferResends(r.now)
+	}
+	if budgetBytes != math.MaxInt && r.forwarder.HasUnsentRequests() {
+		r.wakeBy(r.now.Add(congestionPollInterval))
+	}
+	r.forwarder.SendRequests(r.now, budgetBytes, func(requests []forward.Request) {
 		if leaderID == r.nodeID {
 			r.sequencer.Enqueue(r.nodeID, requests)
 		} else {

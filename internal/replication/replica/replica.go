@@ -76,9 +76,7 @@ type Options struct {
 	GetPeerBuild func(ledger.NodeID) cluster.Build
 	// IsMemberLost reports whether member id is lost, and its chunks have other verified copies. It must not block.
 	IsMemberLost func(id ledger.NodeID, now time.Time) bool
-	// IsCongested reports whether the data stream to a peer has a lasting queue.
-	IsCongested func(ledger.NodeID) bool
-	// ResetDataStream discards that queue. HandleConnect follows when the stream is replaced.
+	// ResetDataStream discards the undelivered data to a peer. HandleConnect follows when the stream is replaced.
 	ResetDataStream func(ledger.NodeID)
 	Build           cluster.Build
 	// MinVersion must be the one that Network passes to the peers.

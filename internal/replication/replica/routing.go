@@ -10,7 +10,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const refusalLogInterval = time.Second
+const (
+	refusalLogInterval = time.Second
+	// maxUrgentMessageBytes exceeds a full message of small requests.
+	maxUrgentMessageBytes = 320 << 10
+)
 
 // routing holds the paths between the entry nodes and the leader.
 type routing struct {
@@ -72,11 +76,19 @@ func (r *Replica) sendToEntryNode(entryID ledger.NodeID, message []byte) {
 
 // sendThrough sends directly if relayID is 0.
 func (r *Replica) sendThrough(relayID, destinationID ledger.NodeID, message []byte) {
-	nextHopID := r.getNextHop(relayID, destinationID)
+	nextHopID, streamType := r.getNextHop(relayID, destinationID), selectStreamType(message)
 	if nextHopID == relayID {
 		message = forward.Relay{OriginID: r.nodeID, DestinationID: destinationID, Message: message}.Encode()
 	}
-	r.options.Network.Send(nextHopID, cluster.DataStream, message)
+	r.options.Network.Send(nextHopID, streamType, message)
+}
+
+// selectStreamType lets small requests and replies overtake log entries and large requests. A cancellation must not overtake its request.
+func selectStreamType(message []byte) cluster.StreamType {
+	if len(message) > maxUrgentMessageBytes || cluster.MessageKind(message[0]) == cluster.CancelMessage {
+		return cluster.BulkStream
+	}
+	return cluster.RequestStream
 }
 
 func (r *Replica) getNextHop(relayID, destinationID ledger.NodeID) ledger.NodeID {
@@ -95,11 +107,11 @@ func (r *Replica) decodeRelay(peerID ledger.NodeID, message []byte) (stage.Event
 	if relay.DestinationID != r.nodeID {
 		return stage.NewEvent(func() {
 			// The origin cannot see this queue, and sends dropped requests again.
-			if cluster.MessageKind(relay.Message[0]) == cluster.RequestsMessage && r.options.IsCongested(relay.DestinationID) {
+			if cluster.MessageKind(relay.Message[0]) == cluster.RequestsMessage && r.getLinkBudget(relay.DestinationID) == 0 {
 				return
 			}
 			if relay.OriginID == peerID {
-				r.options.Network.Send(relay.DestinationID, cluster.DataStream, message)
+				r.options.Network.Send(relay.DestinationID, selectStreamType(relay.Message), message)
 			}
 		}), nil
 	}

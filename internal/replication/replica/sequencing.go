@@ -48,7 +48,12 @@ func (r *Replica) advanceSequencer() {
 	r.sequencer.SetStoreBehind(r.applier.pendingFlushes >= maxPendingFlushes || r.consensus.ShedsBulkWrites())
 	recordTime, latestTime, isTimeReady := r.options.Clock.GetRecordTime()
 	r.sequencer.SetLatestTime(latestTime)
-	dueAt, err := r.sequencer.Advance(r.now, recordTime, r.applied.Log.Index, isTimeReady && !r.checkMajorityCongestion() && !r.observed.Transferring)
+	// Without a budget, requests stay in the sequencer's queue, which drops those that time out.
+	budgetBytes := r.consensus.GetProposalBudget()
+	if r.sequencer.SetLinkBudget(budgetBytes); budgetBytes == 0 {
+		r.wakeBy(r.now.Add(congestionPollInterval))
+	}
+	dueAt, err := r.sequencer.Advance(r.now, recordTime, r.applied.Log.Index, isTimeReady && budgetBytes > 0 && !r.observed.Transferring)
 	r.wakeBy(dueAt)
 	r.sendReplies()
 	if err != nil {
@@ -56,30 +61,6 @@ func (r *Replica) advanceSequencer() {
 		r.rollBack()
 		r.requestResubmission()
 	}
-}
-
-// checkMajorityCongestion reports whether a commit needs a follower whose stream is congested.
-// Requests then stay in the sequencer's queue, which drops those that time out.
-func (r *Replica) checkMajorityCongestion() bool {
-	voterCount, congestedCount, usableCount := 0, 0, 0
-	for _, member := range r.verifier.GetMembership().Nodes {
-		if member.IsLearner {
-			continue
-		}
-		switch voterCount++; {
-		case member.ID == r.nodeID:
-			usableCount++
-		case r.options.IsCongested(member.ID):
-			congestedCount++
-		case r.options.GetPeerBuild(member.ID).MaxClusterVersion != 0:
-			usableCount++
-		}
-	}
-	if congestedCount == 0 || usableCount >= cluster.GetMajority(voterCount) || r.detector.NeedsProposals() {
-		return false
-	}
-	r.wakeBy(r.now.Add(congestionPollInterval))
-	return true
 }
 
 // reportRequestProgress lets the detector find a leader for which requests wait in vain.

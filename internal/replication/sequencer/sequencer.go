@@ -22,6 +22,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -143,6 +144,7 @@ type Sequencer struct {
 	largeValueSlots chan struct{}
 
 	pacingInterval time.Duration
+	linkBudget     transaction.Cost
 	// hasConcurrentRequests is set if the last batch had several requests, or if another was ready before its commit.
 	hasConcurrentRequests bool
 }
@@ -264,7 +266,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	// These run beside the evaluation, which can queue further ones.
 	s.startPrefetches()
 	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
-		if state.advanceCost >= maxAdvanceCost {
+		if state.advanceCost >= s.getAdvanceLimit() {
 			return now, nil
 		}
 		dueAt, readyCount := state.lastProposedAt.Add(maxBatchDelay), state.countUnpacedRequests()
@@ -285,6 +287,15 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		return state.bulkDueAt, nil
 	}
 	return time.Time{}, nil
+}
+
+// SetLinkBudget lowers the cost of one call of Advance to what the links to a majority can carry. 0 sets no limit.
+func (s *Sequencer) SetLinkBudget(sizeBytes int) {
+	s.linkBudget = transaction.Cost(min(sizeBytes, int(maxAdvanceCost)))
+}
+
+func (s *Sequencer) getAdvanceLimit() transaction.Cost {
+	return cmp.Or(s.linkBudget, maxAdvanceCost)
 }
 
 // SetPacingInterval sets the minimum time between small batches while requests are concurrent.
@@ -310,7 +321,7 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	state := s.speculation
 	startedAt := s.options.Timer.StartStep()
 	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
-	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < maxAdvanceCost {
+	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < s.getAdvanceLimit() {
 		s.evaluateNextRequest(builder)
 	}
 	if state.batchBulkCost > 0 {

@@ -105,7 +105,6 @@ func (n *Node) getReplicaOptions() replica.Options {
 		Placement:            n.config.Placement,
 		Network:              n.transport,
 		GetPeerBuild:         n.transport.GetPeerBuild,
-		IsCongested:          n.transport.IsCongested,
 		ResetDataStream:      n.transport.ResetDataStream,
 		Build:                cluster.OwnBuild,
 		MinVersion:           n.directory.identity,

@@ -9,19 +9,15 @@ func init() {
 	}
 	registerMutations(
 		newSimulationMutation("congestion/forwarder-keeps-sending", "TestForwarderHoldsRequestsWhileItsStreamIsCongested", "the number of request messages",
-			replaceText("replication/replica/forwarding.go", "r.forwarder.GetHeldCount() > 0 &&", "false &&")),
+			replaceText("replication/replica/forwarding.go", "if r.forwarder.GetHeldCount() > 0 {", "if false {")),
 		newMutation("congestion/relay-keeps-sending", "TestForwardedRequestsDoNotAccumulateOnCongestedLinks",
-			replaceText("replication/replica/routing.go", "r.options.IsCongested(relay.DestinationID)", "false")),
+			replaceText("replication/replica/routing.go", "r.getLinkBudget(relay.DestinationID) == 0", "false")),
 		newMutation("congestion/leader-keeps-proposing", "TestProposalsDoNotAccumulateOnCongestedLinks",
-			replaceText("replication/replica/sequencing.go", " && !r.checkMajorityCongestion()", "")),
+			replaceText("replication/replica/sequencing.go", "r.consensus.GetProposalBudget()", "1 << 30")),
 		newMutation("congestion/former-leader-keeps-queue", "TestFormerLeaderDoesNotForwardBehindItsOldEntries",
 			replaceText("replication/replica/forwarding.go", "r.options.ResetDataStream(member.ID)", "")),
-		newSimulationMutation("congestion/hold-hides-saturation", "TestReplaceableLeaderKeepsProposingOnCongestedStreams", "the leader holds the proposal",
-			replaceText("replication/replica/sequencing.go", " || r.detector.NeedsProposals()", "")),
 		newSimulationMutation("congestion/query-waits-behind-requests", "TestBusyLinkDoesNotCountAsLostMajority", "the number of refusals",
-			replaceText("replication/detector/route.go", "d.sendMessage(d.leaderID, cluster.ControlStream,", "d.sendMessage(d.leaderID, cluster.DataStream,")),
-		newSimulationMutation("congestion/answer-waits-behind-entries", "TestBusyLinkDoesNotCountAsLostMajority", "the number of refusals",
-			replaceText("replication/detector/message.go", " && message.Term != 0", "")),
+			replaceText("replication/detector/route.go", "d.sendMessage(d.leaderID, cluster.ControlStream,", "d.sendMessage(d.leaderID, cluster.RequestStream,")),
 		newSimulationMutation("congestion/resignation-overtakes-transfer", "TestResignationDoesNotOvertakeTheOnlyPossibleTransfer", "no write commits",
 			replaceText("replication/detector/stall.go", "resignationDelay = 250", "resignationDelay = 0")),
 	)

@@ -62,7 +62,7 @@ func TestFaultsAreInvisibleToTerminals(t *testing.T) {
 func TestNodeWhoseRequestsAreAnsweredQueriesNoRoute(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
-	queries := s.WatchMessages(OfKind(cluster.DetectorMessage), isNotPingOrPong)
+	queries := s.WatchMessages(OfKind(cluster.DetectorMessage))
 	for range 300 {
 		// The requests of each node overlap, so it always holds some.
 		s.leader.SubmitRequests(NewRequest("", 0, Put("key", "value")))

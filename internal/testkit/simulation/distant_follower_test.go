@@ -8,14 +8,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/detector"
 )
-
-// isNotPingOrPong must follow the filter OfKind(cluster.DetectorMessage).
-func isNotPingOrPong(message *Message) bool {
-	decoded, err := detector.DecodeMessage(message.payload[1:])
-	return err != nil || decoded.Type != detector.Ping && decoded.Type != detector.Pong
-}
 
 func TestDistantFollowerRefusesRequestsOnlyIfItIsCutOff(t *testing.T) {
 	t.Parallel()
@@ -42,15 +35,19 @@ func TestDistantFollowerRefusesRequestsOnlyIfItIsCutOff(t *testing.T) {
 	}
 }
 
-func TestOneLatePongDoesNotDelayRefusals(t *testing.T) {
+func TestOneLateAcknowledgementDoesNotDelayRefusals(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
 	s.RunFor(20 * time.Second)
-	pongs := s.HoldMessages(To(s.successor), OfKind(cluster.DetectorMessage))
-	s.RunUntil("the leader answers a ping", pongs.HasMatched)
+	held := s.HoldMessages(From(s.successor), To(s.leader))
+	s.RunUntil("the follower sends a message", held.HasMatched)
+	held.StopMatching()
+	loss := s.HoldMessages(From(s.successor), To(s.leader))
 	s.RunFor(2 * time.Second)
+	loss.StopMatching()
+	held.ReleaseMessages()
+	s.RunFor(10 * time.Millisecond)
 	s.IsolateNodes(s.successor)
-	pongs.Remove()
 	submission := s.successor.SubmitRequests(newHandoff(s.Cluster))
 	require.True(t, s.RunUntilOrTimeout(300*time.Millisecond, submission.IsDone), "the node holds the request")
 }

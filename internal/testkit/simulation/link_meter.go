@@ -57,13 +57,30 @@ func (p *process) meterMessage(message *Message) {
 	requestsAcknowledgement := link.meter.RecordSent(channel, sizeBytes, c.GetTime())
 	link.sentBytes[streamType] += uint64(sizeBytes)
 	if channel == linkmeter.Control && !requestsAcknowledgement {
+		message.acknowledge = func(int) {}
 		return
 	}
 	endOffset := link.sentBytes[streamType]
-	message.acknowledge = func() {
-		if recipient := c.GetNode(message.To); !recipient.process.paused && c.network.isReachable(recipient, p.node) {
-			c.timeline.scheduleStep(c.network.getBaseDelay(message.To, message.From), func() { link.recordDelivery(streamType, endOffset, c.GetTime()) })
+	message.acknowledge = func(missingBytes int) {
+		if recipient := c.GetNode(message.To); recipient.IsRunning() && !recipient.process.paused && c.network.isReachable(recipient, p.node) {
+			c.timeline.scheduleStep(c.network.getBaseDelay(message.To, message.From), func() { link.recordDelivery(streamType, endOffset-uint64(missingBytes), c.GetTime()) })
 		}
+	}
+}
+
+// acknowledgeLoss treats the loss of a single message as its recipient's, since a session that works loses none.
+func (n *network) acknowledgeLoss(message *Message) {
+	if n.isReachable(n.cluster.GetNode(message.From), n.cluster.GetNode(message.To)) {
+		message.acknowledge(0)
+	}
+}
+
+// acknowledgeFragments acknowledges the first parts of a message whose last byte crosses a slow link at endAt.
+func (n *network) acknowledgeFragments(message *Message, endAt time.Duration) {
+	const fragmentBytes = 4 << 10
+	for missingBytes := len(message.payload) - fragmentBytes; missingBytes > 0; missingBytes -= fragmentBytes {
+		arrivalAt := endAt - time.Duration(missingBytes)*time.Second/time.Duration(n.linkBytesPerSecond)
+		n.cluster.timeline.scheduleStep(arrivalAt-n.cluster.timeline.now, func() { message.acknowledge(missingBytes) })
 	}
 }
 

@@ -26,8 +26,8 @@ type Message struct {
 	payload []byte
 	// minVersion is the sender's minimum cluster version, which a handshake carries.
 	minVersion ledger.ClusterVersion
-	// acknowledge, unless nil, is called when the message reaches a running process.
-	acknowledge func()
+	// acknowledge is called when all but missingBytes of the message have arrived.
+	acknowledge func(missingBytes int)
 }
 
 func (m *Message) String() string {
@@ -86,21 +86,17 @@ func (c *Cluster) DelayLinks(delay time.Duration, nodes ...*Node) {
 	c.network.distantNodes, c.network.linkDelay = nodes, delay
 }
 
-// isCongested approximates transport.Transport.IsCongested for the streams of LimitLinkRate and those between sites.
-func (p *process) isCongested(peerID ledger.NodeID) bool {
-	const congestionDelay = 750 * time.Millisecond
-	c, link := p.node.cluster, streamKey{p.node.ID, peerID, cluster.DataStream}
-	return len(c.network.slowNodes) > 0 && c.network.deliveryAt[link]-c.timeline.now >= congestionDelay || c.network.getSiteQueueDelay(link) >= congestionDelay
-}
-
 func (p *process) resetDataStream(peerID ledger.NodeID) {
-	c, link := p.node.cluster, streamKey{p.node.ID, peerID, cluster.DataStream}
+	c := p.node.cluster
 	if c.network.resetCounts == nil {
 		c.network.resetCounts = map[streamKey]int{}
 	}
-	c.network.resetCounts[link]++
-	c.network.discardUnsentMessages(link)
-	c.network.deliveryAt[link] = c.timeline.now
+	for streamType := cluster.DataStream; streamType < cluster.StreamTypeCount; streamType++ {
+		link := streamKey{p.node.ID, peerID, streamType}
+		c.network.resetCounts[link]++
+		c.network.discardUnsentMessages(link)
+		c.network.deliveryAt[link] = c.timeline.now
+	}
 	c.network.reportConnect(p.node, c.GetNode(peerID))
 }
 
@@ -121,6 +117,7 @@ func (n *network) sendMessage(message *Message) {
 	switch draw := c.random.Float64(); {
 	case draw < n.faults.Loss:
 		c.recordEvent("message loss", message)
+		n.acknowledgeLoss(message)
 	case draw < n.faults.Loss+n.faults.Delay:
 		c.recordEvent("message delay", message)
 		c.timeline.scheduleStep(c.drawDuration(n.faults.MaxDelay), func() { n.deliverMessage(message) })
@@ -161,9 +158,10 @@ func (n *network) transmitMessage(message *Message) {
 	link := streamKey{message.From, message.To, message.StreamType}
 	if len(n.slowNodes) > 0 && (From(n.slowNodes...)(message) || To(n.slowNodes...)(message)) {
 		n.deliveryAt[link] = max(n.deliveryAt[link], n.cluster.timeline.now) + time.Duration(len(message.payload))*time.Second/time.Duration(n.linkBytesPerSecond)
+		n.acknowledgeFragments(message, n.deliveryAt[link])
 	}
 	resetCount := n.resetCounts[link]
-	n.sendInOrder(link, len(message.payload), func() {
+	n.sendWithProgress(link, len(message.payload), message.acknowledge, func() {
 		if n.resetCounts[link] == resetCount {
 			n.deliverMessage(message)
 		}
@@ -182,9 +180,7 @@ func (n *network) scheduleInOrder(link streamKey, siteDelay time.Duration, deliv
 
 func (n *network) deliverMessage(message *Message) {
 	recipient := n.cluster.GetNode(message.To)
-	if recipient.IsRunning() && message.acknowledge != nil {
-		message.acknowledge()
-	}
+	message.acknowledge(0)
 	if !recipient.IsRunning() || recipient.GetReplica() == nil && !replica.IsResponderMessage(message.payload) || recipient.refusesPeer(n.cluster.GetNode(message.From)) {
 		return
 	}

@@ -136,7 +136,6 @@ func (p *process) getReplicaOptions() replica.Options {
 		Network:         p,
 		GetPeerBuild:    p.getPeerBuild,
 		IsMemberLost:    func(id ledger.NodeID, _ time.Time) bool { return !c.GetNode(id).IsRunning() },
-		IsCongested:     p.isCongested,
 		ResetDataStream: p.resetDataStream,
 		Build:           n.getBuild(),
 		MinVersion:      p,

@@ -102,6 +102,7 @@ func (n *network) applyRules(message *Message) (isTaken bool) {
 		switch rule.action {
 		case dropAction:
 			n.cluster.trace("drop %v", message)
+			n.acknowledgeLoss(message)
 			isTaken = true
 		case holdAction:
 			n.cluster.trace("hold %v", message)

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestOnlyALeaderWithSaturatedLinksIsReplaced(t *testing.T) {
@@ -132,7 +133,7 @@ func TestForwardedRequestsDoNotAccumulateOnCongestedLinks(t *testing.T) {
 		entryNode.SubmitWithOptions(SubmitOptions{Timeout: 1500 * time.Millisecond}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 15_000))))
 		c.RunFor(50 * time.Millisecond)
 		for _, node := range c.Nodes[1:] {
-			queueDelay := c.network.deliveryAt[streamKey{node.ID, leader.ID, cluster.DataStream}] - c.timeline.now
+			queueDelay := c.network.deliveryAt[streamKey{node.ID, leader.ID, cluster.RequestStream}] - c.timeline.now
 			require.Less(t, queueDelay, 10*time.Second, "the queue from %s to the leader", node)
 		}
 	}
@@ -168,6 +169,10 @@ func TestFormerLeaderDoesNotForwardBehindItsOldEntries(t *testing.T) {
 	c.RunFor(time.Second)
 	slowNode := c.Nodes[0]
 	c.LimitLinkRate(40_000, slowNode)
+	// The link's rate is still unknown, so the leader proposes all of this burst.
+	for index := range 100 {
+		slowNode.SubmitRequests(NewRequest(fmt.Sprint("burst-", index), 1, Put("document", strings.Repeat("v", 20_000))))
+	}
 	// The load is ten times the rate of a link, until another node leads.
 	for index := 0; index < 1200 && (c.GetLeader() == nil || c.GetLeader() == slowNode); index++ {
 		slowNode.SubmitWithOptions(SubmitOptions{Timeout: time.Second}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("document", strings.Repeat("v", 20_000))))
@@ -243,23 +248,6 @@ func TestForwarderHoldsRequestsWhileItsStreamIsCongested(t *testing.T) {
 	c.CheckInvariants()
 }
 
-func TestReplaceableLeaderKeepsProposingOnCongestedStreams(t *testing.T) {
-	t.Parallel()
-	c := startLedCluster(t, Config{NodeCount: 3, WALSegmentBytes: 4 << 20, ChunkSizeBytes: 4 << 20})
-	c.RunFor(time.Second)
-	leader := c.Nodes[0]
-	c.LimitLinkRate(100_000, leader)
-	areStreamsCongested := func() bool {
-		return leader.process.isCongested(c.Nodes[1].ID) && leader.process.isCongested(c.Nodes[2].ID)
-	}
-	leader.SubmitRequests(NewRequest("terminal-1", 1, Put("document", strings.Repeat("v", 200_000))))
-	c.RunUntil("both streams are congested", areStreamsCongested)
-
-	appends := c.WatchMessages(From(leader), WithEntries())
-	submission := leader.SubmitRequests(NewRequest("terminal-2", 1, Put("key", "value")))
-	c.RunFor(500 * time.Millisecond)
-	require.True(t, areStreamsCongested(), "the congestion lasts")
-	require.True(t, appends.HasMatched(), "the leader holds the proposal")
-	require.Equal(t, transaction.Committed, submission.WaitForResult().Code, "the result of the write")
-	c.CheckInvariants()
+func (p *process) isCongested(peerID ledger.NodeID) bool {
+	return p.GetLinkEstimate(peerID, p.cluster.GetTime()).GetBudgetBytes() == 0
 }

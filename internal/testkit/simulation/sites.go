@@ -21,7 +21,7 @@ type siteMessage struct {
 	// sender is nil for the report of a connection's start or end, which outlives the process.
 	sender      *process
 	unsentBytes int
-	queuedAt    time.Duration
+	onSegment   func(missingBytes int)
 	deliver     func()
 }
 
@@ -35,6 +35,11 @@ func (n *network) getSiteRoute(from, to ledger.NodeID) sitenet.Route {
 
 // sendInOrder calls deliver once sizeBytes have crossed link, after everything that was sent on it before.
 func (n *network) sendInOrder(link streamKey, sizeBytes int, deliver func()) {
+	n.sendWithProgress(link, sizeBytes, func(int) {}, deliver)
+}
+
+// sendWithProgress is sendInOrder, and calls onSegment with the missing bytes after each segment between sites but the last.
+func (n *network) sendWithProgress(link streamKey, sizeBytes int, onSegment func(int), deliver func()) {
 	route := n.getSiteRoute(link.from, link.to)
 	if route == nil {
 		n.scheduleInOrder(link, 0, deliver)
@@ -43,7 +48,7 @@ func (n *network) sendInOrder(link streamKey, sizeBytes int, deliver func()) {
 	if n.siteStreams[link] == nil {
 		n.siteStreams[link] = &siteStream{route: route}
 	}
-	stream, message := n.siteStreams[link], siteMessage{unsentBytes: sizeBytes, queuedAt: n.cluster.timeline.now, deliver: deliver}
+	stream, message := n.siteStreams[link], siteMessage{unsentBytes: sizeBytes, onSegment: onSegment, deliver: deliver}
 	if sizeBytes > 0 {
 		message.sender = n.cluster.GetNode(link.from).process
 	}
@@ -67,20 +72,15 @@ func (n *network) sendSegments(link streamKey, stream *siteStream) {
 		if message.unsentBytes -= segmentBytes; message.unsentBytes == 0 {
 			n.scheduleInOrder(link, arrivalAt-now, message.deliver)
 			stream.waiting = stream.waiting[1:]
+		} else {
+			onSegment, missingBytes := message.onSegment, message.unsentBytes
+			c.timeline.scheduleStep(n.deliveryAt[link]-now, func() { onSegment(missingBytes) })
 		}
 		if stream.isBlocked = resumeAt > now; stream.isBlocked {
 			c.Coverage["wait for a link between sites"]++
 			c.timeline.scheduleStep(resumeAt-now, func() { n.sendSegments(link, stream) })
 		}
 	}
-}
-
-// getSiteQueueDelay returns a lower bound of the time that a stream's oldest unsent message takes in all, or 0 if there is none.
-func (n *network) getSiteQueueDelay(link streamKey) time.Duration {
-	if stream := n.siteStreams[link]; stream != nil && len(stream.waiting) > 0 {
-		return n.deliveryAt[link] - stream.waiting[0].queuedAt
-	}
-	return 0
 }
 
 // discardUnsentMessages leaves the segments that already occupy the route's queue.

@@ -16,7 +16,7 @@ func TestConfirmedReadsDoNotDelayTheRelayingOfWrites(t *testing.T) {
 	t.Parallel()
 	const readInterval, readCount = 5 * time.Millisecond, 100
 	s := startLeaderScript(t, Config{})
-	s.HoldMessages(Across(s.leader), Across(s.successor), func(message *Message) bool { return message.StreamType == cluster.DataStream })
+	s.HoldMessages(Across(s.leader), Across(s.successor), func(message *Message) bool { return message.StreamType != cluster.ControlStream })
 	submission := s.successor.SubmitRequests(NewRequest("", 0, Put("key", "relayed")))
 	for range readCount {
 		s.successor.ReadKeys("key")
@@ -30,7 +30,7 @@ func TestConfirmedReadsDoNotDelayTheRelayingOfWrites(t *testing.T) {
 func TestNodeWhoseReadsAreConfirmedQueriesNoRoute(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
-	queries := s.WatchMessages(OfKind(cluster.DetectorMessage), isNotPingOrPong)
+	queries := s.WatchMessages(OfKind(cluster.DetectorMessage))
 	for range 2000 {
 		// The reads overlap, so the node always holds some.
 		s.successor.ReadKeys("key")
@@ -44,7 +44,7 @@ func TestRelayingNodeRefusesConfirmedReadsOnlyAfterALongStall(t *testing.T) {
 	const readInterval = 10 * time.Millisecond
 	for stallDuration, expectsRefusal := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
 		s := startLeaderScript(t, Config{})
-		stall := s.HoldMessages(Across(s.leader), Across(s.successor), func(message *Message) bool { return message.StreamType == cluster.DataStream })
+		stall := s.HoldMessages(Across(s.leader), Across(s.successor), func(message *Message) bool { return message.StreamType != cluster.ControlStream })
 		s.successor.SubmitRequests(NewRequest("", 0, Put("key", "relayed")))
 		var reads []*Read
 		for range stallDuration / readInterval {

@@ -4,6 +4,7 @@ Input: that of flapping_link_restarts_copy_of_uncommitted_entries, but the write
 Expected: node 2 completes the copy, and nodes 2 to 5 accept writes (docs/guarantees.md#fault-model).
 Actual: the entry needs 1.75 s of the 2 s between two cuts, the reconnection and the request take the rest, and each cut discards the received bytes.
 --control or CASE_CONTROL=1 omits the cuts."""
+import base64
 import http.client
 import itertools
 import json
@@ -48,7 +49,7 @@ def check_behavior():
 
     connections = []
     for index in range(PENDING_WRITE_COUNT):
-        body = json.dumps({"client_id": f"gate-{index}", "request_number": 1, "writes": [{"key": f"pending/{index}", "value": "v" * 700_000}]}).encode()
+        body = json.dumps({"client_id": f"gate-{index}", "request_number": 1, "writes": [{"key": f"pending/{index}", "value_base64": base64.b64encode(os.urandom(700_000)).decode()}]}).encode()
         connections.append(http.client.HTTPConnection("127.0.0.1", cluster.client_ports[1], timeout=15))
         connections[-1].request("POST", "/v1/transactions?wait=accepted", body[:-1], {"Content-Type": "application/json", "Content-Length": str(len(body))})
     time.sleep(1)

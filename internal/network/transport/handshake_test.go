@@ -15,7 +15,7 @@ func TestPeersConnectIfTheHandshakeExceedsItsTimeout(t *testing.T) {
 	firstOptions, secondOptions := newSecuredPairOptions(t, newAuthority(t))
 	proxy := startProxy(t, firstOptions.Peers.Addresses[2])
 	// TLS and the upgrade take two round trips.
-	proxy.delay.Store(handshakeTimeout * 3 / 10)
+	proxy.delay.Store(minHandshakeTimeout * 3 / 10)
 	firstOptions.Peers.Addresses[2] = proxy.listener.Addr().String()
 	first, second := startPair(t, firstOptions, secondOptions)
 	require.True(t, first.Send(2, cluster.DataStream, []byte("message")))
