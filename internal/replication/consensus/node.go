@@ -256,7 +256,8 @@ func (n *Node) refreshState() {
 		n.leadership = newLeadership(n)
 		n.options.Clock.RequestRound()
 	} else if wasLeader && !isLeader {
-		n.leadership.sender = nil
+		// The queued entries are released. The round that has ended the leadership may still use the Sender.
+		n.leadership.sender = n.newSender()
 		n.election.deferCampaign()
 	}
 }

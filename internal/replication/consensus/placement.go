@@ -32,7 +32,7 @@ func (n *Node) ShedsBulkWrites() bool {
 // sampleFollowers runs before each heartbeat.
 func (l *leadership) sampleFollowers() {
 	n := l.node
-	if !l.lag.IsSampleDue(n.now) {
+	if n.state.Role != cluster.RoleLeader || !l.lag.IsSampleDue(n.now) {
 		return
 	}
 	var followers []fanout.Progress
