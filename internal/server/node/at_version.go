@@ -13,9 +13,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxVersionScanBytes ends a page of ScanItemsAtVersion.
-const maxVersionScanBytes = 64 << 10
-
 // waitForVersion returns the open replica once it has applied version, which is known to be committed.
 // The result's term is that of a later record, so it serves only the reads that depend on the version alone.
 func (n *Node) waitForVersion(ctx context.Context, version ledger.Version) (*instance, ledger.TransactionID, error) {
@@ -59,15 +56,10 @@ func (s *ledgerService) GetItemAtVersion(ctx context.Context, key []byte, versio
 }
 
 // ScanItemsAtVersion implements service.LedgerBackend.
-func (s *ledgerService) ScanItemsAtVersion(ctx context.Context, prefix []byte, version ledger.Version, itemLimit int) ([]transaction.Item, error) {
+func (s *ledgerService) ScanItemsAtVersion(ctx context.Context, scan transaction.ScanRange, version ledger.Version) (transaction.Page, error) {
 	current, asOf, err := s.node.waitForVersion(ctx, version)
-	scan := transaction.ScanRange{Prefix: prefix, Limit: itemLimit, MaxBytes: maxVersionScanBytes}
-	for err == nil {
-		var page transaction.Page
-		if page, err = s.scanCommittedItems(ctx, current, scan, asOf); err == nil && (len(page.Items) > 0 || !page.HasMore) {
-			return page.Items, nil
-		}
-		scan.StartAfter = page.NextStartAfter
+	if err != nil {
+		return transaction.Page{}, err
 	}
-	return nil, err
+	return s.scanCommittedItems(ctx, current, scan, asOf)
 }

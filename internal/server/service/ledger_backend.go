@@ -30,8 +30,8 @@ type LedgerBackend interface {
 	ScanItemsAsOf(ctx context.Context, scan transaction.ScanRange, asOf ledger.TransactionID) (transaction.Page, error)
 	// GetItemAtVersion returns the item of key, or none, at a version that is known to be committed. It waits until the node has applied that version.
 	GetItemAtVersion(ctx context.Context, key []byte, version ledger.Version) ([]transaction.Item, error)
-	// ScanItemsAtVersion is the same for the first items with prefix. It returns from 1 to itemLimit of them, if any exist.
-	ScanItemsAtVersion(ctx context.Context, prefix []byte, version ledger.Version, itemLimit int) ([]transaction.Item, error)
+	// ScanItemsAtVersion is ScanItemsAsOf at such a version.
+	ScanItemsAtVersion(ctx context.Context, scan transaction.ScanRange, version ledger.Version) (transaction.Page, error)
 	// ConfirmClusterVersion returns an active cluster version. If that is below minimum, it was still the newest after the call began.
 	ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error)
 	// FindLastID returns the ID of the last record whose time is at most limit, or the first ID if limit

@@ -22,8 +22,6 @@ const (
 	maxExplanationReadBytes = 32 << 20
 	maxExplanationTime      = 2 * time.Second
 	failureOverheadBytes    = 100
-	// A scan that reaches the end of its prefix leaves no session behind, so it asks for more than the one key that it needs.
-	prefixScanLimit = 8
 )
 
 // FailedCheck is a condition that did not hold, or a write that was forbidden.
@@ -54,6 +52,8 @@ type explanation struct {
 	version    ledger.Version
 	failures   []FailedCheck
 	valueBytes int
+	// firstItems has the first item under each prefix that was loaded, or the zero item.
+	firstItems map[string]transaction.Item
 }
 
 // explainRefusal adds the failures to refusal, which is the error of result. It never changes the outcome:
@@ -88,6 +88,13 @@ func (s *Service) explainRefusal(call *Call, request *transaction.Request, resul
 }
 
 func (e *explanation) listFailedConditions(request *transaction.Request, firstIndex int) {
+	var prefixes [][]byte
+	for index := firstIndex; index < len(request.Conditions); index++ {
+		if condition := &request.Conditions[index]; condition.IsOnPrefix() {
+			prefixes = append(prefixes, condition.Key)
+		}
+	}
+	e.loadPrefixes(prefixes)
 	for index := firstIndex; index < len(request.Conditions); index++ {
 		condition, check := &request.Conditions[index], FailedCheck{Index: index}
 		if condition.IsOnPrefix() {
@@ -123,40 +130,54 @@ func (e *explanation) listViolations(request *transaction.Request, firstIndex in
 		return
 	}
 	rules, _ := ledger.DecodeRules(stored.Value) // The leader refuses every write under an invalid value, and no rule names the reason.
-	for index := firstIndex; index < len(request.Writes); index++ {
+	var checks []FailedCheck
+	var prefixes [][]byte
+	for index := firstIndex; index < len(request.Writes) && e.hasBudget(); index++ {
 		for _, rule := range rules {
-			prefix, matches := rule.AppendRequiredPrefix(nil, request.Writes[index].Key)
-			if !matches {
-				continue
+			if prefix, matches := rule.AppendRequiredPrefix(nil, request.Writes[index].Key); matches {
+				checks, prefixes = append(checks, FailedCheck{Index: index, Rule: rule.Name, Prefix: prefix}), append(prefixes, prefix)
+				// Many rules can match each write, so their prefixes count as reads.
+				e.call.explanations.readBytes += failureOverheadBytes + len(prefix)
 			}
-			if check := (FailedCheck{Index: index, Rule: rule.Name, Prefix: prefix}); !e.readItem(&check) {
-				return
-			} else if !check.ID.IsZero() {
-				e.addFailure(check)
-			}
+		}
+	}
+	e.loadPrefixes(prefixes)
+	for _, check := range checks {
+		if !e.readItem(&check) {
+			return
+		} else if !check.ID.IsZero() {
+			e.addFailure(check)
 		}
 	}
 }
 
-// readItem sets check.Item to that of check.Key, or to the first under check.Prefix. It reports false once the budget is exhausted.
-func (e *explanation) readItem(check *FailedCheck) bool {
+func (e *explanation) hasBudget() bool {
 	budget := &e.call.explanations
-	if budget.isExhausted = budget.isExhausted || budget.listedBytes > maxFailuresBytes || budget.readBytes > maxExplanationReadBytes; budget.isExhausted {
-		return false
-	}
-	var items []transaction.Item
-	var err error
-	if check.Prefix != nil {
-		items, err = e.service.ledger.ScanItemsAtVersion(e.call, check.Prefix, e.version, prefixScanLimit)
-	} else {
-		items, err = e.service.ledger.GetItemAtVersion(e.call, check.Key, e.version)
-	}
-	if len(items) > 0 {
-		check.Item = items[0]
-	}
+	budget.isExhausted = budget.isExhausted || budget.listedBytes > maxFailuresBytes || budget.readBytes > maxExplanationReadBytes
+	return !budget.isExhausted
+}
+
+// recordRead reports whether the read succeeded. After a failure no further one is tried.
+func (e *explanation) recordRead(items []transaction.Item, err error) bool {
+	budget := &e.call.explanations
 	budget.readBytes += measurePage(transaction.Page{Items: items})
 	budget.isExhausted = err != nil
 	return err == nil
+}
+
+// readItem sets check.Item to that of check.Key, or to the first under check.Prefix. It reports false if the list ends here.
+func (e *explanation) readItem(check *FailedCheck) (isKnown bool) {
+	if hasBudget := e.hasBudget(); check.Prefix != nil {
+		check.Item, isKnown = e.firstItems[string(check.Prefix)]
+		return isKnown && e.call.explanations.listedBytes <= maxFailuresBytes
+	} else if !hasBudget {
+		return false
+	}
+	items, err := e.service.ledger.GetItemAtVersion(e.call, check.Key, e.version)
+	if len(items) > 0 {
+		check.Item = items[0]
+	}
+	return e.recordRead(items, err)
 }
 
 // addFailure removes from check what the caller may not read, and a value beyond the limits.

@@ -3,6 +3,9 @@ package service
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,11 +33,12 @@ func (l *fullLedger) GetItemAtVersion(_ context.Context, key []byte, _ ledger.Ve
 	return []transaction.Item{item}, nil
 }
 
-func (l *fullLedger) ScanItemsAtVersion(ctx context.Context, prefix []byte, version ledger.Version, _ int) ([]transaction.Item, error) {
-	return l.GetItemAtVersion(ctx, fmt.Appendf(nil, "%ssecret", prefix), version)
+func (l *fullLedger) ScanItemsAtVersion(ctx context.Context, scan transaction.ScanRange, version ledger.Version) (transaction.Page, error) {
+	items, err := l.GetItemAtVersion(ctx, fmt.Appendf(nil, "%ssecret", scan.Prefix), version)
+	return transaction.Page{Items: items}, err
 }
 
-func explainAs(t *testing.T, grant access.Grant, source *fullLedger, request transaction.Request, conditionIndex int, prepare func(*laggingBackend, *Call)) *Error {
+func explainAs(t *testing.T, grant access.Grant, source LedgerBackend, request transaction.Request, conditionIndex int, prepare func(*laggingBackend, *Call)) *Error {
 	s, backend, call := startGateCall(t, OperationWrite)
 	record := newGateRecord("gate-old")
 	record.Grants = []access.Grant{grant}
@@ -94,5 +98,56 @@ func TestFailuresAreBounded(t *testing.T) {
 		}
 		require.Equal(t, []int{test.expectedCount, test.expectedValueCount}, []int{len(refusal.Failures), valueCount}, "%+v", test)
 		require.Equal(t, test.expectedCount == 999, refusal.AreFailuresComplete, "%+v", test)
+	}
+}
+
+// sortedLedger ends its pages at random, also before their first item.
+type sortedLedger struct {
+	version2Ledger
+	random *rand.Rand
+	keys   []string
+}
+
+func (l *sortedLedger) ScanItemsAtVersion(_ context.Context, scan transaction.ScanRange, _ ledger.Version) (transaction.Page, error) {
+	page := transaction.Page{NextStartAfter: scan.StartAfter}
+	for _, key := range l.keys {
+		if !strings.HasPrefix(key, string(scan.Prefix)) || key <= string(scan.StartAfter) || key >= string(scan.EndBefore) {
+			continue
+		}
+		if page.HasMore = l.random.IntN(3) == 0; page.HasMore {
+			break
+		}
+		page.Items, page.NextStartAfter = append(page.Items, transaction.Item{Key: []byte(key), ID: ledger.GenesisID}), []byte(key)
+	}
+	return page, nil
+}
+
+func TestRefusalNamesTheFirstKeyOfEachPrefix(t *testing.T) {
+	for seed := range uint64(200) {
+		source := &sortedLedger{random: rand.New(rand.NewPCG(seed, 0))}
+		drawKey := func() (key string) {
+			for range 1 + source.random.IntN(4) {
+				key += []string{"\x00", "a", "/", "/", "é"}[source.random.IntN(5)]
+			}
+			return key
+		}
+		for range 40 {
+			source.keys = append(source.keys, drawKey())
+		}
+		slices.Sort(source.keys)
+		source.keys = slices.Compact(source.keys)
+		var request transaction.Request
+		var expected, actual []string
+		for index := range 30 {
+			prefix := drawKey()
+			request.Conditions = append(request.Conditions, transaction.Condition{Kind: transaction.PrefixAbsent, Key: []byte(prefix)})
+			if first := slices.IndexFunc(source.keys, func(key string) bool { return strings.HasPrefix(key, prefix) }); first >= 0 {
+				expected = append(expected, fmt.Sprint(index, source.keys[first]))
+			}
+		}
+		for _, check := range explainAs(t, access.Grant{Rights: access.AllRights}, source, request, 0, nil).Failures {
+			actual = append(actual, fmt.Sprint(check.Index, string(check.Key)))
+		}
+		require.Equal(t, expected, actual, "seed=%d", seed)
 	}
 }

@@ -137,6 +137,9 @@ func (r *ProductionResult) getSummary() (rows []SummaryRow) {
 		addRow("scan", "%.0f keys/s, %d complete passes; pages %s", r.Scan.KeysPerSecond, r.Scan.PassCount, r.Scan.Pages)
 	}
 	addRow("start", "%s, after %.1f s", r.Options.Start, r.StartDuration/1e3)
+	if r.Options.HasHoldRule {
+		addRow("rule", "the container of each handoff must have no hold; %d other containers have one", r.Options.HoldCount)
+	}
 	addRow("state", "%d live keys at the end; %d MB per node; %.1f GB of disk with the archive", r.LiveKeyCount, r.StateBytes/1e6, float64(r.DiskBytes)/1e9)
 	for _, node := range r.Nodes {
 		addRow(fmt.Sprint("node ", node.ID), "%s", node)

@@ -37,6 +37,5 @@ func (p *production) addHoldRule(ctx context.Context) error {
 	if _, err := admin.PutRules(ctx, client.RuleSet{Rules: []client.Rule{rule}}); err != nil {
 		return fmt.Errorf("add the rule: %w", err)
 	}
-	p.addNote("a rule requires that the container of each handoff has no hold; %d other containers have one", p.HoldCount)
 	return nil
 }
