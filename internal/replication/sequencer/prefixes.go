@@ -21,20 +21,26 @@ const (
 	maxRangeLoadCount = 8
 	// A load for one prefix needs one key. The others outlast some deletes.
 	prefixLoadKeys = 64
-	// Each miss of the index reads ahead by one page, until its segment has had maxSegmentPages.
-	segmentPageKeys, maxSegmentPages = 2048, 256
-	maxSegmentCount                  = 4096
+	// Each miss of the index reads ahead by one page, until that has loaded maxSegmentKeys of its segment.
+	segmentPageKeys, maxSegmentKeys = 16 << 10, 512 << 10
+	// Requests wait for the first pages, which usually hold the whole segment. Loads for single prefixes would only delay them.
+	awaitedPageCount = 4
+	maxSegmentCount  = 4096
 	// maxLoadChangeCount bounds the memory of a load that the disk delays. Beyond it the load is repeated.
 	maxLoadChangeCount = 1 << 19
 )
 
 // prefixState is the part of a speculation that decides prefixes.
 type prefixState struct {
-	index keyrange.Index
-	// pageCounts has the number of pages that were read ahead in each segment.
-	pageCounts map[string]int
-	loads      []*rangeLoad
-	waits      []prefixWait
+	index    keyrange.Index
+	segments map[string]readAhead
+	loads    []*rangeLoad
+	waits    []prefixWait
+}
+
+// readAhead counts what was read ahead in one segment.
+type readAhead struct {
+	pageCount, keyCount int
 }
 
 // prefixWait is a prefetch that has left its ready queue, because its first request needs prefix.
@@ -47,8 +53,8 @@ type prefixWait struct {
 type rangeLoad struct {
 	fence         Fence
 	prefix, start string
-	// isFirstPage is set for the first read-ahead of a segment. It usually holds the whole segment.
-	isFirstPage bool
+	// isPage is set if the load reads ahead, and prefix is a segment.
+	isPage bool
 	// changes has each key of the load with a write that the store may lack, and whether the key exists after the last one.
 	changes map[string]bool
 }
@@ -84,8 +90,8 @@ func (p *prefixState) applyWrite(key []byte, isDelete bool) {
 }
 
 func (p *prefixState) limitMemory() {
-	if p.index.GetSizeBytes() > maxIndexBytes || len(p.pageCounts) > maxSegmentCount {
-		p.index, p.pageCounts = keyrange.Index{}, nil
+	if p.index.GetSizeBytes() > maxIndexBytes || len(p.segments) > maxSegmentCount {
+		p.index, p.segments = keyrange.Index{}, nil
 	}
 }
 
@@ -139,16 +145,12 @@ func (s *Sequencer) startRangeLoads() {
 			continue
 		}
 		page := p.findLoad(segment)
-		if page == nil && segment != "" && segment != prefix && p.pageCounts[segment] < maxSegmentPages && !p.index.HasAllKeys(segment) {
+		if page == nil && segment != "" && segment != prefix && p.segments[segment].keyCount < maxSegmentKeys && !p.index.HasAllKeys(segment) {
 			if page = s.startRangeLoad(segment, segmentPageKeys); page != nil {
-				if p.pageCounts == nil {
-					p.pageCounts = map[string]int{}
-				}
-				page.isFirstPage = p.pageCounts[segment] == 0
-				p.pageCounts[segment]++
+				page.isPage = true
 			}
 		}
-		if page == nil || !page.isFirstPage {
+		if page == nil || !page.isPage || p.segments[segment].pageCount >= awaitedPageCount {
 			s.startRangeLoad(prefix, prefixLoadKeys)
 		}
 	}
@@ -202,6 +204,12 @@ func (s *Sequencer) completeRangeLoad(load *rangeLoad, keys []string, end string
 	p.loads = slices.DeleteFunc(p.loads, func(other *rangeLoad) bool { return other == load })
 	if p.limitMemory(); len(load.changes) < maxLoadChangeCount {
 		p.index.AddRange(load.start, end, load.applyChanges(keys, end))
+	}
+	if load.isPage {
+		if p.segments == nil {
+			p.segments = map[string]readAhead{}
+		}
+		p.segments[load.prefix] = readAhead{p.segments[load.prefix].pageCount + 1, p.segments[load.prefix].keyCount + len(keys)}
 	}
 	s.speculation.resumeWaitingJobs(load.prefix)
 }

@@ -2,66 +2,111 @@ package store
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
-// One call of ScanKeys passes about this much in the tables, and this many rows in each memtable.
+// One call of ScanKeys passes about this much in the tables, and returns about this many keys from the memtables at most.
 const (
 	maxKeyScanRows  = 16 << 10
 	maxKeyScanBytes = 4 << 20
 )
 
+// keyScan collects the keys from start up to end. Each source may lower end.
+type keyScan struct {
+	start, end string
+	keyLimit   int
+	storedKeys []string
+	// exists has the keys that the memtables write, and whether the last write is a put.
+	exists map[string]bool
+}
+
 // ScanKeys returns, unordered and at one version, all keys that exist from start up to end, exclusive. start has the
 // non-empty prefix. The range ends after the last UTF-8 key with prefix, or earlier: after about keyLimit keys, or after a
 // bounded number of deleted ones. end is always above start, so repeated calls pass any number of deleted keys.
 func (s *Store) ScanKeys(prefix, start string, keyLimit int) (keys []string, end string, err error) {
-	s.databaseMutex.RLock()
-	defer s.databaseMutex.RUnlock()
-	if err := s.checkUsable(); err != nil {
-		return nil, "", err
+	scan := keyScan{start: start, end: prefix + transaction.SystemKeyPrefix, keyLimit: keyLimit, exists: map[string]bool{}}
+	if keyLimit > scanIndexStep {
+		// A window of this size would index whole memtables under scanMutex, which takes a new leader over 100 ms. One pass takes a few.
+		err = s.readAtOnePosition(func(state *visibleState, view *engine.View) error {
+			err := scan.readTables(view)
+			scan.filterMemtables(state)
+			return err
+		})
+	} else {
+		err = s.readAtOnePosition(func(*visibleState, *engine.View) error {
+			merged, _ := s.openMergeIterator(scanWindow{prefix: prefix, start: start, keyCount: keyLimit})
+			defer merged.view.Release()
+			scan.seekMemtables(&merged)
+			return scan.readTables(merged.view)
+		})
 	}
-	merged, _ := s.openMergeIterator(scanWindow{prefix: prefix, start: start, keyCount: keyLimit})
-	defer merged.view.Release()
-	if end = prefix + transaction.SystemKeyPrefix; merged.lastKey != "" {
-		end = min(end, merged.lastKey+"\x00")
+	if err != nil {
+		return nil, "", fmt.Errorf("scan the keys with prefix %.64q: %w", prefix, err)
 	}
-	// Each source may lower end. The newest write of a key decides, and the sources are read newest first.
-	exists := map[string]bool{}
+	keys = slices.DeleteFunc(scan.storedKeys, func(key string) bool {
+		_, isWritten := scan.exists[key]
+		return isWritten || key >= scan.end
+	})
+	for key, exists := range scan.exists {
+		if exists && key < scan.end {
+			// A memtable's key would retain its whole buffer.
+			keys = append(keys, strings.Clone(key))
+		}
+	}
+	return keys, strings.Clone(scan.end), nil
+}
+
+func (k *keyScan) readTables(view *engine.View) error {
+	rows := view.NewIterator(engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, k.start), End: appendRowKey(nil, keyspaceLive, k.end)})
+	for row, rowCount, valueBytes := rows.GetRow(), 0, 0; row != nil; row = rows.GetRow() {
+		if len(k.storedKeys) >= k.keyLimit || rowCount >= maxKeyScanRows || valueBytes >= maxKeyScanBytes {
+			k.end = string(row.Key[1:])
+			break
+		}
+		if row.Value != nil {
+			k.storedKeys = append(k.storedKeys, string(row.Key[1:]))
+		}
+		rowCount, valueBytes = rowCount+1, valueBytes+len(row.Value)
+		rows.Advance()
+	}
+	return rows.Close()
+}
+
+// filterMemtables passes every write, oldest first.
+func (k *keyScan) filterMemtables(state *visibleState) {
+	for index := range slices.Backward(state.memtables) {
+		writes := state.getWrites(index)
+		for writeIndex := range writes.count {
+			if key := writes.getKey(writeIndex); k.start <= key && key < k.end {
+				k.exists[key] = !writes.getStoredWrite(writeIndex).isDelete
+			}
+		}
+	}
+	if len(k.exists) > maxKeyScanRows {
+		k.end = slices.Sorted(maps.Keys(k.exists))[maxKeyScanRows]
+	}
+}
+
+// seekMemtables reads the ordered indexes of the memtables, newest first.
+func (k *keyScan) seekMemtables(merged *mergeIterator) {
+	if merged.lastKey != "" {
+		k.end = min(k.end, merged.lastKey+"\x00")
+	}
 	for index := range merged.memory {
 		cursor, keyCount, rowCount := &merged.memory[index], 0, 0
-		for isValid := cursor.Seek(start); isValid && cursor.Key() < end; isValid = cursor.Next() {
-			if rowCount++; keyCount >= keyLimit || rowCount > maxKeyScanRows {
-				end = cursor.Key()
-			} else if _, isDecided := exists[cursor.Key()]; !isDecided {
-				if exists[cursor.Key()] = !cursor.writes.getEntry(cursor.Value()).Deleted; exists[cursor.Key()] {
+		for isValid := cursor.Seek(k.start); isValid && cursor.Key() < k.end; isValid = cursor.Next() {
+			if rowCount++; keyCount >= k.keyLimit || rowCount > maxKeyScanRows {
+				k.end = cursor.Key()
+			} else if _, isDecided := k.exists[cursor.Key()]; !isDecided {
+				if k.exists[cursor.Key()] = !cursor.writes.getEntry(cursor.Value()).Deleted; k.exists[cursor.Key()] {
 					keyCount++
 				}
 			}
 		}
 	}
-	disk := merged.view.NewIterator(engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, start), End: appendRowKey(nil, keyspaceLive, end)})
-	for row, rowCount, valueBytes := disk.GetRow(), 0, 0; row != nil; row = disk.GetRow() {
-		if len(keys) >= keyLimit || rowCount >= maxKeyScanRows || valueBytes >= maxKeyScanBytes {
-			end = string(row.Key[1:])
-			break
-		}
-		if _, isDecided := exists[string(row.Key[1:])]; !isDecided && row.Value != nil {
-			keys = append(keys, string(row.Key[1:]))
-		}
-		rowCount, valueBytes = rowCount+1, valueBytes+len(row.Value)
-		disk.Advance()
-	}
-	if err := disk.Close(); err != nil {
-		return nil, "", fmt.Errorf("scan the keys with prefix %.64q: %w", prefix, s.database.CheckError(err))
-	}
-	for key, hasValue := range exists {
-		if hasValue && key < end {
-			// A memtable's key would retain its whole buffer.
-			keys = append(keys, strings.Clone(key))
-		}
-	}
-	return keys, strings.Clone(end), nil
 }

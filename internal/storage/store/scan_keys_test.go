@@ -29,7 +29,7 @@ func TestKeyScansListEachKeyOnce(t *testing.T) {
 			expected = append(expected, string(item.Key))
 		}
 		for start := prefix; start < prefix+"\xff"; {
-			keys, end, err := store.ScanKeys(prefix, start, 1+random.IntN(8))
+			keys, end, err := store.ScanKeys(prefix, start, 1+random.IntN(8)+scanIndexStep*(random.IntN(3)/2))
 			require.NoError(t, err)
 			require.Greater(t, end, start)
 			actual, start = append(actual, keys...), end
