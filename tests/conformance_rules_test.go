@@ -74,7 +74,17 @@ func TestConformanceOfRefusals(t *testing.T) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: cluster.AdminDirectory})
 		binary, large, hold := d.putValue("binary", []byte{0xff}), d.putValue("large", make([]byte, 5000)), d.putValue("hold/C1/customs", []byte("inspection"))
-		_, completion := d.tryCommand(newCommit(formatEntry(`{"writes":[{"key":"k","value":""}],"conditions":[{"key":"large","exists":true},{"key":"binary","value":"a"},
+		listFailures := func(command conformance.Command) (failures []conformance.FailedCheck) {
+			// A node that is slow may end the list early.
+			waitUntil(ctx, t, "the list of failures is complete", func() bool {
+				_, completion := d.tryCommand(command)
+				require.Equal(t, "refused", completion.Outcome)
+				failures = completion.Failures
+				return len(failures) > 0
+			})
+			return failures
+		}
+		failures := listFailures(newCommit(formatEntry(`{"writes":[{"key":"k","value":""}],"conditions":[{"key":"large","exists":true},{"key":"binary","value":"a"},
 			{"key":"absent","exists":true},{"key":"absent","exists":false},{"key":"large","exists":false},{"prefix":"hold/","exists":false},{"prefix":"other/","exists":true}]}`)))
 		require.Equal(t, []conformance.FailedCheck{
 			{Index: 1, Key: binary.Key, Value: binary.Value, TransactionID: binary.TransactionID},
@@ -82,10 +92,10 @@ func TestConformanceOfRefusals(t *testing.T) {
 			{Index: 4, Key: large.Key, TransactionID: large.TransactionID},
 			{Index: 5, Prefix: "hold/", Key: hold.Key, Value: hold.Value, TransactionID: hold.TransactionID},
 			{Index: 6, Prefix: "other/"},
-		}, completion.Failures)
+		}, failures)
 
-		d.runCommand(conformance.Command{Operation: conformance.AddRule, Key: "hold", Rule: []string{"container/{id}", "hold/{id}/"}})
-		_, completion = d.tryCommand(newCommit(formatEntry(`{"writes":[{"key":"container/C2","value":""},{"key":"container/C1","value":""}]}`)))
-		require.Equal(t, []conformance.FailedCheck{{Index: 1, Rule: "hold", Prefix: "hold/C1/", Key: hold.Key, Value: hold.Value, TransactionID: hold.TransactionID}}, completion.Failures)
+		runCommand(ctx, t, "rule", "add", "hold", "--write", "container/{id}", "--requires-absent", "hold/{id}/", "--credentials", cluster.AdminDirectory)
+		failures = listFailures(newCommit(formatEntry(`{"writes":[{"key":"container/C2","value":""},{"key":"container/C1","value":""}]}`)))
+		require.Equal(t, []conformance.FailedCheck{{Index: 1, Rule: "hold", Prefix: "hold/C1/", Key: hold.Key, Value: hold.Value, TransactionID: hold.TransactionID}}, failures)
 	})
 }

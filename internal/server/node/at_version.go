@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -12,6 +13,20 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// A read of a version that is more than maxRecentVersionCount behind may pass much of the ledger, on every node alike.
+// It gets oldVersionTimeout, so that a client with a short timeout per attempt still receives its refusal.
+const (
+	maxRecentVersionCount = 1 << 17
+	oldVersionTimeout     = 100 * time.Millisecond
+)
+
+func limitOldVersionRead(ctx context.Context, current *instance, version ledger.Version) (context.Context, context.CancelFunc) {
+	if current.replica.GetStore().GetPosition().LastID.Version > version+maxRecentVersionCount {
+		return context.WithTimeout(ctx, oldVersionTimeout)
+	}
+	return ctx, func() {}
+}
 
 // waitForVersion returns the open replica once it has applied version, which is known to be committed.
 // The result's term is that of a later record, so it serves only the reads that depend on the version alone.
@@ -47,6 +62,8 @@ func (s *ledgerService) GetItemAtVersion(ctx context.Context, key []byte, versio
 		return nil, err
 	// Without an entry, the key may have been deleted at any version through the horizon.
 	case entry.ID.Version > version || entry.ID.IsZero() && current.replica.GetStore().GetPosition().Expiry.Horizon > version:
+		ctx, cancel := limitOldVersionRead(ctx, current, version)
+		defer cancel()
 		page, err := s.getCommittedItems(ctx, current, [][]byte{key}, math.MaxInt32, asOf)
 		return page.Items, err
 	case entry.HasValue():
@@ -61,5 +78,7 @@ func (s *ledgerService) ScanItemsAtVersion(ctx context.Context, scan transaction
 	if err != nil {
 		return transaction.Page{}, err
 	}
+	ctx, cancel := limitOldVersionRead(ctx, current, version)
+	defer cancel()
 	return s.scanCommittedItems(ctx, current, scan, asOf)
 }
