@@ -21,7 +21,7 @@ export class LedgerError extends Error {
     this.#details = details;
   }
 
-  /** The node's `error` object, which has fields such as `failed_conditions`. */
+  /** The node's `error` object, which has fields such as `failures`. */
   get details(): Record<string, unknown> {
     return this.#details;
   }

@@ -122,6 +122,14 @@ async function executeCommand({ operation, key, session, position, number, entri
   }
 }
 
+function listFailures(failure: LedgerError | undefined): object[] | undefined {
+  if (failure?.details.failures_complete !== true) {
+    return undefined;
+  }
+  const checks = failure.details.failures as { value?: string; value_base64?: string }[];
+  return checks.map((check) => ({ ...check, value: check.value === undefined ? check.value_base64 : Buffer.from(check.value).toString("base64") }));
+}
+
 async function runDriver(): Promise<void> {
   for await (const line of createInterface({ input: process.stdin })) {
     try {
@@ -130,7 +138,7 @@ async function runDriver(): Promise<void> {
     } catch (error) {
       const failure = error instanceof LedgerError ? error : undefined;
       pendingWrite = failure?.pendingWrite;
-      printMessage({ done: true, error: String(error), code: failure?.code, outcome: failure?.outcome });
+      printMessage({ done: true, error: String(error), code: failure?.code, outcome: failure?.outcome, failures: listFailures(failure) });
     }
   }
 }

@@ -33,7 +33,7 @@ public final class LedgerException extends IOException {
     return outcome;
   }
 
-  /** Returns the node's error object, which has fields such as failed_conditions. */
+  /** Returns the node's error object, which has fields such as failures. */
   public JsonObject getDetails() {
     return Codec.parseObject(details);
   }

@@ -1,5 +1,6 @@
 package example.hubbard.ledgerkv;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -251,6 +252,18 @@ public final class ConformanceDriver {
   private static JsonObject addFailure(JsonObject message, LedgerException failure) {
     message.addProperty("code", failure.getCode());
     message.addProperty("outcome", failure.getOutcome() == null ? "" : failure.getOutcome().name().toLowerCase(Locale.ROOT));
+    JsonObject details = failure.getDetails();
+    if (details.has("failures") && details.get("failures_complete").getAsBoolean()) {
+      for (JsonElement element : details.getAsJsonArray("failures")) {
+        JsonObject check = element.getAsJsonObject();
+        if (check.has("value")) {
+          check.addProperty("value", ByteString.encodeUtf8(check.get("value").getAsString()).base64());
+        } else if (check.has("value_base64")) {
+          check.add("value", check.remove("value_base64"));
+        }
+      }
+      message.add("failures", details.get("failures"));
+    }
     return message;
   }
 
