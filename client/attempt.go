@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -25,6 +27,8 @@ type attempt struct {
 	connection *connection
 	// rotationCount is that of the endpoint's dialer before the dial, also if that fails.
 	rotationCount uint64
+	// ledgerID is the Ledger-Id header that was sent.
+	ledgerID string
 	// sent is set once any byte of the request may have left this process.
 	sent bool
 	// cancel interrupts an attempt that runs on its own goroutine.
@@ -36,8 +40,8 @@ type attempt struct {
 	latency time.Duration
 	body    []byte
 	failure *Error
-	// membersHeader is that of the response.
-	membersHeader string
+	// membersHeader and successionHeader are those of the response.
+	membersHeader, successionHeader string
 }
 
 func (a *attempt) isFinal() bool {
@@ -47,6 +51,13 @@ func (a *attempt) isFinal() bool {
 // maybeSubmitted reports whether the completed attempt can have entered a log.
 func (a *attempt) maybeSubmitted() bool {
 	return a.sent && (a.failure == nil || a.failure.Outcome != OutcomeNotSubmitted)
+}
+
+func (c *Client) sendAttempt(a *attempt, r *request) error {
+	if a.sent, a.ledgerID = true, r.ledgerID; r.followsLedger {
+		a.ledgerID = c.getLedgerID()
+	}
+	return a.connection.writeRequest(r, a.ledgerID)
 }
 
 // runInline tries to complete an attempt on an idle connection within timeout,
@@ -59,8 +70,7 @@ func (c *Client) runInline(ctx context.Context, a *attempt, r *request, timeout 
 	if a.connection = c.pool.takeConnection(a.endpoint); a.connection == nil {
 		return false
 	}
-	a.sent = true
-	if err := a.connection.writeRequest(r); err != nil {
+	if err := c.sendAttempt(a, r); err != nil {
 		c.completeAttempt(a, r, response{}, err)
 		return true
 	}
@@ -105,8 +115,7 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, d
 	}
 	stopWatching := context.AfterFunc(ctx, a.connection.close)
 	if !a.sent {
-		a.sent = true
-		err = a.connection.writeRequest(r)
+		err = c.sendAttempt(a, r)
 	}
 	// A node may refuse a request and close the connection before it has read the body.
 	result, readErr := a.connection.readResponse(a.progress)
@@ -149,11 +158,13 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	} else if a.connection != nil {
 		a.connection.close()
 	}
-	a.connection, a.membersHeader = nil, result.members
+	a.connection, a.membersHeader, a.successionHeader = nil, result.members, result.succession
 
-	mismatch := c.checkLedgerID(a.endpoint, result.ledgerID)
+	// A node answers only for the ledger that a request names. The client may have left that since.
+	ledgerID := cmp.Or(result.ledgerID, strings.TrimPrefix(a.ledgerID, anyLedgerID))
+	mismatch := c.checkLedgerID(a.endpoint, ledgerID)
 	if mismatch == nil {
-		c.recordResponse(a.endpoint, result.statusCode, result.members)
+		c.recordResponse(a.endpoint, ledgerID, result.statusCode, result.members, result.succession)
 	}
 	if mismatch == nil && err == nil && result.statusCode < http.StatusInternalServerError {
 		c.clock.recordResponse(now, result.date[:])

@@ -59,7 +59,9 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 	if c.discovery != nil && !c.discovery.hasRecentCall.Load() {
 		c.discovery.hasRecentCall.Store(true)
 	}
-	r.ledgerID = c.getLedgerID()
+	// A change of the members or of a principal is meant for one cluster.
+	pinnedID, isPinned := ctx.Value(pinnedLedgerKey{}).(string)
+	r.ledgerID, r.followsLedger = cmp.Or(pinnedID, c.getLedgerID()), !isPinned && r.method == ""
 	hedgeDelay := c.hedging.beginCall(r.class)
 	if r.isUnrepeatable {
 		hedgeDelay = hedgingDisabled
@@ -84,7 +86,9 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		request:    r,
 		hedgeDelay: hedgeDelay,
 		usage:      callUsage{},
-		completed:  make(chan *attempt, maxConcurrentAttempts),
+
+		unsuitableLedgerID: r.ledgerID,
+		completed:          make(chan *attempt, maxConcurrentAttempts),
 	}
 	return call.runAttempts(ctx, first, complete)
 }
@@ -105,13 +109,15 @@ type hedgedCall struct {
 	retryDue      bool
 	lastStartTime time.Time
 
-	attemptCount   int
-	failureCount   int
-	backoffCount   int
-	lastFailure    *Error
-	unsuitable     unsuitableEndpoints
-	isSerial       bool
-	maybeSubmitted bool
+	attemptCount int
+	failureCount int
+	backoffCount int
+	lastFailure  *Error
+	unsuitable   unsuitableEndpoints
+	// unsuitableLedgerID is the ledger for which unsuitable was collected.
+	unsuitableLedgerID string
+	isSerial           bool
+	maybeSubmitted     bool
 	// hasStreamResponse is set once an attempt has failed with errNoStreamResult.
 	hasStreamResponse bool
 }
@@ -192,7 +198,7 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			}
 			isLinkSuspected := h.recordLinkTimeout(a)
 			h.scheduleRetry(a)
-			if h.postponeNextCopy(a); h.recordUnsuitable(a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
+			if h.postponeNextCopy(a); h.recordUnsuitable(ctx, a) || isLinkSuspected && h.request.isDivisible || h.request.isUnrepeatable && h.maybeSubmitted {
 				return a
 			}
 		}
@@ -216,8 +222,18 @@ func (h *hedgedCall) recordLinkTimeout(failed *attempt) bool {
 
 // recordUnsuitable reports whether every endpoint has now shown an untrusted
 // certificate, another ledger or an old release. No retry corrects that.
-func (h *hedgedCall) recordUnsuitable(failed *attempt) bool {
-	return h.unsuitable.recordFailure(failed.endpoint, failed.failure, isForeign(failed.failure) || errors.Is(failed.failure, errOldNode), h.client.balancer.listEndpoints())
+func (h *hedgedCall) recordUnsuitable(ctx context.Context, failed *attempt) bool {
+	c, r := h.client, &h.request
+	isEnded := h.unsuitable.recordFailure(failed.endpoint, failed.failure, isForeign(failed.failure) || errors.Is(failed.failure, errOldNode), c.balancer.listEndpoints())
+	if isEnded && c.hasLeftLedger(ctx, h.unsuitableLedgerID, failed.endpoint, failed.failure) && r.followsLedger {
+		h.unsuitable, h.unsuitableLedgerID = unsuitableEndpoints{}, c.getLedgerID()
+		return false
+	}
+	if !r.followsLedger && r.ledgerID != anyLedgerID && r.ledgerID != c.getLedgerID() {
+		failed.failure = newError(ErrWrongLedger, "the request was meant for ledger %s, whose successor is %s", r.ledgerID, c.getLedgerID())
+		return true
+	}
+	return isEnded
 }
 
 // getMaxAttemptCount limits the attempts that one call has in flight.
@@ -290,6 +306,7 @@ func (c *Client) recordFailure(source *endpoint, failure *Error) {
 	c.balancer.penalizeEndpoint(source, time.Now())
 	if source.discovery != nil {
 		c.discovery.recordFailure(source)
+		c.startLookup(source, failure)
 	}
 }
 

@@ -48,6 +48,8 @@ type Options struct {
 	DisableDiscovery bool
 	// MembersFile, unless empty, keeps the discovered members across restarts.
 	MembersFile string
+	// OnSuccession, unless nil, is called on any goroutine when the client has left its ledger for a successor, which needs discovery. It must not block.
+	OnSuccession func(Succession)
 	// DiscoveryInterval is the longest time for which an idle client sends no request.
 	DiscoveryInterval time.Duration
 
@@ -92,7 +94,7 @@ type Client struct {
 	// discovery is nil if the endpoints are fixed.
 	discovery *memberDiscovery
 
-	// ledgerID is nil until Options or a response names the ledger, and then constant.
+	// ledgerID is nil until Options or a response names the ledger. Then only a succession changes it.
 	ledgerID            atomic.Pointer[string]
 	hasAskedForLedgerID atomic.Bool
 	// principalName is nil until the first write under a chosen client ID or the first import, and then constant.

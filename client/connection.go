@@ -18,6 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
 )
 
 const (
@@ -30,10 +31,12 @@ const (
 
 // request is the content of every attempt of one call.
 type request struct {
-	target        string // the escaped path and query
-	contentType   string // set if there is a body
-	method        string // empty for POST with a contentType, and for GET without
-	ledgerID      string // the Ledger-Id header, if any
+	target      string // the escaped path and query
+	contentType string // set if there is a body
+	method      string // empty for POST with a contentType, and for GET without
+	ledgerID    string // the Ledger-Id header, if any
+	// followsLedger gives each attempt the client's ledger of that time, in place of ledgerID.
+	followsLedger bool
 	principalName string // the Ledger-Principal header, if any
 	// needsSessions is set if the body has a field that release 0.2.0 rejects.
 	needsSessions bool
@@ -55,6 +58,7 @@ type response struct {
 	keepAlive  bool
 	ledgerID   string // set only in the response to anyLedgerID
 	members    string // set only if the node has another list than it last sent
+	succession string // accompanies members
 	date       [len(http.TimeFormat)]byte
 }
 
@@ -127,7 +131,7 @@ func (c *connection) close() {
 	_ = socket.Close() // The result of the exchange does not depend on it.
 }
 
-func (c *connection) writeRequest(r *request) error {
+func (c *connection) writeRequest(r *request, ledgerID string) error {
 	method := "GET"
 	if r.contentType != "" {
 		method = "POST"
@@ -141,8 +145,8 @@ func (c *connection) writeRequest(r *request) error {
 	if c.endpoint.authorization != "" {
 		message = append(append(message, "\r\nAuthorization: "...), c.endpoint.authorization...)
 	}
-	if r.ledgerID != "" {
-		message = append(append(message, "\r\n"+headerLedgerID+": "...), r.ledgerID...)
+	if ledgerID != "" {
+		message = append(append(message, "\r\n"+headerLedgerID+": "...), ledgerID...)
 	}
 	if r.principalName != "" {
 		message = append(append(message, "\r\n"+headerPrincipal+": "...), r.principalName...)
@@ -239,6 +243,7 @@ func parseResponse(prefix []byte, remainder io.Reader) (response, error) {
 		date:       date,
 		statusCode: parser.response.StatusCode(),
 		body:       bytes.Clone(parser.response.Body()),
+		succession: string(parser.response.Header.Peek(succession.AnnouncementHeader)),
 		ledgerID:   string(parser.response.Header.Peek(headerLedgerID)),
 		members:    string(parser.response.Header.Peek(cluster.AdvertisementHeader)),
 		keepAlive:  !parser.response.ConnectionClose() && parser.reader.Buffered() == 0,

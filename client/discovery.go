@@ -49,6 +49,7 @@ type memberDiscovery struct {
 	hasRecentCall atomic.Bool
 	// revision is that of known.
 	revision atomic.Uint64
+	lookup   successorLookup
 
 	mutex sync.Mutex
 	// known has no addresses until a node has listed the address at which this client reached it.
@@ -86,6 +87,7 @@ func (c *Client) startDiscovery() {
 	}
 	if saved, isUsable := d.file.loadMembers(); isUsable {
 		c.ledgerID.Store(&saved.LedgerID)
+		d.known = saved
 		d.setMembersLocked(saved, true)
 	}
 	c.discovery = d
@@ -117,24 +119,30 @@ func (c *Client) GetEndpoints() (urls []string) {
 }
 
 // recordResponse takes the members from a response of the client's ledger.
-func (c *Client) recordResponse(source *endpoint, statusCode int, membersHeader string) {
+func (c *Client) recordResponse(source *endpoint, ledgerID string, statusCode int, membersHeader, successionHeader string) {
 	if source.discovery == nil {
 		return
 	}
 	if statusCode/100 == 2 && source.discovery.hasFailed.Load() {
 		source.discovery.hasFailed.Store(false)
 	}
-	if membersHeader == "" || c.getLedgerID() == anyLedgerID {
+	if membersHeader == "" || ledgerID == "" {
 		return
 	}
+	if successionHeader != "" {
+		c.discovery.recordAnnouncement(ledgerID, successionHeader)
+	}
 	if advertisement, isValid := cluster.ParseAdvertisement(membersHeader); isValid {
-		c.discovery.applyAdvertisement(source, c.getLedgerID(), advertisement)
+		c.discovery.applyAdvertisement(source, ledgerID, advertisement)
 	}
 }
 
 func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, advertisement cluster.Advertisement) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.hasLeftLocked(ledgerID) {
+		return
+	}
 	source.discovery.membersTag.Store(&advertisement.Tag)
 	addresses, isFirst := advertisement.Addresses, d.members == nil
 	// A source that is not in its own list is a proxy or a translated address, so the list may be unreachable.
@@ -154,7 +162,9 @@ func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, 
 		previousEndpoints = d.configured
 	}
 	// The first list moves no client from the endpoint that it was given.
-	d.setMembersLocked(savedMembers{LedgerID: ledgerID, Revision: advertisement.Revision, Addresses: addresses, RemovedIDs: advertisement.RemovedIDs}, !isFirst)
+	known := d.known
+	known.LedgerID, known.Revision, known.Addresses, known.RemovedIDs = ledgerID, advertisement.Revision, addresses, advertisement.RemovedIDs
+	d.setMembersLocked(known, !isFirst)
 	if len(d.members) != len(previousEndpoints) || !containsAll(previousEndpoints, d.members) || !slices.Equal(previousRemovedIDs, d.known.RemovedIDs) {
 		d.startSaveLocked()
 	}

@@ -16,9 +16,12 @@ const (
 	minUnsuitableCount = 5
 )
 
-// GetConfiguredLedgerID returns Options.LedgerID. A node reports its status whichever ledger it serves.
+// GetConfiguredLedgerID returns Options.LedgerID, or the successor of that ledger. A node reports its status whichever ledger it serves.
 func (c *Client) GetConfiguredLedgerID() string {
-	return c.options.LedgerID
+	if c.options.LedgerID == "" {
+		return ""
+	}
+	return c.getLedgerID()
 }
 
 // getLedgerID returns the value of a request's Ledger-Id header.

@@ -30,6 +30,10 @@ type savedMembers struct {
 	Revision   uint64          `json:"revision"`
 	Addresses  []string        `json:"addresses"`
 	RemovedIDs []ledger.NodeID `json:"removed_ids,omitempty"`
+	// Succession is the newest succession.Announcement, or empty. With one, Addresses may be empty, as behind a proxy.
+	Succession string `json:"succession,omitempty"`
+	// PredecessorIDs are the ledgers that the client has left for LedgerID, oldest first.
+	PredecessorIDs []string `json:"predecessor_ids,omitempty"`
 }
 
 // membersFile keeps the discovered members across restarts. With an empty path it keeps nothing.
@@ -46,7 +50,7 @@ func newMembersFile(options *Options) membersFile {
 // ResolveEndpoints returns the URLs with which a new Client starts: those in MembersFile, if it applies, or else Endpoints.
 func (o *Options) ResolveEndpoints() (urls []string) {
 	if scheme := o.getDiscoveryScheme(); scheme != "" {
-		if saved, isUsable := newMembersFile(o).loadMembers(); isUsable {
+		if saved, isUsable := newMembersFile(o).loadMembers(); isUsable && len(saved.Addresses) > 0 {
 			for _, address := range saved.Addresses {
 				urls = append(urls, scheme+address)
 			}
@@ -71,7 +75,7 @@ func (f membersFile) loadMembers() (saved savedMembers, isUsable bool) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ledgerkv: ignoring the saved members", "path", f.path, "error", err)
 	}
-	return saved, err == nil && slices.Equal(saved.Endpoints, f.endpoints) && (f.ledgerID == "" || f.ledgerID == saved.LedgerID)
+	return saved, err == nil && slices.Equal(saved.Endpoints, f.endpoints) && (f.ledgerID == "" || f.ledgerID == saved.LedgerID || slices.Contains(saved.PredecessorIDs, f.ledgerID))
 }
 
 func (m *savedMembers) validate() error {
@@ -79,7 +83,7 @@ func (m *savedMembers) validate() error {
 	switch {
 	case m.FormatVersion != membersFormatVersion:
 		return fmt.Errorf("format_version is %d, expected %d", m.FormatVersion, membersFormatVersion)
-	case !isValid || m.LedgerID == "" || strings.Trim(m.LedgerID, "0123456789abcdef") != "":
+	case !isValid && (len(m.Addresses) > 0 || m.Succession == "") || m.LedgerID == "" || strings.Trim(m.LedgerID, "0123456789abcdef") != "":
 		return fmt.Errorf("ledger_id is %.64q and addresses are %.64q, expected hexadecimal digits and HOST:PORT", m.LedgerID, m.Addresses)
 	}
 	return nil
@@ -87,6 +91,10 @@ func (m *savedMembers) validate() error {
 
 func (f membersFile) saveMembers(saved savedMembers) error {
 	if f.path == "" {
+		return nil
+	}
+	// Another process with this file may already have followed a successor.
+	if stored, isUsable := f.loadMembers(); isUsable && slices.Contains(stored.PredecessorIDs, saved.LedgerID) {
 		return nil
 	}
 	saved.FormatVersion, saved.Endpoints = membersFormatVersion, f.endpoints

@@ -77,6 +77,8 @@ type Outbox struct {
 	sendSemaphore chan struct{}
 	// hasResponse is set if the cluster has answered since the opening and the last failure.
 	hasResponse bool
+	// disclosedSequence is the last entry whose result the program may have seen, in this process or an earlier one.
+	disclosedSequence uint64
 
 	mutex       sync.Mutex
 	log         *outboxLog
@@ -95,7 +97,7 @@ func (c *Client) OpenOutbox(directory string) (*Outbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open outbox %s: %w", directory, err)
 	}
-	o := &Outbox{client: c, session: rand.Text(), inheritedSequence: log.batch.LastSequence, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
+	o := &Outbox{client: c, session: rand.Text(), inheritedSequence: log.batch.LastSequence, disclosedSequence: log.batch.LastSequence, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
 	o.lifetime, o.endLifetime = context.WithCancel(c.lifetime)
 	return o, nil
 }
@@ -166,6 +168,7 @@ func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
 			if err != nil || len(pending) == 0 {
 				return err
 			}
+			ledgerID := o.client.getLedgerID()
 			results, sendErr := o.sendBatch(ctx, records, pending)
 			o.mutex.Lock()
 			o.lastFailure = sendErr
@@ -174,7 +177,7 @@ func (o *Outbox) Flush(ctx context.Context, handleResult OutboxHandler) error {
 			if err := o.deliverResults(results, handleResult); err != nil {
 				return err
 			}
-			if sendErr != nil {
+			if hasSuccessor := ledgerID != anyLedgerID && ledgerID != o.client.getLedgerID(); sendErr != nil && !hasSuccessor {
 				return &outboxSendError{sequence: pending[len(results)].Sequence, cause: sendErr}
 			}
 		}
@@ -296,6 +299,7 @@ func (o *Outbox) readPendingResults() ([]outboxRecord, []OutboxResult, error) {
 // deliverResults needs no sync: the next batch record precedes any request that replaces these outcomes in the cluster.
 func (o *Outbox) deliverResults(results []OutboxResult, handleResult OutboxHandler) error {
 	for _, result := range results {
+		o.disclosedSequence = max(o.disclosedSequence, result.Sequence)
 		if err := handleResult(result); err != nil {
 			return err
 		}

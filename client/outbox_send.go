@@ -32,22 +32,19 @@ func (e *outboxSendError) isTransient() bool {
 
 // prepareBatch returns the durable batch record that contains pending[0]. That record names the first ledger to which
 // its entries are sent. It is written only after a response, so that an entry which waits offline still executes after a restore.
-func (o *Outbox) prepareBatch(ctx context.Context, pending []outboxRecord) (outboxRecord, error) {
-	if !o.hasResponse {
-		if failure := o.client.requireLedgerID(ctx); failure != nil {
-			return outboxRecord{}, failure
-		}
-		o.hasResponse = true
-	}
+//
+// After a succession, entries whose results nobody has seen get a new record. The successor then executes those of which it has no outcome.
+func (o *Outbox) prepareBatch(ledgerID string, pending []outboxRecord) (outboxRecord, error) {
+	tag := ledger.GetClientTag(ledgerID)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if pending[0].Sequence <= o.log.batch.LastSequence {
+	if sequence := pending[0].Sequence; sequence <= o.log.batch.LastSequence && (sequence <= o.disclosedSequence || o.log.batch.LedgerTag == tag) {
 		return o.log.batch, nil
 	}
 	last := pending[len(pending)-1]
 	batch := outboxRecord{
 		Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: last.Sequence, Reference: last.Reference,
-		LedgerTag: ledger.GetClientTag(o.client.getLedgerID()),
+		LedgerTag: tag,
 	}
 	return batch, o.log.appendDurably(batch)
 }
@@ -57,7 +54,15 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 	if pending[0].Failure != nil {
 		return pending[:1], nil // It was abandoned or lost.
 	}
-	batch, err := o.prepareBatch(ctx, records)
+	if !o.hasResponse {
+		if failure := o.client.requireLedgerID(ctx); failure != nil {
+			return nil, failure
+		}
+		o.hasResponse = true
+	}
+	ledgerID := o.client.getLedgerID()
+	ctx = pinLedger(ctx, ledgerID)
+	batch, err := o.prepareBatch(ledgerID, records)
 	if err != nil {
 		return nil, err
 	}

@@ -220,16 +220,16 @@ func (c *Client) fetchFromNode(ctx context.Context, endpointURL, path string, bo
 	if a.failure != nil {
 		return a.failure
 	}
-	c.recordStatusResponse(target.address, status.LedgerID, a.membersHeader)
+	c.recordStatusResponse(target.address, status.LedgerID, &a)
 	return nil
 }
 
 // recordStatusResponse takes the ledger and the members from the status of an endpoint that other calls would use.
 // A node reports its status whichever ledger it serves, and a client behind a proxy must not start to follow the members.
-func (c *Client) recordStatusResponse(address, ledgerID, membersHeader string) {
+func (c *Client) recordStatusResponse(address, ledgerID string, a *attempt) {
 	endpoints := c.balancer.listEndpoints()
 	index := slices.IndexFunc(endpoints, func(source *endpoint) bool { return source.hasAddress(address) })
 	if index >= 0 && ledgerID != "" && strings.Trim(ledgerID, "0123456789abcdef") == "" && c.checkLedgerID(endpoints[index], ledgerID) == nil {
-		c.recordResponse(endpoints[index], http.StatusOK, membersHeader)
+		c.recordResponse(endpoints[index], ledgerID, http.StatusOK, a.membersHeader, a.successionHeader)
 	}
 }

@@ -127,7 +127,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 	w.startDeadline = time.Now().Add(c.options.Timeout)
 	defer w.cancelConnections(time.Time{})
 	usage := callUsage{}
-	var foreign unsuitableEndpoints
+	foreign, foreignLedgerID := unsuitableEndpoints{}, c.getLedgerID()
 	var failure *Error
 	var delay time.Duration
 	for failureCount := 0; c.lifetime.Err() == nil && ctx.Err() == nil; {
@@ -149,10 +149,14 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 		w.penalizeConnection(opened)
 		if c.discovery != nil {
 			c.discovery.recordFailure(target)
+			c.startLookup(target, failure)
 		}
 		endpoints := c.balancer.listEndpoints()
 		if foreign.recordFailure(target, failure, isForeign(failure) && (w.eventCount == 0 || failure.Code == ErrWrongLedger), endpoints) {
-			return failure // The client trusts the wrong CA, or the ledger was replaced.
+			if !c.hasLeftLedger(ctx, foreignLedgerID, target, failure) {
+				return failure // The client trusts the wrong CA, or the ledger was replaced without a statement.
+			}
+			foreign, foreignLedgerID = unsuitableEndpoints{}, c.getLedgerID()
 		}
 		if w.eventCount == 0 && !time.Now().Before(w.startDeadline) {
 			return newContextError(context.DeadlineExceeded, failure)

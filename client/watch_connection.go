@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
 )
 
 // watchConnection is one request of a watch to one endpoint.
@@ -130,7 +131,8 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 	if w.options.PartitionCount != 0 || w.options.PartitionIndex != 0 {
 		query.Set("partition", fmt.Sprintf("%d/%d", w.options.PartitionIndex, w.options.PartitionCount))
 	}
-	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode(), ledgerID: w.client.getLedgerID()}); err != nil {
+	ledgerID := w.client.getLedgerID()
+	if err := link.writeRequest(&request{target: "/v1/watch?" + query.Encode()}, ledgerID); err != nil {
 		return newConnectionError(target, err)
 	}
 	// The body is not closed, since that would read it to its end. The socket is.
@@ -138,15 +140,16 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 	if err != nil {
 		return newConnectionError(target, err)
 	}
-	if mismatch := w.client.checkLedgerID(target, reply.Header.Get(headerLedgerID)); mismatch != nil {
+	ledgerID = cmp.Or(reply.Header.Get(headerLedgerID), strings.TrimPrefix(ledgerID, anyLedgerID))
+	if mismatch := w.client.checkLedgerID(target, ledgerID); mismatch != nil {
 		return mismatch
 	}
-	w.client.recordResponse(target, reply.StatusCode, reply.Header.Get(cluster.AdvertisementHeader))
+	w.client.recordResponse(target, ledgerID, reply.StatusCode, reply.Header.Get(cluster.AdvertisementHeader), reply.Header.Get(succession.AnnouncementHeader))
 	if reply.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxResponseHeadBytes)) // decodeFailure accepts any part.
 		return w.client.retryWithCurrentCertificate(link, decodeFailure(target, response{statusCode: reply.StatusCode, body: body}))
 	}
 	opened.link, opened.body = link, reply.Body
-	opened.ledgerID = cmp.Or(reply.Header.Get(headerLedgerID), strings.TrimPrefix(w.client.getLedgerID(), anyLedgerID))
+	opened.ledgerID = ledgerID
 	return nil
 }

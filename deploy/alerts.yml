@@ -110,6 +110,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The archive lacks transactions that are older than max_lag."}
+      - alert: LedgerkvStandbyBehind
+        expr: ledgerkv_standby_lag_seconds > 2 or ledgerkv_standby_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The standby node is more than 2 s behind, or does not serve; ledgerkv standby status says why."}
       - alert: LedgerkvArchiveScrubOverdue
         expr: min by (cluster) (ledgerkv_archive_scrub_age_seconds) > 21 * 86400
         for: 15m

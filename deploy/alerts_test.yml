@@ -287,6 +287,17 @@ tests:
             exp_annotations: {summary: "The archive lacks transactions that are older than max_lag."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_standby_lag_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 3x30}
+      - {series: 'ledgerkv_standby_lag_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+      - {series: 'ledgerkv_standby_ready{job="ledgerkv",cluster="good",instance="good1"}', values: 1x30}
+    alert_rule_test:
+      - alertname: LedgerkvStandbyBehind
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The standby node is more than 2 s behind, or does not serve; ledgerkv standby status says why."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 2000000x30}
       - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 2000000x30}
       - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="good",instance="good2"}', values: 1000000x30}

@@ -17,6 +17,7 @@ info:
 
     Any request may have the header `Ledger-Members`, with `0` or the last tag from that node. If the node has another tag and the
     request is authenticated, the response has that header with the tag and the members' client addresses, separated by spaces.
+    A cluster with a succession key adds `Ledger-Succession`; see writing-a-client.md.
 
     Unknown or duplicate query parameters and request fields are errors, and so is `null`. Ignore unknown response fields.
     A path that does not exist gives 404 `not_found`, and a method that does not 405 `method_not_allowed`.
@@ -36,6 +37,7 @@ tags:
   - {name: principals, description: Issuing and revoking access}
   - {name: members, description: Listing and changing the nodes}
   - {name: backup, description: "The requests of `ledgerkv backup`, all to one node. They need `audit` or `admin` on the empty prefix"}
+  - {name: succession, description: "Standbys and their promotion. See standby.md"}
   - {name: node, description: Answered by one node alone}
 
 paths:
@@ -947,6 +949,196 @@ paths:
         "403": {$ref: "#/components/responses/PermissionDenied"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/backup/position:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getBackupPosition
+      tags: [backup]
+      summary: Read the end of the ledger
+      description: It is linearizable. A standby measures its lag with it.
+      responses:
+        "200":
+          description: The last committed record, the tree root there, and whether the cluster is fenced.
+          content:
+            application/json:
+              schema: {type: object, required: [transaction_id, root, fenced], properties: {transaction_id: {$ref: "#/components/schemas/TransactionID"}, root: {$ref: "#/components/schemas/Hash"}, fenced: {type: boolean}}}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/backup/refusals:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getBackupRefusals
+      tags: [backup]
+      summary: Read the retained refusals, which are not in the ledger
+      description: A planned switch copies them. The encoding is internal.
+      responses:
+        "200": {$ref: "#/components/responses/BackupPage"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/succession:
+    get:
+      operationId: listStatements
+      tags: [succession]
+      summary: List the succession statements
+      description: A client trusts only their signatures.
+      security: []
+      responses:
+        "200":
+          description: The statements that lead to this ledger, and any that leads away from it, oldest first.
+          content:
+            application/json:
+              schema: {type: object, required: [statements], properties: {statements: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: putStatement
+      tags: [succession]
+      summary: Tell this node of its ledger's successor
+      description: The node stops serving clients for good. The statement's signature authorizes the request.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [statement]
+              properties: {statement: {type: string}}
+      responses:
+        "200":
+          description: The statements that lead to this ledger, and any that leads away from it, oldest first.
+          content:
+            application/json:
+              schema: {type: object, required: [statements], properties: {statements: {type: array, items: {type: string}}}}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/succession/settings:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getSuccessionSettings
+      tags: [succession]
+      summary: Read the succession key and the standbys' addresses
+      description: Needs `admin` on the empty prefix. It is linearizable.
+      responses:
+        "200":
+          description: The settings and the fence.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SuccessionState"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: changeSuccessionSettings
+      tags: [succession]
+      summary: Change the succession key or the standbys' addresses
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                public_key: {type: string, description: An Ed25519 key in base64.}
+                add_standby_addresses: {type: array, items: {type: string}}
+                remove_standby_addresses: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: The settings and the fence.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SuccessionState"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/succession/fence:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    put:
+      operationId: setFence
+      tags: [succession]
+      summary: Set or lift the fence of a planned switch
+      description: Needs `admin` on the empty prefix. A fenced cluster answers clients with 503. It may be repeated after any failure.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [successor_id, fenced]
+              properties: {successor_id: {type: string}, fenced: {type: boolean}}
+      responses:
+        "200":
+          description: The settings and the fence.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SuccessionState"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/promotion/steps/{step}:
+    put:
+      operationId: executePromotionStep
+      tags: [succession]
+      summary: Run one step of a promotion on a standby node
+      description: Only `ledgerkv standby` of the same release sends it, and its bodies are internal. A member answers 404.
+      security: []
+      parameters:
+        - {name: step, in: path, required: true, schema: {type: string, enum: [inspect, hold, prepare, commit, resume]}}
+        - {name: Ledger-Promotion-Proof, in: header, required: true, description: "The succession key's signature of the new ledger's ID. Any other value gives 403.", schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+      responses:
+        "200":
+          description: The node's state.
+          content:
+            application/json:
+              schema: {type: object}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/promotion/records:
+    get:
+      operationId: getPromotionRecords
+      tags: [succession]
+      summary: Read a standby node's frames
+      description: A node that is behind at a promotion sends it. A member answers 404.
+      security: []
+      parameters:
+        - {name: from, in: query, required: true, description: The first version., schema: {type: integer, format: int64, minimum: 1}}
+        - {name: Ledger-Promotion-Proof, in: header, required: true, description: "The succession key's signature of the new ledger's ID. Any other value gives 403.", schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/BackupPage"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -1656,12 +1848,22 @@ components:
       properties:
         version: {$ref: "#/components/schemas/Version"}
         completed_at: {type: string, format: date-time}
+    SuccessionState:
+      type: object
+      required: [public_key, standby_addresses, statements, settings_version, fenced_for, fence_version]
+      properties:
+        public_key: {type: string, description: Empty if the cluster has no succession key.}
+        standby_addresses: {type: array, items: {type: string}}
+        statements: {type: array, items: {type: string}}
+        settings_version: {$ref: "#/components/schemas/Version"}
+        fenced_for: {type: string, description: "The intended successor's ledger ID, or empty."}
+        fence_version: {$ref: "#/components/schemas/Version"}
     NodeStatus:
       type: object
       required: [node_id, role, leader_id, term, rollback_epoch, committed, members, cluster_name, ledger_id, ready, checkpoint_version, checkpoint_root]
       properties:
         node_id: {type: integer, format: int64}
-        role: {type: string, enum: [leader, follower, candidate, learner, recovering, removed]}
+        role: {type: string, enum: [leader, follower, candidate, learner, recovering, removed, standby]}
         leader_id: {type: integer, format: int64, description: 0 if there is none.}
         term: {type: integer, format: int64}
         rollback_epoch: {type: integer, format: int64}
@@ -1716,6 +1918,25 @@ components:
         root_version: {$ref: "#/components/schemas/Version"}
         root: {$ref: "#/components/schemas/Hash"}
         backup: {$ref: "#/components/schemas/BackupStatus"}
+        standby:
+          type: object
+          description: Present on a node of a standby.
+          required: [successor_id, base_version, lag_seconds]
+          properties:
+            successor_id: {type: string, description: The ledger that a promotion starts.}
+            base_version: {$ref: "#/components/schemas/Version"}
+            lag_seconds: {type: number, description: An upper bound on the age of the oldest write that the node lacks.}
+            failure: {type: string, description: Why the node does not read its cluster.}
+        successor:
+          type: object
+          description: Present once the node serves no client, because its ledger has a successor.
+          required: [predecessor_id, successor_id, last_kept_transaction_id, genesis_hash, addresses]
+          properties:
+            predecessor_id: {type: string}
+            successor_id: {type: string}
+            last_kept_transaction_id: {$ref: "#/components/schemas/TransactionID"}
+            genesis_hash: {$ref: "#/components/schemas/Hash"}
+            addresses: {type: array, items: {type: string}}
         archive:
           type: object
           description: Present on a node with an archive.

@@ -18,5 +18,15 @@ func (g *Genesis) AcceptsClient(principal, clientID []byte) bool {
 		return true
 	}
 	tag := []byte(GetClientTag(g.LedgerID))
-	return bytes.Contains(clientID, tag) || bytes.Contains(principal, tag)
+	return bytes.Contains(clientID, tag) || bytes.Contains(principal, tag) || g.Parent.IsComplete && g.Parent.Genesis.AcceptsClient(principal, clientID)
+}
+
+// RetiresRequests reports whether an ancestor may have answered a request that this ledger does not know, and must not execute.
+func (g *Genesis) RetiresRequests() bool {
+	return g.Parent != nil && !g.Parent.KeepsClientIDs && (!g.Parent.IsComplete || g.Parent.Genesis.RetiresRequests())
+}
+
+// AcceptsFirstLedger reports whether a request without an outcome may execute, if it was first sent to the ledger whose ID starts with prefix.
+func (g *Genesis) AcceptsFirstLedger(prefix []byte) bool {
+	return !g.RetiresRequests() || bytes.HasPrefix([]byte(g.LedgerID), prefix) || g.Parent.IsComplete && g.Parent.Genesis.AcceptsFirstLedger(prefix)
 }

@@ -45,6 +45,8 @@ type Parent struct {
 	SharedVersion Version `json:"shared_version,omitempty"`
 	// KeepsClientIDs disables the rule of Genesis.AcceptsClient.
 	KeepsClientIDs bool `json:"keeps_client_ids,omitempty"`
+	// IsComplete is set if the parent was fenced, and this ledger has every outcome that it retained. The parent's clients then continue as they are.
+	IsComplete bool `json:"complete,omitempty"`
 }
 
 func (p *Parent) validate(child *Genesis) error {
@@ -59,7 +61,7 @@ func (p *Parent) validate(child *Genesis) error {
 		return fmt.Errorf("first term is %d, expected more than the parent's term %d and at most %d", p.FirstTerm, p.TransactionID.Term, maxFirstTerm)
 	case p.Genesis != nil:
 		return p.validateContinuation(child)
-	case len(p.Chain) > 0 || p.FirstVersion != 0 || len(p.FirstChunkHeader) > 0 || p.SharedVersion != 0 || p.KeepsClientIDs:
+	case len(p.Chain) > 0 || p.FirstVersion != 0 || len(p.FirstChunkHeader) > 0 || p.SharedVersion != 0 || p.KeepsClientIDs || p.IsComplete:
 		return errors.New("parent has fields after first_term, expected them only with the field genesis")
 	}
 	return nil

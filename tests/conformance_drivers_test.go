@@ -52,6 +52,7 @@ const (
 	featureOutbox         clientFeature = "outbox"
 	featureOutboxRepair   clientFeature = "outbox-repair"
 	featureDiscovery      clientFeature = "discovery"
+	featureSuccession     clientFeature = "succession"
 	featureSlowLinks      clientFeature = "slow-links"
 	featureAdministration clientFeature = "administration"
 )

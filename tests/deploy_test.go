@@ -47,21 +47,30 @@ func TestNodeHasEveryDeployedMetricAndPassesPromtool(t *testing.T) {
 	// Some metrics exist only with TLS or with an archive.
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, Archive: config.ArchiveOptions{Location: t.TempDir()}})
 	runCommand(ctx, t, "put", "key", "value", "--credentials", cluster.AdminDirectory)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, cluster.Nodes[0].Endpoint+"/metrics", nil)
-	require.NoError(t, err)
-	response, err := localcluster.NewHTTPClient(cluster.GetClientOptions(), false).Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
+	readMetrics := func(node *localcluster.Node) []byte {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.Endpoint+"/metrics", nil)
+		require.NoError(t, err)
+		response, err := localcluster.NewHTTPClient(node.GetClientOptions(), false).Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return metrics
+	}
+	metrics, standbyMetrics := readMetrics(cluster.Nodes[0]), readMetrics(startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1}).Nodes[0])
 
 	queries := readDeployFile(t, "alerts.yml") + readDeployFile(t, "dashboard.json")
 	names := regexp.MustCompile(`\b(ledgerkv|process|go)_\w+`).FindAllString(queries, -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		require.True(t, regexp.MustCompile(`(?m)^`+name+`[ {]`).Match(metrics), "a running node has no metric %s", name)
+		exposed := metrics
+		if strings.HasPrefix(name, "ledgerkv_standby_") {
+			exposed = standbyMetrics
+		}
+		require.True(t, regexp.MustCompile(`(?m)^`+name+`[ {]`).Match(exposed), "a running node has no metric %s", name)
 	}
 	runChecker(t, string(metrics), "promtool", "check", "metrics")
+	runChecker(t, string(standbyMetrics), "promtool", "check", "metrics")
 }
 
 func TestEveryAlertRuleHasPassingTest(t *testing.T) {

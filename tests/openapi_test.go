@@ -17,6 +17,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -43,7 +45,12 @@ func TestServerConformsToOpenAPI(t *testing.T) {
 	for _, path := range []string{"/v1/status", "/v1/status?root_at=committed", "/healthz", "/readyz", "/metrics"} {
 		c.checkCall(apiCall{request: "GET " + path})
 	}
+	statementCall := checkSuccessionOperations(c, cluster, document)
+	statementPath := document.Paths.Value("/v1/succession")
+	statementOperation := statementPath.Put
+	statementPath.Put = nil
 	checkEveryOperation(c, document, tokenWithoutRights)
+	statementPath.Put = statementOperation
 
 	for _, node := range cluster.Nodes[1:] {
 		require.NoError(t, node.Kill())
@@ -55,6 +62,9 @@ func TestServerConformsToOpenAPI(t *testing.T) {
 	_, result := c.sendCall(apiCall{request: "PUT " + containerPath + "?timeout=1s", body: "x"})
 	require.Contains(t, []string{"unavailable not_submitted", "quorum_lost unknown", "timeout unknown"}, result.Error.Code+" "+result.Outcome)
 	require.Contains(t, c.checkCall(apiCall{request: "GET /v1/status"}).body, `"detail"`)
+	c.checkCall(apiCall{request: "PUT /v1/succession", body: `{"statement": "unsigned"}`, status: 400, code: "invalid_request"})
+	c.checkCall(statementCall)
+	require.Contains(t, c.checkCall(apiCall{request: "GET /v1/status"}).body, `"successor":`)
 }
 
 // checkEveryOperation requires that each operation and parameter was in a
@@ -80,6 +90,9 @@ func checkEveryOperation(c apiChecker, document *openapi3.T, tokenWithoutRights 
 			if operation.Responses.Status(http.StatusBadRequest) != nil {
 				path, _, _ := strings.Cut(call.request, "?")
 				call.request, call.status, call.code = path+"?from=1&misspelled=1", http.StatusBadRequest, "invalid_request"
+				if path == "GET /v1/history" {
+					call.request += "&key=a"
+				}
 				c.checkCall(call)
 			}
 		}
@@ -178,6 +191,7 @@ func checkReadOperations(c apiChecker, id ledger.TransactionID) {
 	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/kv"}).Items, 100)
 	c.checkCall(apiCall{request: "GET /v1/kv?limit=10001", status: 400, code: "invalid_request", violatesSchema: true})
 	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/history/container%2FA?before=" + id.String()}).Items, 1)
+	require.Len(c.t, c.checkCall(apiCall{request: "GET /v1/history?key=container%2FA&before=" + id.String()}).Items, 1)
 
 	const session = "?consistency=session&min_transaction_id="
 	invalidID, undecidedID := ledger.TransactionID{Term: id.Term + 1000, Version: id.Version}, ledger.TransactionID{Term: id.Term + 1000, Version: 1 << 40}
@@ -262,6 +276,34 @@ func checkBackupOperations(c apiChecker) {
 	c.checkCall(apiCall{request: "PUT /v1/backup/completions/2"})
 	c.checkCall(apiCall{request: "PUT /v1/backup/completions/0", status: 400, code: "invalid_request", violatesSchema: true})
 	c.checkCall(apiCall{request: "GET /v1/status"})
+}
+
+// checkSuccessionOperations removes the operations from document that checkEveryOperation cannot repeat on a member that serves.
+// It returns the last call, which stops the member.
+func checkSuccessionOperations(c apiChecker, cluster *localcluster.Cluster, document *openapi3.T) apiCall {
+	standby := startStandby(c.ctx, c.t, cluster, localcluster.Options{NodeCount: 1})
+	key, err := provision.LoadSuccessionKey(getSuccessionKeyPath(cluster))
+	require.NoError(c.t, err)
+	status := getStatus(c.ctx, c.t, standby.Nodes[0])
+	for _, path := range []string{"/v1/backup/position", "/v1/backup/refusals", "/v1/succession", "/v1/succession/settings"} {
+		c.checkCall(apiCall{request: "GET " + path})
+	}
+	c.checkCall(apiCall{request: "PUT /v1/succession/settings", body: `{"remove_standby_addresses": ["127.0.0.1:1"]}`})
+	c.checkCall(apiCall{request: "PUT /v1/succession/fence", body: fmt.Sprintf(`{"successor_id": %q, "fenced": false}`, status.Standby.SuccessorID)})
+	proof := map[string]string{"Ledger-Promotion-Proof": succession.SignProof(key, status.Standby.SuccessorID)}
+	c.checkCall(apiCall{request: "PUT /v1/promotion/steps/resume", body: "{}", headers: proof, status: 404, code: "not_found"})
+
+	c.options.Endpoints, c.successes = standby.GetEndpoints(), map[string]apiCall{}
+	c.checkCall(apiCall{request: "PUT /v1/promotion/steps/resume", body: "{}", headers: proof})
+	c.checkCall(apiCall{request: "GET /v1/promotion/records?from=" + fmt.Sprint(status.Committed.Version), headers: proof})
+	require.Contains(c.t, c.checkCall(apiCall{request: "GET /v1/status"}).body, `"standby":`)
+	require.NoError(c.t, standby.Stop(c.ctx))
+	document.Paths.Value("/v1/promotion/steps/{step}").Put = nil
+	document.Paths.Value("/v1/promotion/records").Get = nil
+	statement := succession.Statement{
+		PredecessorID: status.LedgerID, SuccessorID: strings.Repeat("a", 32), LastKeptID: status.Committed, GenesisHash: strings.Repeat("b", 64), Addresses: []string{"127.0.0.1:1"},
+	}
+	return apiCall{request: "PUT /v1/succession", body: fmt.Sprintf(`{"statement": %q}`, statement.Sign(key))}
 }
 
 func checkPrincipalOperations(c apiChecker) (tokenWithoutRights string) {

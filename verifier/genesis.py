@@ -44,6 +44,7 @@ _CONTINUATION_FIELDS: dict[str, type] = {
     "first_chunk_header": str,
     "shared_version": int,
     "keeps_client_ids": bool,
+    "complete": bool,
 }
 
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,8 +26,10 @@ func newDevCommand() *cobra.Command {
 
 Node N serves clients on base-port + N and peers on base-port + 100 + N. A cluster
 that the data directory already holds is resumed. A node that exits is restarted
-after two seconds. Ctrl-C stops every node and keeps the data.`,
+after two seconds. Ctrl-C stops every node and keeps the data. The nodes of a
+standby have ports that are 50 higher.`,
 		Example: `  ledgerkv dev
+  ledgerkv dev --standby
   ledgerkv dev --nodes 3 --data-dir /tmp/ledgerkv --base-port 8400`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, options) },
@@ -35,6 +38,7 @@ after two seconds. Ctrl-C stops every node and keeps the data.`,
 	command.Flags().StringVar(&options.Directory, "data-dir", "./ledgerkv-dev", "`DIR` for configuration, data and logs")
 	command.Flags().IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "node N serves clients on `PORT` + N")
 	command.Flags().StringSliceVar(&options.Sites, "sites", nil, "site `LABELS` of the nodes of a new cluster, such as a,a,b,b,c")
+	command.Flags().BoolVar(&options.HasStandby, "standby", false, "also run a standby, in the subdirectory standby of --data-dir")
 	return command
 }
 
@@ -80,6 +84,10 @@ func printDevCluster(stdout io.Writer, directory string, nodes []devcluster.Node
 	if resumed {
 		verb = "Resumed"
 	}
+	var standbyNodes []devcluster.NodeStatus
+	if index := slices.IndexFunc(nodes, func(node devcluster.NodeStatus) bool { return node.IsStandby }); index >= 0 {
+		nodes, standbyNodes = nodes[:index], nodes[index:]
+	}
 	fmt.Fprintf(stdout, "%s a %d-node cluster in %s.\n\n", verb, len(nodes), directory)
 	const rowFormat = "  %-4v  %-22v  %-7v  %v\n"
 	fmt.Fprintf(stdout, rowFormat, "NODE", "ENDPOINT", "PID", "LOG")
@@ -87,6 +95,13 @@ func printDevCluster(stdout io.Writer, directory string, nodes []devcluster.Node
 	for index, node := range nodes {
 		fmt.Fprintf(stdout, rowFormat, node.ID, node.Endpoint, node.ProcessID, node.LogPath)
 		endpoints[index] = node.Endpoint
+	}
+	if len(standbyNodes) > 0 {
+		fmt.Fprint(stdout, "\nIts standby:\n\n")
+		for _, node := range standbyNodes {
+			fmt.Fprintf(stdout, rowFormat, node.ID, node.Endpoint, node.ProcessID, node.LogPath)
+		}
+		fmt.Fprintf(stdout, "\n  ledgerkv standby status %s\n  ledgerkv standby promote %[1]s --cluster-dir %s\n", quoteShellWord(devcluster.GetStandbyDirectory(directory)), quoteShellWord(directory))
 	}
 
 	endpointsFlag := ""

@@ -127,7 +127,8 @@ func TestConnectionFlagsReachEveryRequest(t *testing.T) {
 	}
 	checkCommands := func(flags []string) {
 		visitCommands(newRootCommand(), func(command *cobra.Command, path []string) {
-			if command.Flags().Lookup("token-file") == nil {
+			// The commands of a standby need its nodes first; tests/standby_test.go runs them.
+			if command.Flags().Lookup("token-file") == nil || path[0] == "standby" {
 				return
 			}
 			_, stderr := runForDiagnostics(slices.Concat(path, strings.Fields(requiredArguments[strings.Join(path, " ")]), flags)...)

@@ -14,7 +14,7 @@ import (
 func addOperatorCommands(root *cobra.Command) {
 	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newRejoinCommand(), newForceRejoinCommand())
 	root.AddCommand(newMemberCommand(), newUpgradeCommand(), newPrincipalCommand(), newRenewCertificateCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newFleetCommand())
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newStandbyCommand(), newFleetCommand())
 	root.AddCommand(newBenchCommand(), newSoakCommand(), newChaosCommand())
 }
 

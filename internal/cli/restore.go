@@ -30,6 +30,7 @@ type newLedgerFlags struct {
 	acceptUnsignedState  bool
 	acceptMissingHistory bool
 	checkpointPath       string
+	successionKeyPath    string
 	historyLocations     []string
 	credentialsPath      *string
 }
@@ -53,6 +54,7 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	command.Flags().StringVar(&f.checkpointPath, "checkpoint", "", "kept checkpoint or receipt `file` that the source must contain")
 	command.Flags().BoolVar(&f.acceptUnsignedState, "accept-unsigned-state", false,
 		"use a snapshot or a store that no majority signed, instead of replaying the records; whoever could write to it may have changed it")
+	command.Flags().StringVar(&f.successionKeyPath, "succession-key", "", "`FILE` with the old cluster's succession key, so that its clients follow; it needs the old --ca-cert and --ca-key")
 	f.credentialsPath = addStorageCredentialsFlag(command)
 	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
@@ -77,6 +79,14 @@ func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Targ
 	if f.checkpointPath != "" {
 		if target.Checkpoint, err = readAuditInput(f.checkpointPath); err != nil {
 			return target, nil, newUsageError("--checkpoint: %w", err)
+		}
+	}
+	if f.successionKeyPath != "" {
+		if !f.insecure && target.Cluster.Certificates.AuthorityPath == "" {
+			return target, nil, newUsageError("--succession-key needs the old cluster's --ca-cert and --ca-key, since its clients trust no other CA")
+		}
+		if target.SuccessionKey, err = provision.LoadSuccessionKey(f.successionKeyPath); err != nil {
+			return target, nil, newUsageError("--succession-key: %w", err)
 		}
 	}
 	for _, location := range f.historyLocations {
@@ -144,7 +154,9 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 	}
 	fmt.Fprintf(stdout, "\nCreated ledger %s. Auditors need %s.\n", created.LedgerID, quoteShellWord(config.GetTrustPath(target.OutputDirectory)))
 	fmt.Fprintln(stdout, "Stop every old node permanently: none can join this cluster, but a majority of them would still serve clients.")
-	if !target.Cluster.Insecure {
+	if created.Statement != "" {
+		fmt.Fprintf(stdout, "The old clients follow once one of their addresses leads to a new node, or to an old one that has received this statement:\n  %s\n", created.Statement)
+	} else if !target.Cluster.Insecure {
 		fmt.Fprintf(stdout, "The old principals keep their credentials; give their clients the new ca.crt and ledger_id. The new admin is %s.\n", created.AdminName)
 	}
 	if target.Cluster.Certificates.ClientAuthorities != nil {

@@ -36,6 +36,7 @@ from ._model import (
 )
 from ._outbox import Outbox, OutboxEntry, OutboxResult, OutboxStatus
 from ._outbox_log import OutboxFileError
+from ._succession import Succession
 from ._usage import Usage, UsageRow
 
 __all__ = [
@@ -71,6 +72,7 @@ __all__ = [
     "RequireValue",
     "Rule",
     "RuleSet",
+    "Succession",
     "Transaction",
     "TransactionId",
     "UnknownOutcomeError",

@@ -74,12 +74,13 @@ class Attempt:
             is_reused = connection is not None
             connection = connection or (yield from dial_endpoint(endpoint, transport.get_tls_context()))
             self._connection = connection
-            head = yield from connection.send_request(transport.encode_request(endpoint, request))
+            ledger_id = request.pinned_ledger_id or transport.ledger_id
+            head = yield from connection.send_request(transport.encode_request(endpoint, request, ledger_id))
             if is_probe and head.status >= 500:
                 endpoint.uses_fallback_probe = request is PROBE_REQUEST
             if head.status == 421:
                 self.rotate_addresses()
-            transport.record_response(endpoint, head)
+            transport.record_response(endpoint, head, ledger_id)
             self.body = yield from connection.read_body()
             # TLS 1.3 sends the ticket after the handshake.
             if connection.response_count == 1 and isinstance(connection.socket, ssl.SSLSocket):

@@ -41,7 +41,7 @@ class UnsuitableEndpoints:
     """Those whose last failure in one call is one that no retry on the same node corrects."""
 
     def __init__(self, transport: Transport) -> None:
-        self._balancer = transport.balancer
+        self._transport, self._ledger_id = transport, transport.ledger_id
         self._endpoints: set[Endpoint] = set()
         self._consecutive_count = 0
 
@@ -53,7 +53,12 @@ class UnsuitableEndpoints:
             return False
         self._endpoints.add(source)
         self._consecutive_count += 1
-        return self._endpoints.issuperset(self._balancer.endpoints) and (failure.code == "untrusted_certificate" or self._consecutive_count >= MIN_UNSUITABLE_COUNT)
+        if not self._endpoints.issuperset(self._transport.balancer.endpoints) or failure.code != "untrusted_certificate" and self._consecutive_count < MIN_UNSUITABLE_COUNT:
+            return False
+        if not self._transport.has_left_ledger(self._ledger_id, source):
+            return True
+        self._ledger_id, self._endpoints, self._consecutive_count = self._transport.ledger_id, set(), 0
+        return False
 
 
 class Call:
@@ -235,6 +240,8 @@ class Call:
         endpoints = self._transport.balancer.endpoints
         if self._unsuitable.record_failure(source, failure, is_unsuitable(failure)):
             raise failure
+        if (pinned_id := self._request.pinned_ledger_id) and pinned_id != self._transport.ledger_id:
+            raise LedgerError("wrong_ledger", f"the request was meant for ledger {pinned_id}, whose successor is {self._transport.ledger_id}")
         self._last_failure = failure
         self._failure_count += 1
         is_overloaded = failure.code == "overloaded"

@@ -40,6 +40,7 @@ from ._model import (
     Write,
 )
 from ._request_ids import RequestIdAllocator
+from ._succession import Succession
 from ._transport import WHOAMI_REQUEST, Request, Transport
 from ._usage import Usage, UsageMetric, fetch_usage
 from ._writes import EncodedWrite, commit_request, probe_cluster
@@ -103,6 +104,7 @@ class Client:
         preferred_endpoint: str | None = None,
         discover_members: bool = True,
         discovery_interval: float = 30.0,
+        on_succession: Callable[[Succession], object] | None = None,
     ) -> None:
         durations = {"timeout": timeout, "attempt_timeout": attempt_timeout, "min_hedge_delay": min_hedge_delay, "discovery_interval": discovery_interval}
         for name, seconds in durations.items():
@@ -115,6 +117,7 @@ class Client:
         self._session_lock = threading.Lock()
         self._session_token = GENESIS_ID
         weakref.finalize(self, self._transport.closed.set).atexit = False
+        self._transport.on_succession = on_succession
         if self._transport.discovery:
             threading.Thread(target=_refresh_members, args=(self._transport, discovery_interval, timeout), name="ledgerkv-discovery", daemon=True).start()
 

@@ -5,13 +5,16 @@ from __future__ import annotations
 import json
 import logging
 import re
+import random
 import secrets
 import threading
+from collections.abc import Callable
 
 from ._balancer import Balancer, Endpoint
 from ._codec import DECODING_ERRORS, encode_json
 from ._credentials import Credentials
 from ._files import read_text_file, replace_file
+from ._succession import Announcement, Succession, open_statement, parse_announcement
 
 FORMAT_VERSION = 1
 MAX_ADDRESS_COUNT = 64
@@ -38,6 +41,9 @@ class MemberDiscovery:
         self._fallback: Endpoint | None = None
         self._fallback_count = 0
         self._last_save: threading.Thread | None = None
+        self._announcement: Announcement | None = None
+        # The ledgers that the client has left, oldest first.
+        self._predecessor_ids: list[str] = []
 
     def load_members(self) -> str | None:
         """Returns the ledger ID of the members file, if the file applies."""
@@ -49,10 +55,14 @@ class MemberDiscovery:
             ledger_id: str = saved["ledger_id"]
             if saved["format_version"] != FORMAT_VERSION or not LEDGER_ID_PATTERN.fullmatch(ledger_id):
                 raise ValueError(f"expected format_version {FORMAT_VERSION} and a hexadecimal ledger_id")
-            if saved["endpoints"] == sorted(self._credentials.endpoints) and self._credentials.ledger_id in (None, ledger_id):
-                members = self._find_endpoints(saved["addresses"], ledger_id)
-                self._refuse_nodes(ledger_id, [int(node_id) for node_id in saved.get("removed_ids", [])], members)
-                self._set_members(int(saved["revision"]), members, shuffles_added=True)
+            if saved["endpoints"] == sorted(self._credentials.endpoints) and self._credentials.ledger_id in (None, ledger_id, *saved.get("predecessor_ids", [])):
+                announcement = parse_announcement(saved.get("succession"))
+                # A client behind a proxy saves no address.
+                if saved["addresses"] or not announcement:
+                    members = self._find_endpoints(saved["addresses"], ledger_id)
+                    self._refuse_nodes(ledger_id, [int(node_id) for node_id in saved.get("removed_ids", [])], members)
+                    self._set_members(int(saved["revision"]), members, shuffles_added=True)
+                self._announcement, self._predecessor_ids = announcement, [str(earlier_id) for earlier_id in saved.get("predecessor_ids", [])]
                 return ledger_id
         except FileNotFoundError:
             pass
@@ -67,6 +77,8 @@ class MemberDiscovery:
         if match is None:
             return
         with self._lock:
+            if ledger_id in self._predecessor_ids:
+                return
             try:
                 members = self._find_endpoints(addresses, ledger_id)
                 removed_ids = [int(text) for text in removed_text.split(",") if text]
@@ -85,6 +97,44 @@ class MemberDiscovery:
                 self._start_save(ledger_id, revision, members)
             # The first list moves no client from the endpoint that it was given.
             self._set_members(revision, members, shuffles_added=bool(self._members))
+
+    def record_announcement(self, ledger_id: str, header: str) -> None:
+        announced = parse_announcement(header)
+        with self._lock:
+            if announced and ledger_id not in self._predecessor_ids and (self._announcement is None or announced.version > self._announcement.version):
+                self._announcement = announced
+                self._start_save(ledger_id, self._revision, self._members)
+
+    def select_lookup_source(self, source: Endpoint, is_foreign: bool) -> Endpoint | None:
+        """Returns the endpoint to ask for a statement after source has failed, or None if the cluster probably still serves."""
+        announced, endpoints = self._announcement, self._balancer.endpoints
+        if announced and is_foreign:
+            return Endpoint(source.url)  # A discovered endpoint refuses the certificate of another ledger's node.
+        if announced and announced.standby_addresses and 2 * sum(endpoint.has_failed for endpoint in endpoints) > len(endpoints):
+            return Endpoint(f"{source.scheme}://{random.choice(announced.standby_addresses)}")
+        return None
+
+    def adopt_successor(self, signed: object, source_url: str, ledger_id: str, set_ledger_id: Callable[[str], None]) -> Succession | None:
+        """Does nothing unless the announced key has signed a successor of ledger_id. The file is saved before any request goes there."""
+        with self._lock:
+            adopted = open_statement(signed, self._announcement.public_key, ledger_id) if self._announcement else None
+            if not self._announcement or not adopted or ledger_id in self._predecessor_ids or adopted.successor_id in self._predecessor_ids:
+                return None
+            # A client that reaches no member directly may not reach the successor's either. It keeps a proxy that has answered for them.
+            keeps_proxy = not self._members and any(endpoint.url == source_url for endpoint in self._configured)
+            # The discovered endpoints require the predecessor's certificates.
+            self._revision, self._members, self._fallback = 0, [], None
+            members = [] if keeps_proxy else self._find_endpoints(list(adopted.addresses), adopted.successor_id)
+            self._announcement, self._predecessor_ids = Announcement(0, self._announcement.public_key), [*self._predecessor_ids, ledger_id]
+            self._refuse_nodes(adopted.successor_id, [], members)
+            self._start_save(adopted.successor_id, 0, members)
+            self.wait_for_save()
+            for endpoint in self._configured:
+                endpoint.members_tag = "0"
+            set_ledger_id(adopted.successor_id)
+            if members:
+                self._set_members(0, members, shuffles_added=True)
+            return adopted
 
     def record_failure(self, source: Endpoint) -> None:
         """Tries the other configured endpoints in turn while every member fails. The name of one may lead to the current members."""
@@ -124,10 +174,18 @@ class MemberDiscovery:
         self._revision, self._members = revision, members
         self._balancer.replace_endpoints([*members, self._fallback] if self._fallback else members, shuffles_added)
 
+    def _is_saved_as_left(self, ledger_id: str) -> bool:
+        """Reports whether another process with this file has already followed a successor."""
+        try:
+            saved = json.loads(read_text_file(self._credentials.members_file)) if self._credentials.members_file else {}
+            return saved["endpoints"] == sorted(self._credentials.endpoints) and ledger_id in saved["predecessor_ids"]
+        except (OSError, *DECODING_ERRORS):
+            return False
+
     def _start_save(self, ledger_id: str, revision: int, members: list[Endpoint]) -> None:
         """Writes the file in the background, after any earlier write. The interpreter waits for that before it exits."""
         previous_save = self._last_save
-        content = {
+        content: dict[str, object] = {
             "format_version": FORMAT_VERSION,
             "endpoints": sorted(self._credentials.endpoints),
             "ledger_id": ledger_id,
@@ -135,12 +193,14 @@ class MemberDiscovery:
             "addresses": sorted(member.address for member in members),
             "removed_ids": self._removed_ids,
         }
+        if self._announcement:
+            content |= {"succession": self._announcement.format_text(), "predecessor_ids": self._predecessor_ids}
 
         def save_members() -> None:
             if previous_save:
                 previous_save.join()
             try:
-                if path := self._credentials.members_file:
+                if (path := self._credentials.members_file) and not self._is_saved_as_left(ledger_id):
                     replace_file(path, "." + secrets.token_hex(8), encode_json(content) + b"\n", 0o644)  # Several processes may share it.
             except OSError as error:
                 _logger.warning("cannot save the discovered members, so a restart will use the earlier endpoints: %s", error)

@@ -117,6 +117,8 @@ class Outbox:
         # It is None until the cluster has answered, and after a failure.
         self._ledger_id: str | None = None
         self._last_failure: LedgerError | None = None
+        # The last entry whose result the program may have seen, in this process or an earlier one.
+        self._disclosed_sequence: int = self._log.batch["last_sequence"] if self._log.batch else 0
 
     def __enter__(self) -> Outbox:
         return self
@@ -209,6 +211,7 @@ class Outbox:
         with self._send_lock:
             while entries := self._read_pending_entries():
                 results: list[OutboxResult] = []
+                ledger_id = self._transport.ledger_id
                 try:
                     for result in self._send_batch(entries):
                         results.append(result)
@@ -217,12 +220,13 @@ class Outbox:
                     self._ledger_id, self._last_failure = None, failure
                 for result in results:
                     self._deliver_result(result, handle_result)
-                if self._last_failure:
+                if self._last_failure and ledger_id in (None, self._transport.ledger_id):
                     return self._last_failure
         return None
 
     def _deliver_result(self, result: OutboxResult, handle_result: Callable[[OutboxResult], object]) -> None:
         """Needs no sync: the next batch record precedes any request that replaces this outcome in the cluster."""
+        self._disclosed_sequence = max(self._disclosed_sequence, result.sequence)
         handle_result(result)
         with self._log_lock.hold_lock():
             self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
@@ -237,7 +241,7 @@ class Outbox:
         session = entries[0]["identity"].get("session")
         successors = itertools.takewhile(lambda entry: session and entry["identity"].get("session") == session and entry["sequence"] <= batch["last_sequence"], entries[1:])
         entries = [entries[0], *successors]
-        writes = [EncodedWrite(get_request_id(entry["identity"]), entry["transaction"], batch["ledger_tag"].removeprefix("@")) for entry in entries]
+        writes = [EncodedWrite(get_request_id(entry["identity"]), entry["transaction"], batch["ledger_tag"].removeprefix("@"), self._ledger_id) for entry in entries]
         outcomes = commit_in_order(self._transport, writes, deadline, self._closed)
         for write, entry in zip(writes, entries):
             try:
@@ -263,12 +267,13 @@ class Outbox:
         """Returns the durable batch record that contains entries[0]. That record names the first ledger to which its entries are sent.
 
         It is written only after a response, so that an entry which waits offline still executes after a restore.
+        After a succession, entries whose results nobody has seen get a new record. The successor then executes those of which it has no outcome.
         """
-        if self._ledger_id is None:
+        if self._ledger_id is None or self._ledger_id != self._transport.ledger_id:
             self._ledger_id = require_ledger_id(self._transport, deadline, self._closed)
         with self._log_lock.hold_lock():
-            batch, last = self._log.batch, entries[-1]
-            if batch is None or entries[0]["sequence"] > batch["last_sequence"]:
-                batch = {"type": "batch", "sequence": entries[0]["sequence"], "last_sequence": last["sequence"], "reference": last.get("reference", ""), "ledger_tag": "@" + self._ledger_id[:8]}
+            batch, last, sequence, tag = self._log.batch, entries[-1], entries[0]["sequence"], "@" + self._ledger_id[:8]
+            if batch is None or sequence > batch["last_sequence"] or sequence > self._disclosed_sequence and batch["ledger_tag"] != tag:
+                batch = {"type": "batch", "sequence": sequence, "last_sequence": last["sequence"], "reference": last.get("reference", ""), "ledger_tag": tag}
                 self._log.append_records([batch], is_durable=True)
         return batch

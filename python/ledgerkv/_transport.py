@@ -2,22 +2,29 @@
 
 from __future__ import annotations
 
+import json
+import logging
 import os
+import random
 import re
 import ssl
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ._balancer import Balancer, Endpoint
 from ._cluster_clock import ClusterClock
-from ._codec import check_string, decode_failure, decode_json
+from ._codec import DECODING_ERRORS, check_string, decode_failure, decode_json
 from ._credentials import Credentials
+from ._dial import dial_endpoint
 from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
-from ._errors import LedgerError, is_retryable
+from ._errors import LedgerError, is_retryable, is_unsuitable
 from ._hedging import HedgePolicy, LatencyClass
 from ._http import Connection, ResponseHead
 from ._signal_safety import Flag
+from ._steps import run_steps
+from ._succession import Succession
 from ._trust import CHECK_INTERVAL_SECONDS, create_tls_context
 
 
@@ -38,7 +45,16 @@ class Request:
     """Is set if the body has a field that release 0.2.0 rejects."""
     method: str = "POST"
     """Applies only with a body. Without one, the request is a GET."""
+    pinned_ledger_id: str | None = None
+    """Ends the call with wrong_ledger, where it would continue in a successor of that ledger."""
 
+
+# The mean time between two requests for a statement while the cluster fails.
+LOOKUP_INTERVAL_SECONDS = 0.3
+LOOKUP_TIMEOUT_SECONDS = 2.0
+MAX_STATEMENT_LIST_BYTES = 1 << 20
+
+_logger = logging.getLogger("ledgerkv")
 
 STREAM_PATH = "/v1/transactions/stream"
 PROBE_REQUEST = Request("/healthz", LatencyClass.LOCAL_READ)
@@ -102,11 +118,15 @@ class Transport:
         self._authorization = f"Authorization: Bearer {check_string('token', credentials.token)}\r\n" if credentials.token else ""
         self._process_id = os.getpid()
         self._lock = threading.Lock()
-        # None until the credentials or a response name the ledger, and then constant.
+        # None until the credentials or a response name the ledger. Then only a succession changes it.
         self.ledger_id = credentials.ledger_id and check_string("ledger_id", credentials.ledger_id)
         self.has_asked_for_ledger_id = False
         # None until the first write under a chosen client ID, and then constant.
         self.principal_name: str | None = None
+        self.on_succession: Callable[[Succession], object] | None = None
+        # Admits one request for a statement in the background.
+        self._lookup_lock = threading.Lock()
+        self._next_lookup_time = 0.0
         self.discovery: MemberDiscovery | None = None
         # Without TLS, nothing authenticates an address for the token.
         if discover_members and (schemes == {"https"} or schemes == {"http"} and not credentials.token):
@@ -141,18 +161,19 @@ class Transport:
             if self.principal_name is None:
                 self.principal_name = name
 
-    def encode_request(self, endpoint: Endpoint, request: Request) -> bytes:
+    def encode_request(self, endpoint: Endpoint, request: Request, ledger_id: str | None) -> bytes:
         head = f"{'GET' if request.body is None else request.method} {request.target} HTTP/1.1\r\nHost: {endpoint.address}\r\n"
-        head += f"{self._authorization}Ledger-Id: {self.ledger_id or '*'}\r\n{request.header_lines}"
+        head += f"{self._authorization}Ledger-Id: {ledger_id or '*'}\r\n{request.header_lines}"
         if self.discovery:
             head += f"Ledger-Members: {endpoint.members_tag}\r\n"
         if request.body is not None:
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
         return head.encode() + b"\r\n" + (request.body or b"")
 
-    def record_response(self, source: Endpoint, head: ResponseHead) -> None:
+    def record_response(self, source: Endpoint, head: ResponseHead, sent_ledger_id: str | None) -> None:
         """Binds the client to the first ledger that a response names, rejects any other, and takes the members."""
-        if actual := head.headers.get("ledger-id"):
+        # A node answers only for the ledger that a request names. The client may have left that since.
+        if actual := head.headers.get("ledger-id") or sent_ledger_id:
             with self._lock:
                 if self.ledger_id is None and LEDGER_ID_PATTERN.fullmatch(actual):
                     self.ledger_id = actual
@@ -162,8 +183,9 @@ class Transport:
             self.clock.record_response(head.headers.get("date", ""))
         if head.status == 200:
             source.has_failed = False
-        if self.discovery and self.ledger_id and (header := head.headers.get("ledger-members")):
-            self.discovery.apply_advertisement(source, self.ledger_id, header)
+        if self.discovery and actual and (header := head.headers.get("ledger-members")):
+            self.discovery.record_announcement(actual, head.headers.get("ledger-succession", ""))
+            self.discovery.apply_advertisement(source, actual, header)
 
     def record_failure(self, source: Endpoint, failure: LedgerError) -> None:
         """Moves later attempts away from source. An overload concerns the whole cluster, and suspends hedging instead."""
@@ -173,3 +195,39 @@ class Transport:
         self.balancer.penalize_endpoint(source)
         if self.discovery:
             self.discovery.record_failure(source)
+            self._start_lookup(self.discovery.select_lookup_source(source, is_unsuitable(failure)))
+
+    def has_left_ledger(self, ledger_id: str | None, source: Endpoint) -> bool:
+        """Is for a call that would end, because every endpoint is foreign to ledger_id. It first asks source for a statement."""
+        if self.discovery and ledger_id == self.ledger_id and (target := self.discovery.select_lookup_source(source, is_foreign=True)):
+            self._follow_statements(target)
+        return ledger_id is not None and ledger_id != self.ledger_id
+
+    def _start_lookup(self, target: Endpoint | None) -> None:
+        def look_up(target: Endpoint) -> None:
+            try:
+                self._follow_statements(target)
+            finally:
+                self._lookup_lock.release()
+
+        if target and time.monotonic() >= self._next_lookup_time and self._lookup_lock.acquire(blocking=False):
+            self._next_lookup_time = time.monotonic() + LOOKUP_INTERVAL_SECONDS * random.uniform(0.5, 1.5)
+            threading.Thread(target=look_up, args=(target,), name="ledgerkv-succession", daemon=True).start()
+
+    def _follow_statements(self, target: Endpoint) -> None:
+        """Sends no credential, and trusts only the signatures in the answer."""
+        try:
+            connection = run_steps(dial_endpoint(target, self.get_tls_context()), LOOKUP_TIMEOUT_SECONDS)
+            with connection.socket:
+                run_steps(connection.send_request(f"GET /v1/succession HTTP/1.1\r\nHost: {target.address}\r\n\r\n".encode()), LOOKUP_TIMEOUT_SECONDS)
+                statements = list(json.loads(run_steps(connection.read_body(MAX_STATEMENT_LIST_BYTES), LOOKUP_TIMEOUT_SECONDS))["statements"])
+        except (OSError, LedgerError, *DECODING_ERRORS):
+            return
+        for signed in statements:
+            if self.discovery and self.ledger_id and (adopted := self.discovery.adopt_successor(signed, target.url, self.ledger_id, self._set_ledger_id)):
+                _logger.warning("following ledger %s, which keeps its predecessor through %s", adopted.successor_id, adopted.last_kept_transaction_id)
+                if self.on_succession:
+                    self.on_succession(adopted)
+
+    def _set_ledger_id(self, ledger_id: str) -> None:
+        self.ledger_id = ledger_id

@@ -95,8 +95,9 @@ class _WatchAttempt(Attempt):
     def _exchange_messages(self, transport: Transport, request: Request) -> Steps[None]:
         try:
             self._connection = connection = yield from dial_endpoint(self.endpoint, transport.get_tls_context())
-            head = yield from connection.send_request(transport.encode_request(self.endpoint, request))
-            transport.record_response(self.endpoint, head)
+            ledger_id = transport.ledger_id
+            head = yield from connection.send_request(transport.encode_request(self.endpoint, request, ledger_id))
+            transport.record_response(self.endpoint, head, ledger_id)
             if head.status != 200:
                 self.failure = describe_response(self.endpoint, head.status, (yield from connection.read_body(MAX_HEAD_BYTES)))
         except LedgerError as failure:

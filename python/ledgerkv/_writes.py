@@ -24,9 +24,9 @@ _UNKNOWN_PRINCIPAL = "?"
 
 
 class EncodedWrite:
-    def __init__(self, request_id: RequestId, content: JsonObject, first_ledger: str | None = None) -> None:
+    def __init__(self, request_id: RequestId, content: JsonObject, first_ledger: str | None = None, pinned_ledger_id: str | None = None) -> None:
         """Only the entry of an outbox has first_ledger, and the cluster orders those of a session."""
-        self.request_id = request_id
+        self.request_id, self.pinned_ledger_id = request_id, pinned_ledger_id
         self.needs_sessions = bool(request_id.session or first_ledger)
         self._is_ordered = bool(request_id.session and first_ledger)
         fields = encode_request_id(request_id)
@@ -75,6 +75,7 @@ def _send_probe(transport: Transport, request: Request, deadline: float, cancele
 
 def _send_request(transport: Transport, write: EncodedWrite, deadline: float, canceled: Flag | None = None, principal: str | None = None) -> CommitResult | LedgerError:
     request = _create_request("/v1/transactions", write.encode_body(), "application/json", write.needs_sessions)
+    request.pinned_ledger_id = write.pinned_ledger_id
     request.header_lines = f"Ledger-Principal: {principal}\r\n" if principal else ""
     try:
         return write.decode_result(Call(transport, request, deadline, canceled).execute_request().body)
@@ -129,7 +130,7 @@ def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadli
             writes, deadline, has_renewed_deadline = writes[1:], time.monotonic() + timeout, False
             continue
         body = b"".join(lines[: len(sent)])
-        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", needs_sessions=True), is_divisible=True)
+        request = dataclasses.replace(_create_request(STREAM_PATH, body, "application/x-ndjson", needs_sessions=True), is_divisible=True, pinned_ledger_id=sent[0].pinned_ledger_id)
         call = Call(transport, request, deadline, canceled)
         try:
             winner = call.execute_request()

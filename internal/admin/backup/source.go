@@ -21,7 +21,7 @@ const (
 
 func newClusterSource(options Options) *transfer.Cluster {
 	source := transfer.NewCluster(options.Client.NewHTTPClient(transfer.MaxConcurrency+1), options.Client.ResolveEndpoints(), options.BytesPerSecond)
-	source.LedgerID, source.OutageTimeout = options.Client.LedgerID, options.OutageTimeout
+	source.LedgerID, source.OutageTimeout = options.Client.ResolveLedgerID(), options.OutageTimeout
 	if selectSnapshot(source, archive.SelectNewest); options.SkipHistory {
 		selectSnapshot(source, archive.SelectAny)
 	}

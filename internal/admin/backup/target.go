@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -51,6 +53,8 @@ type Target struct {
 	Checkpoint []byte
 	// AcceptUnsignedState allows a snapshot without a valid statement, and a survivor's store.
 	AcceptUnsignedState bool
+	// SuccessionKey, unless nil, signs the statement with which the old clients follow. The new cluster needs the old CA for that.
+	SuccessionKey ed25519.PrivateKey
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
 	DryRun bool
 }
@@ -64,6 +68,8 @@ type NewLedger struct {
 	AdminName  string    `json:"admin_name,omitempty"`
 	// ClientTag must be in the client ID of each new request. It is empty under KeepClientIDs.
 	ClientTag string `json:"client_tag,omitempty"`
+	// Statement names this ledger as the successor of the old one. It is empty without Target.SuccessionKey.
+	Statement succession.SignedStatement `json:"statement,omitempty"`
 	// LaterPrincipals lists the principals that the discarded transactions change.
 	LaterPrincipals []continuation.PrincipalChange `json:"later_principal_changes"`
 	// Warnings need the operator's attention.
@@ -89,6 +95,9 @@ type parentState struct {
 	// locations are the listings of the backups and archives from which the state was built.
 	locations []*storedLedger
 	warnings  []string
+	// replaced is the old cluster's genesis, and settings its kept succession settings.
+	replaced *ledger.Genesis
+	settings succession.Settings
 }
 
 func (p *parentState) addWarning(format string, arguments ...any) {
@@ -138,6 +147,10 @@ func (t Target) createLedger(ctx context.Context, genesis *ledger.Genesis, load 
 		return nil, err
 	}
 	if err := parent.warnOfCommonNames(); err != nil {
+		return nil, err
+	}
+	parent.replaced = genesis
+	if parent.settings, err = t.readSuccession(parent); err != nil {
 		return nil, err
 	}
 	history := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
@@ -240,7 +253,11 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *pare
 	if err := history.copyArchivedChunks(ctx, filepath.Join(data, datadir.LedgerDirectoryName), starter.Genesis, starter.Signers); err != nil {
 		return err
 	}
-	if err := writeDataDirectory(starter, data, continuation.ListRevocations(result.LaterPrincipals)); err != nil {
+	transactions := continuation.ListRevocations(result.LaterPrincipals)
+	if t.SuccessionKey != nil {
+		transactions = append(transactions, t.signSuccession(parent.settings, parent.replaced, starter.Genesis, result))
+	}
+	if err := writeDataDirectory(starter, data, transactions); err != nil {
 		return fmt.Errorf("start ledger %s: %w", result.LedgerID, err)
 	}
 	for _, id := range starter.Genesis.GetMemberIDs() {

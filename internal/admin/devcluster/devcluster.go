@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,8 @@ type Options struct {
 	BasePort  int
 	// Sites, unless empty, holds the site label of each node.
 	Sites []string
+	// HasStandby adds a standby of as many nodes. One that Directory already holds is resumed regardless.
+	HasStandby bool
 	// OnReady is called once, when every node has become ready.
 	OnReady func(nodes []NodeStatus, resumed bool)
 	// Logger receives each exit and restart of a node.
@@ -42,6 +45,7 @@ type NodeStatus struct {
 	Endpoint  string
 	ProcessID int
 	LogPath   string
+	IsStandby bool
 }
 
 // Run starts the nodes and keeps them running until ctx ends, which is not an
@@ -57,18 +61,22 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, stopNodes(nodes)) }()
 
+	err = startNodes(ctx, nodes, !isStandbyPromoted(options))
+	if err == nil {
+		var standbyNodes []*node
+		if standbyNodes, err = prepareStandby(ctx, options, members); err == nil {
+			nodes = slices.Concat(nodes, standbyNodes)
+			err = startNodes(ctx, standbyNodes, true)
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	statuses := make([]NodeStatus, len(nodes))
 	for index, node := range nodes {
-		if err := node.startProcess(); err != nil {
-			return err
-		}
-		statuses[index] = NodeStatus{ID: node.id, Endpoint: node.endpoint, ProcessID: node.command.Process.Pid, LogPath: node.logPath}
-	}
-	if err := waitUntilAllReady(ctx, nodes); err != nil {
-		if ctx.Err() != nil {
-			return nil
-		}
-		return err
+		statuses[index] = NodeStatus{ID: node.id, Endpoint: node.endpoint, ProcessID: node.command.Process.Pid, LogPath: node.logPath, IsStandby: node.isStandby}
 	}
 	options.OnReady(statuses, resumed)
 
@@ -77,6 +85,18 @@ func Run(ctx context.Context, options Options) (err error) {
 		group.Go(func() error { return node.restartOnExit(ctx, options.Logger) })
 	}
 	return group.Wait()
+}
+
+func startNodes(ctx context.Context, nodes []*node, waitsUntilReady bool) error {
+	for _, node := range nodes {
+		if err := node.startProcess(); err != nil {
+			return err
+		}
+	}
+	if !waitsUntilReady {
+		return nil
+	}
+	return waitUntilAllReady(ctx, nodes)
 }
 
 func waitUntilAllReady(ctx context.Context, nodes []*node) error {

@@ -35,6 +35,7 @@ type node struct {
 	endpoint  string
 	logPath   string
 	arguments []string
+	isStandby bool
 
 	command *exec.Cmd
 	// exited is closed once command.ProcessState is set.
@@ -132,6 +133,10 @@ func (n *node) waitUntilReady(ctx context.Context) error {
 
 // restartOnExit restarts the process whenever it exits, until ctx ends.
 func (n *node) restartOnExit(ctx context.Context, logger *log.Logger) error {
+	prefix := ""
+	if n.isStandby {
+		prefix = "standby "
+	}
 	for failureCount := 0; ; failureCount++ {
 		startTime := time.Now()
 		select {
@@ -147,13 +152,13 @@ func (n *node) restartOnExit(ctx context.Context, logger *log.Logger) error {
 		if n.hasFailed() {
 			report += "; " + n.describeLog()
 		}
-		logger.Print(report)
+		logger.Print(prefix, report)
 		if !timing.SleepContext(ctx, delay) {
 			return nil
 		}
 		if err := n.startProcess(); err != nil {
 			return err
 		}
-		logger.Printf("node %d restarted as process %d", n.id, n.command.Process.Pid)
+		logger.Printf("%snode %d restarted as process %d", prefix, n.id, n.command.Process.Pid)
 	}
 }

@@ -68,7 +68,7 @@ func writeClusterSecrets(directory string, options ClusterOptions, genesis *ledg
 		return err
 	}
 	token, credential := client.GenerateToken()
-	admin := access.Record{Name: GetFirstAdminName(genesis), Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{access.Credential(credential)}}
+	admin := access.Record{Name: getFirstAdminName(genesis, options.ExpectsParent), Grants: []access.Grant{{Rights: access.AllRights}}, Credentials: []access.Credential{access.Credential(credential)}}
 	if err := admin.Validate(); err != nil {
 		return fmt.Errorf("first admin: %w", err)
 	}
@@ -207,7 +207,11 @@ func installNodeCertificate(nodeDirectory, ledgerID string, id ledger.NodeID, pa
 // GetFirstAdminName returns the principal of the credential that WriteCluster creates. In a
 // restored ledger the name is new, because the parent's record of a name would supersede the credential.
 func GetFirstAdminName(genesis *ledger.Genesis) string {
-	if genesis.Parent == nil {
+	return getFirstAdminName(genesis, false)
+}
+
+func getFirstAdminName(genesis *ledger.Genesis, expectsParent bool) string {
+	if genesis.Parent == nil && !expectsParent {
 		return defaultAdminName
 	}
 	return defaultAdminName + ledger.GetClientTag(genesis.LedgerID)

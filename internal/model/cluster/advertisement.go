@@ -32,6 +32,8 @@ type Advertisement struct {
 	Addresses []string
 	// RemovedIDs are former members, whose certificates a client must refuse. Revision determines them.
 	RemovedIDs []ledger.NodeID
+	// Succession, unless empty, accompanies the advertisement as succession.AnnouncementHeader. Tag then covers it too.
+	Succession string
 }
 
 // NewAdvertisement computes the Tag.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -17,6 +18,8 @@ const (
 	RoleCandidate Role = "candidate"
 	// RoleLearner copies the log and serves clients, but does not count towards a majority.
 	RoleLearner Role = "learner"
+	// RoleStandby is no member. It follows the signed records, and serves reads.
+	RoleStandby Role = "standby"
 	// RoleRemoved is no longer a member, and serves nothing.
 	RoleRemoved Role = "removed"
 	// RoleRecovering neither votes, acknowledges nor answers.
@@ -38,6 +41,18 @@ type BackupStatus struct {
 	// Version is the last one that the backup restores.
 	Version     ledger.Version `json:"version"`
 	CompletedAt time.Time      `json:"completed_at"`
+}
+
+// StandbyStatus describes how far a standby node has come.
+type StandbyStatus struct {
+	// SuccessorID is the ledger that a promotion starts.
+	SuccessorID string `json:"successor_id"`
+	// BaseVersion is that of the snapshot from which the node's store started, or 0.
+	BaseVersion ledger.Version `json:"base_version"`
+	// LagSeconds bounds the age of the oldest write that the node lacks.
+	LagSeconds float64 `json:"lag_seconds"`
+	// Failure is why the node does not read its cluster, or empty.
+	Failure string `json:"failure,omitempty"`
 }
 
 // Status is the body of GET /v1/status.
@@ -76,6 +91,10 @@ type Status struct {
 	DamagedChunkCount int `json:"damaged_chunk_count,omitempty"`
 	// Backup is nil before the first backup.
 	Backup *BackupStatus `json:"backup,omitempty"`
+	// Standby is nil on a member.
+	Standby *StandbyStatus `json:"standby,omitempty"`
+	// Successor is set once the node serves no client, because its ledger has one.
+	Successor *succession.Statement `json:"successor,omitempty"`
 	// Archive is nil on a node without one.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// CheckpointVersion and CheckpointRoot (hexadecimal) are those of the

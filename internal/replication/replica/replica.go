@@ -83,6 +83,8 @@ type Options struct {
 	MinVersion cluster.MinClusterVersion
 	Scheduler  stage.Scheduler
 	Timer      stage.Timer
+	// IsFenced, unless nil, reports whether the applied entries leave succession.FenceKey in force. It must not block.
+	IsFenced func() bool
 	// LookupCounters may be nil.
 	LookupCounters *lookup.Counters
 	// IsStateUnconfirmed, unless nil, reports whether the store serves rows whose comparison with the voters is outstanding. It must not block.

@@ -12,7 +12,7 @@ import (
 // GetTransactionStatus returns this node's knowledge of id. Any goroutine may call it until Close.
 func (r *Replica) GetTransactionStatus(id ledger.TransactionID) (transaction.Status, error) {
 	// The log is read first: an entry leaves it only after the store has it.
-	isLogged := r.isInLog(id)
+	isLogged := r.log != nil && r.isInLog(id)
 	status, err := r.store.GetTransactionStatus(id)
 	if status == transaction.StatusUnknown && isLogged {
 		status = transaction.StatusPending

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
+	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/ledger"
@@ -130,6 +131,12 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 
 	decision, isDuplicate := s.speculation.findDecision(prepared.key)
 	if !isDuplicate {
+		if s.speculation.isFenced && !succession.IsFenceChange(prepared.Writes) {
+			// The outcome is unknown: a delayed copy may commit after the fence is lifted or rolled back.
+			reply.Result.Code = transaction.Timeout
+			s.options.Reply(origin, reply)
+			return
+		}
 		if s.speculation.hasPrincipalChanged(request, prepared) {
 			s.refuseOutdatedRequest(origin, reply)
 			return
@@ -237,6 +244,9 @@ func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.
 	s.prefixes.applyWrite(write.Key, write.Delete)
 	if transaction.IsSystemKey(write.Key) {
 		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
+		if string(write.Key) == succession.FenceKey {
+			s.isFenced = len(write.Value) > 0
+		}
 		if string(write.Key) == ledger.RulesKey {
 			s.rules.setRules(write.Value)
 		}

@@ -125,6 +125,8 @@ type Base struct {
 	Time           ledger.Timestamp
 	Digest         ledger.StateDigest
 	ClusterVersion ledger.ClusterVersion
+	// IsFenced is set if succession.FenceKey is in force.
+	IsFenced bool
 	// Rules is the value of ledger.RulesKey, or nil.
 	Rules []byte
 }

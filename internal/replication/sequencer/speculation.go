@@ -47,6 +47,8 @@ type speculation struct {
 	latestTime ledger.Timestamp
 
 	lastSystemWrite systemWrite
+	// isFenced lets only a change of succession.FenceKey be decided.
+	isFenced bool
 
 	// A batch moves through these queues in log order.
 	uncommitted, unapplied, retained []*pendingBatch
@@ -131,6 +133,7 @@ func newSpeculation(base Base) *speculation {
 		requestPinCounts: map[string]int{},
 
 		clusterVersion:  base.ClusterVersion,
+		isFenced:        base.IsFenced,
 		lastSystemWrite: systemWrite{version: base.LastVersion},
 	}
 }

@@ -31,7 +31,9 @@ const (
 type Config struct {
 	// Directory is the absolute path of the directory that holds config.toml.
 	Directory string
-	NodeID    ledger.NodeID
+	// FileName is that of config.toml, which may have another name.
+	FileName string
+	NodeID   ledger.NodeID
 	// Members includes this node and is in ascending order of ID. It lists the
 	// members when the node was created; ListNodes gives the current ones.
 	Members []Member
@@ -54,6 +56,8 @@ type Config struct {
 	Archive *Archive
 	Genesis *ledger.Genesis
 	Signer  *ledger.Signer
+	// Standby is nil unless the node waits for a promotion. Genesis is then Standby.Successor.
+	Standby *Standby
 }
 
 // GetMember returns the member with id.
@@ -116,7 +120,8 @@ func (d document) loadPublicFiles() (*Config, error) {
 		return nil, fmt.Errorf("resolve the directory of %s: %w", d.path, err)
 	}
 
-	if config.Genesis, err = LoadGenesis(config.Directory); err != nil {
+	config.FileName = filepath.Base(d.path)
+	if err := config.loadLedgerFiles(); err != nil {
 		return nil, err
 	}
 	if err := config.loadMembershipFiles(); err != nil {

@@ -55,7 +55,7 @@ func TestNodeDirectoryIsSelfContained(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, actual.Signer.GetNodeID())
 	require.Equal(t, &config.Config{
-		Directory: movedDirectory, NodeID: 2, Members: newClusterOptions().Members, Insecure: true,
+		Directory: movedDirectory, FileName: "config.toml", NodeID: 2, Members: newClusterOptions().Members, Insecure: true,
 		MemoryBudgetBytes: 2 << 30, WALRetentionBytes: 2 << 30, WALRetentionDuration: 20 * time.Minute, TombstoneLimit: 1_000_000,
 		ScrubBytesPerSecond: 8 << 20,
 		Genesis:             genesis, Signer: actual.Signer,

@@ -1,6 +1,9 @@
 package httpapi
 
-import "hubbard.example/ledgerkv/internal/model/cluster"
+import (
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
+)
 
 // advertiseMembers gives the members' addresses to an authenticated client that asks and has another list.
 // It precedes the handler, so that the 503 of a removed node still names its successors.
@@ -11,5 +14,8 @@ func (s *Server) advertiseMembers(e *exchange) {
 	}
 	if advertisement := s.getAdvertisement(); advertisement.Tag != string(knownTag) {
 		e.Response.Header.Set(cluster.AdvertisementHeader, advertisement.FormatHeader())
+		if advertisement.Succession != "" {
+			e.Response.Header.Set(succession.AnnouncementHeader, advertisement.Succession)
+		}
 	}
 }

@@ -66,6 +66,8 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 	f := startAuthenticatedFixture(t, newTokenRecord("no-rights"), newTokenRecord("revoked", access.Grant{Rights: access.AllRights}),
 		newTokenRecord("other-prefix", access.Grant{Prefix: "other/", Rights: access.AllRights}))
 	f.applyRecord(access.Record{Name: "revoked", Revoked: true})
+	// The succession key authorizes these; tests/TestSuccessionNeedsTheKey checks that.
+	signedPatterns := []string{"/v1/succession", "/v1/promotion/steps/{step}", "/v1/promotion/records"}
 	var publicPatterns []string
 	for _, route := range f.server.routes {
 		target, body := route.prefix, keyBodies[route.pattern]
@@ -83,7 +85,7 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 		// The checks below follow the declaration, so a wrong one must fail here.
 		if strings.HasPrefix(route.pattern, "/v1/backup") {
 			require.Equal(t, service.OperationBackUp, route.operation, route.pattern)
-		} else if route.method != http.MethodGet && route.pattern != "/v1/reads" {
+		} else if route.method != http.MethodGet && route.pattern != "/v1/reads" && !slices.Contains(signedPatterns, route.pattern) {
 			require.Contains(t, []access.Rights{access.Write | access.Create, access.Admin}, route.operation.Rights, route.pattern)
 		}
 		if strings.HasPrefix(route.pattern, "/v1/principals") || strings.HasPrefix(route.pattern, "/v1/profiles") {
@@ -129,7 +131,7 @@ func TestEveryRouteRefusesMissingAndInsufficientCredentials(t *testing.T) {
 		})
 	}
 	require.Empty(t, f.backend.getWrittenKeys())
-	require.ElementsMatch(t, []string{"/healthz", "/readyz"}, publicPatterns)
+	require.ElementsMatch(t, append(signedPatterns, "/healthz", "/readyz", "/v1/succession"), publicPatterns)
 }
 
 // joinedMembers is the backend of a node that does not wait to rejoin.

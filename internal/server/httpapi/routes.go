@@ -80,6 +80,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/readyz", operation: service.OperationCheckHealth, handle: (*Server).handleReadiness},
 		{method: http.MethodGet, pattern: "/metrics", operation: service.OperationInspectNode, handle: (*Server).handleMetrics},
 	}
+	routes = append(routes, newSuccessionRoutes()...)
 	for _, route := range routes {
 		if route.operation == nil {
 			panic("route " + route.method + " " + route.pattern + " declares no operation")

@@ -164,6 +164,14 @@ func (s *archiveService) newReader(ctx context.Context, current *instance) *arch
 	return s.archiver.NewReader(ctx, s.describeReplica(current))
 }
 
+// getBucket returns nil without an [archive] section.
+func (s *archiveService) getBucket() objectstore.Bucket {
+	if s == nil {
+		return nil
+	}
+	return s.bucket
+}
+
 // getChunkSource returns nil without an [archive] section.
 func (s *archiveService) getChunkSource() catchup.ChunkSource {
 	if s == nil {

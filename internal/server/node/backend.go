@@ -33,7 +33,7 @@ func (b clientBackend) SubmitRequests(ctx context.Context, requests []transactio
 	current, err := b.getInstance()
 	wait := &loopWait{instance: current}
 	wait.submission = forward.NewSubmission(requests, results, waitAccepted, getDeadline(ctx), wait.completion.Complete)
-	if err != nil || wait.waitForCompletion(ctx) != nil {
+	if err != nil || !b.mayForward(requests) || wait.waitForCompletion(ctx) != nil {
 		for index := range results {
 			results[index].Code = transaction.Unavailable
 		}
@@ -161,7 +161,7 @@ func (n *Node) getReplicaStatus() replica.Status {
 // GetStatus implements service.Backend.
 func (n *Node) GetStatus() cluster.Status {
 	local := n.getReplicaStatus()
-	local.Detail = cmp.Or(n.security.describeExpiredCertificate(), local.Detail)
+	local.Detail = cmp.Or(n.security.describeExpiredCertificate(), n.describeSuccession(), local.Detail)
 	if n.stopping.Load() {
 		local.Detail = "stopping"
 	}
@@ -193,6 +193,7 @@ func (n *Node) GetStatus() cluster.Status {
 		UnusedAuthorities: n.security.listUnusedAuthorities(members, n.config.NodeID),
 		Archive:           n.archive.getStatus(),
 		Backup:            n.backups.getStatus(),
+		Successor:         n.succession.GetView().Successor,
 		CheckpointVersion: local.Checkpoint.Version,
 	}
 	if local.Checkpoint.Version != 0 {

@@ -28,22 +28,23 @@ const (
 	indexRequestTimeout = 5 * time.Second
 )
 
-func (n *Node) newDeletionIndex(current *instance) (*deletionindex.Index, error) {
+// newDeletionIndex takes the bucket of the archive, or nil.
+func (n *Node) newDeletionIndex(indexed deletionindex.Replica, bucket objectstore.Bucket) (*deletionindex.Index, error) {
 	directory, err := objectstore.Open(objectstore.Location{Directory: n.getDataPath(datadir.DeletionsDirectoryName)}, objectstore.Options{})
 	if err != nil {
 		return nil, err
 	}
 	genesis := n.config.Genesis
 	options := deletionindex.Options{
-		Replica: indexedReplica{n, current}, HistoryStart: genesis.GetFirstAvailableVersion(), TombstoneLimit: n.config.TombstoneLimit,
+		Replica: indexed, HistoryStart: genesis.GetFirstAvailableVersion(), TombstoneLimit: n.config.TombstoneLimit,
 		PollInterval: indexPollInterval, Logger: n.logger, WaitForBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, pacing.FollowLedger).WaitN,
 		WaitForRebuildBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, func(float64) float64 { return maxIndexBytesPerSecond }).WaitN,
 	}
-	if n.archive != nil {
+	if bucket != nil {
 		options.IsShared, options.AcceptedLossVersion = true, n.config.Archive.AcceptedLossVersion
 		for owner, lastVersion := genesis, ledger.Version(0); owner != nil; owner, lastVersion = owner.GetContinuedGenesis(), owner.GetID().Version-1 {
 			options.Locations = append(options.Locations, deletionindex.Location{
-				Bucket: n.archive.bucket, Prefix: path.Join(owner.LedgerID, deletionindex.ArchiveDirectory), LastVersion: lastVersion,
+				Bucket: bucket, Prefix: path.Join(owner.LedgerID, deletionindex.ArchiveDirectory), LastVersion: lastVersion,
 			})
 		}
 	}
@@ -54,7 +55,7 @@ func (n *Node) newDeletionIndex(current *instance) (*deletionindex.Index, error)
 // newDeleteFinder calls releaseSource before it reads the index, so that no worker waits for the archive.
 func (s *ledgerService) newDeleteFinder(ctx context.Context, current *instance, releaseSource func()) history.DeleteFinder {
 	resource := admission.Workers
-	if s.node.archive != nil {
+	if s.node.config.Archive != nil {
 		resource = admission.RemoteReaders
 	}
 	return func(key []byte, first, last ledger.Version) (ledger.Version, error) {

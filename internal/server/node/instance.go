@@ -16,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
@@ -33,7 +34,9 @@ const (
 
 // instance is one replica from Open to Close, with its loop and stages.
 type instance struct {
-	replica    *replica.Replica
+	replica *replica.Replica
+	// follower is set on a standby, whose replica is read-only and has no loop.
+	follower   *standby.Follower
 	runner     *stage.Runner
 	getter     *history.Getter
 	scanner    *history.Scanner
@@ -82,6 +85,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 	storeOptions.SystemObserver = func(items []transaction.Item, version ledger.Version) {
 		n.security.applySystemItems(items, version)
 		n.applyDeclarations(items)
+		n.succession.ApplyItems(items)
 	}
 	return replica.Options{
 		Signer:               n.config.Signer,
@@ -118,12 +122,13 @@ func (n *Node) runReplica(ctx context.Context) error {
 	current := &instance{events: stage.NewMailbox[stage.Event](), requests: stage.NewMailbox[stage.Event]()}
 	current.gates = newReadGates(n.admission.GetLimits())
 	var err error
-	if current.deletions, err = n.newDeletionIndex(current); err != nil {
+	if current.deletions, err = n.newDeletionIndex(indexedReplica{n, current}, n.archive.getBucket()); err != nil {
 		return err
 	}
 	current.runner = stage.StartRunner(current.events.Post)
 	options := n.getReplicaOptions()
 	options.Scheduler, options.Timer = current.runner, n.recordStep
+	options.IsFenced = func() bool { return n.succession.GetView().FencedFor != "" }
 	options.LookupCounters, options.IsStateUnconfirmed = &n.commitMetrics.lookups, n.repairs.scrubs.isStateUnconfirmed.Load
 	options.IsMemberLost, options.Clock = current.isLostAndRemovable, n.ledgerClock
 	current.replica, err = replica.Open(options, time.Now())
@@ -300,6 +305,9 @@ func (i *instance) publishStatus() {
 }
 
 func (i *instance) getStatus() replica.Status {
+	if i.follower != nil {
+		return i.getFollowerStatus()
+	}
 	i.statusMutex.Lock()
 	defer i.statusMutex.Unlock()
 	return i.status

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -75,6 +77,8 @@ type Node struct {
 	members          *memberState
 	archive          *archiveService
 	backups          *backupService
+	succession       *successor.Tracker
+	announced        atomic.Pointer[announcedMembers]
 	// rebuildBudget counts the bytes that this node reads for rebuilding peers.
 	rebuildBudget *pacing.Budget
 	// probes holds the rejoin probes that arrive while no replica is open.
@@ -97,39 +101,62 @@ type Node struct {
 
 // Run serves until ctx ends, then transfers leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) error {
+	if options.Config.Standby != nil {
+		isPromoted, err := runStandby(ctx, options, host.NewFileSystem())
+		if err != nil || !isPromoted || ctx.Err() != nil {
+			return err
+		}
+		if options.Config, err = config.Load(filepath.Join(options.Config.Directory, options.Config.FileName)); err != nil {
+			return err
+		}
+	}
 	return new(Node).runOnFileSystem(ctx, options, host.NewFileSystem())
 }
 
-func (n *Node) runOnFileSystem(ctx context.Context, options Options, base vfs.FS) (err error) {
+// initialize prepares what a member and a standby node share, for serving the ledger of served. closeDirectory releases the data directory.
+func (n *Node) initialize(options Options, base vfs.FS, served *ledger.Genesis) (closeDirectory func() error, err error) {
 	fileSystem := newCountingFileSystem(base, options.DataDirectory)
 	n.options, n.config, n.logger, n.fileSystem, n.repairs = options, options.Config, options.Logger, fileSystem, newRepairState()
 	n.ledgerClock = ledgerclock.New(n.config.Signer.GetNodeID(), ledgerclock.RoundNumber(rand.Uint32()))
 	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
 	n.governor = pacing.NewGovernor(fileSystem.counters[n.getDataPath(datadir.LedgerDirectoryName)].getWrittenBytes)
 	if n.admission, err = n.newAdmissionController(); err != nil {
-		return err
+		return nil, err
 	}
 	n.rebuildBudget = n.admission.GetBudgets().Workers.NewBudget(minRebuildBytesPerSecond)
 	n.ledger = newLedgerService(n)
 	n.probes = make(chan peerProbe, maxQueuedProbes)
 	n.setUnavailableReason("starting")
 	n.members = newMemberState(options)
-	defer n.members.saves.Wait()
 	if n.security, err = loadSecurity(n.config, options.DataDirectory, n.logger); err != nil {
-		return err
+		return nil, err
+	}
+	if n.succession, err = successor.NewTracker(served, n.config.Directory, n.logger); err != nil {
+		return nil, err
 	}
 	if n.directory, err = openDataDirectory(options); err != nil {
+		return nil, err
+	}
+	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
+	n.fileSystem = trashFileSystem
+	return func() error {
+		trashFileSystem.Stop()
+		return n.directory.close()
+	}, nil
+}
+
+func (n *Node) runOnFileSystem(ctx context.Context, options Options, base vfs.FS) (err error) {
+	closeDirectory, err := n.initialize(options, base, options.Config.Genesis)
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.directory.close()) }()
+	defer n.members.saves.Wait()
+	defer func() { err = errors.Join(err, closeDirectory()) }()
 	if !n.directory.hasJoined && slices.Contains(n.config.Genesis.GetMemberIDs(), n.config.NodeID) {
 		if err := checkCreationTime(n.config.Genesis, time.Now()); err != nil {
 			return err
 		}
 	}
-	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
-	defer trashFileSystem.Stop()
-	n.fileSystem = trashFileSystem
 	n.backups = newBackupService(n)
 	if n.archive, err = newArchiveService(ctx, n); err != nil {
 		return err
@@ -165,9 +192,8 @@ func (n *Node) startTransport(listener net.Listener) {
 	n.members.setPeers = n.transport.SetPeers
 }
 
-// serveUntilStopped runs the client port and the replica until either fails or ctx ends.
-func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
-	clientService := service.New(service.Options{
+func (n *Node) getServiceOptions() service.Options {
+	return service.Options{
 		Backend:            clientBackend{n},
 		Ledger:             n.ledger,
 		Members:            memberBackend{n},
@@ -177,13 +203,19 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Principals:         n.security.principals,
 		GetLocalPrincipals: n.security.saved.getNewestTable,
 		GetMajorityTime:    func() time.Time { return n.getReplicaStatus().Clock.MajorityTime },
-	})
+		Succession:         n.succession,
+		StandbySource:      n.backups,
+	}
+}
+
+// serveUntilStopped runs the client port and the replica until either fails or ctx ends.
+func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
 	server := httpapi.NewServer(httpapi.Options{
-		Service:          clientService,
+		Service:          service.New(n.getServiceOptions()),
 		Admission:        n.admission,
 		Registry:         n.newMetricsRegistry(),
 		Logger:           n.logger,
-		GetAdvertisement: n.members.getAdvertisement,
+		GetAdvertisement: n.getAdvertisement,
 		IsMemberReady:    n.isMemberReady,
 		LoopbackOnly:     n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
@@ -194,6 +226,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	go func() { serverErrors <- server.Serve(n.security.secureClientListener(clientListener)) }()
 	defer n.security.maintainFiles(func() bool { return n.GetStatus().Ready })()
 	go n.security.followPeerPrincipals(replicaContext, n.transport, n.GetStatus)
+	go n.pollStandbys(replicaContext)
 	go n.backups.pollCompletions(replicaContext)
 	go n.commitPendingDeclarations(replicaContext)
 	go func() { supervisorErrors <- (&supervisor{Node: n}).superviseReplica(replicaContext) }()

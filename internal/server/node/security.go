@@ -223,6 +223,7 @@ func (n *Node) countUserKeys(keyCount uint64) uint64 {
 	if !n.getDeclarations().id.IsZero() {
 		keyCount -= min(keyCount, 1)
 	}
+	keyCount -= min(keyCount, n.succession.GetView().KeyCount)
 	if n.config.Insecure {
 		return keyCount
 	}

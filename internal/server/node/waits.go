@@ -123,6 +123,9 @@ func (i *instance) waitUntilReadable(ctx context.Context, consistency service.Co
 		client.StartTransfer(admission.AwaitingVersion)
 		defer client.FinishTransfer(admission.AwaitingVersion)
 	}
+	if i.follower != nil {
+		return i.waitForFollower(ctx, consistency)
+	}
 	wait := &loopWait{instance: i}
 	wait.read = &replica.Read{Session: consistency.Session, MinID: consistency.MinID, Deadline: getDeadline(ctx), OnComplete: wait.completeRead}
 	return wait.waitForCompletion(ctx)

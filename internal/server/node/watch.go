@@ -77,6 +77,9 @@ func (s *ledgerService) ConfirmCurrent(deadline time.Time) error {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	_, err := s.node.waitUntilCurrent(ctx)
+	if refusal := s.node.succession.GetView().CheckServing(); err == nil && refusal != nil {
+		return fmt.Errorf("%w: %s", cluster.ErrUnavailable, refusal.Error())
+	}
 	return err
 }
 

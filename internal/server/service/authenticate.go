@@ -116,5 +116,8 @@ func (s *Service) syncPrincipals(ctx context.Context) *Error {
 // arePrincipalsRecent also consults the wall clock, because the monotonic one may stop while a machine is suspended.
 func (s *Service) arePrincipalsRecent() bool {
 	syncedAt, now := s.principalsSyncedAt.Load(), time.Now()
+	if s.getSyncTime != nil {
+		syncedAt = new(s.getSyncTime())
+	}
 	return syncedAt != nil && max(now.Sub(*syncedAt), now.Round(0).Sub(*syncedAt)) < maxPrincipalsAge
 }

@@ -24,6 +24,9 @@ func (s *Service) HasPrincipals() bool {
 // Authorize authenticates call and checks what operation demands. It needs no request body.
 func (s *Service) Authorize(call *Call, operation *Operation) *Error {
 	call.operation = operation
+	if failure := s.checkServing(operation); failure != nil {
+		return failure
+	}
 	if s.principals == nil {
 		call.principal = access.Anonymous
 		return nil
@@ -169,6 +172,10 @@ func (s *Service) ConfirmPrincipalsRecent(call *Call, failure *Error, timeout ti
 // ConfirmAuthorization runs after a read. The read has waited for
 // its version, so a revocation up to that version is in the table by now.
 func (s *Service) ConfirmAuthorization(call *Call) *Error {
+	// So is a fence, after which a successor may have newer values.
+	if failure := s.checkServing(call.operation); failure != nil {
+		return failure
+	}
 	if call.principal == nil || !s.GetAuthentication(call).IsSuperseded() {
 		return nil
 	}

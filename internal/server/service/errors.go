@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -173,6 +174,8 @@ func (s *Service) ConvertError(err error) *Error {
 		return nil
 	case errors.Is(err, cluster.ErrUnavailable):
 		code = CodeUnavailable
+	case errors.Is(err, successor.ErrSuperseded):
+		code = CodeWrongLedger
 	case errors.Is(err, cluster.ErrTimeout):
 		code = CodeTimeout
 	case errors.Is(err, cluster.ErrOverloaded):

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"encoding/binary"
 	"regexp"
 
@@ -58,7 +57,7 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 	// The client may correct the earlier line and send it again.
 	case call.lines.hasInvalidLine && (request.Order.IsOrdered || request.IsLegacyOutboxEntry):
 		return errEarlierLine
-	case hasFirstLedger && s.retiresRequests() && !bytes.HasPrefix([]byte(s.genesis.LedgerID), request.FirstLedger):
+	case hasFirstLedger && s.retiresRequests() && !s.genesis.AcceptsFirstLedger(request.FirstLedger):
 		request.Origin = transaction.OriginEarlier
 	// The leader takes an ID of an outbox's form without an origin for an entry that it must not execute.
 	case hasFirstLedger, kind == transaction.SessionClient, kind == transaction.IdempotencyKeyClient,
@@ -87,5 +86,5 @@ func (s *Service) isRestored() bool {
 
 // retiresRequests reports whether a request that an earlier ledger may have answered must not execute in this one.
 func (s *Service) retiresRequests() bool {
-	return s.isRestored() && !s.genesis.Parent.KeepsClientIDs
+	return s.isRestored() && s.genesis.RetiresRequests()
 }

@@ -47,6 +47,7 @@ var (
 	OperationReadRules        = &Operation{Scope: ScopeAllKeys, Rights: access.Audit | access.Admin}
 	OperationChangeRules      = &Operation{Scope: ScopeAllKeys, Rights: access.Admin}
 	OperationChangeCluster    = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true}
+	OperationChangeSuccession = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true}
 	OperationRejoin           = &Operation{Scope: ScopeAllKeys, Rights: access.Admin, needsCurrentPrincipal: true, worksWithoutLeader: true}
 	OperationProfileNode      = &Operation{Scope: ScopeAllKeys, Rights: access.Admin}
 	OperationBackUp           = &Operation{Scope: ScopeAllKeys, Rights: access.Audit | access.Admin}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/internal/server/usage"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -23,6 +24,12 @@ type Options struct {
 	// Members lists and changes the members.
 	Members MemberBackend
 	Backups BackupBackend
+	// Succession, unless nil, can stop the service. StandbySource serves the standbys, and Promotion is nil unless this node is one.
+	Succession    *successor.Tracker
+	StandbySource StandbySource
+	Promotion     PromotionBackend
+	// GetSyncTime, unless nil, returns a time before which every committed change is known to be in Principals.
+	GetSyncTime func() time.Time
 	// Genesis may be nil if the ledger was not restored and has cluster version 3.
 	Genesis *ledger.Genesis
 	// Principals authenticates requests. If it is nil, every request is access.Anonymous.
@@ -41,6 +48,10 @@ type Service struct {
 	ledger             LedgerBackend
 	members            MemberBackend
 	backups            BackupBackend
+	succession         *successor.Tracker
+	standbySource      StandbySource
+	promotion          PromotionBackend
+	getSyncTime        func() time.Time
 	genesis            *ledger.Genesis
 	usage              *usage.Tracker
 	slowLog            *usage.SlowLog
@@ -64,6 +75,10 @@ func New(options Options) *Service {
 		ledger:             options.Ledger,
 		members:            options.Members,
 		backups:            options.Backups,
+		succession:         options.Succession,
+		standbySource:      options.StandbySource,
+		promotion:          options.Promotion,
+		getSyncTime:        options.GetSyncTime,
 		genesis:            options.Genesis,
 		usage:              usage.NewTracker(),
 		slowLog:            usage.NewSlowLog(options.Logger),

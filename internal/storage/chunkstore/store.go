@@ -284,6 +284,13 @@ func (s *Store) writeBufferedLocked() error {
 	return nil
 }
 
+// GetNextHeader returns the tree, the term and the time after the last appended record.
+func (s *Store) GetNextHeader() ledger.ChunkHeader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return *s.getOpenChunkLocked().builder.GetNextHeader()
+}
+
 // GetLastID returns the ID of the last appended record.
 func (s *Store) GetLastID() ledger.TransactionID {
 	s.mutex.Lock()

@@ -30,6 +30,10 @@ type Authenticator struct {
 	// Tree starts from an untrusted chunk header, which the first root authenticates.
 	Tree          ledger.Tree
 	SignedVersion ledger.Version
+	// SignedNote is the checkpoint of SignedVersion.
+	SignedNote []byte
+	// FollowsMembership advances Verifier with the added records. Otherwise it must already know every member.
+	FollowsMembership bool
 
 	unsigned      [][]byte
 	unsignedBytes int
@@ -47,10 +51,17 @@ func (a *Authenticator) GetLastVersion() ledger.Version {
 
 // AddFrame copies a frame whose checksum is verified.
 func (a *Authenticator) AddFrame(frame []byte) error {
-	if GetFrameKind(frame) == ledger.KindCheckpoint {
+	switch kind := GetFrameKind(frame); {
+	case kind == ledger.KindCheckpoint:
 		if err := a.addCheckpoint(frame); err != nil {
 			return err
 		}
+	case kind == ledger.KindMembership && a.FollowsMembership:
+		verifier, err := a.Verifier.AddMembershipRecord(frame[ledger.FrameHeaderBytes:])
+		if err != nil {
+			return fmt.Errorf("%w: membership record of version %d: %w", ErrNotAuthentic, a.GetLastVersion()+1, err)
+		}
+		a.Verifier = verifier
 	}
 	a.unsigned, a.unsignedBytes = append(a.unsigned, bytes.Clone(frame)), a.unsignedBytes+len(frame)
 	for a.unsignedBytes > a.MaxUnsignedBytes {
@@ -66,14 +77,34 @@ func (a *Authenticator) addCheckpoint(frame []byte) error {
 	if err := record.DecodeBody(frame[ledger.FrameHeaderBytes:]); err != nil {
 		return err
 	}
-	checkpoint, err := a.Verifier.OpenNote(record.Payload)
+	var checkpoint ledger.Checkpoint
+	var err error
+	verifier := a.Verifier
+	if a.FollowsMembership {
+		verifier, checkpoint, err = verifier.AddCheckpointRecord(record.Payload)
+	} else {
+		checkpoint, err = verifier.OpenNote(record.Payload)
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: checkpoint record %s: %w", ErrNotAuthentic, record.ID, err)
 	case checkpoint.Version > a.GetLastVersion():
 		return fmt.Errorf("%w: checkpoint record %s covers the later version %d", ErrNotAuthentic, record.ID, checkpoint.Version)
 	case checkpoint.Version < a.Tree.GetSize():
+		a.Verifier = verifier
 		return nil
+	}
+	if err := a.ReleaseThrough(checkpoint); err != nil {
+		return err
+	}
+	a.Verifier, a.SignedNote = verifier, bytes.Clone(record.Payload)
+	return nil
+}
+
+// ReleaseThrough passes on the frames through a checkpoint that the caller trusts, if they have its root.
+func (a *Authenticator) ReleaseThrough(checkpoint ledger.Checkpoint) error {
+	if checkpoint.Version < a.Tree.GetSize() || checkpoint.Version > a.GetLastVersion() {
+		return fmt.Errorf("%w: the root is that of version %d, expected %d to %d", ErrNotAuthentic, checkpoint.Version, a.Tree.GetSize(), a.GetLastVersion())
 	}
 	covered, tree := a.unsigned[:checkpoint.Version-a.Tree.GetSize()], a.Tree
 	for _, frame := range covered {
@@ -107,4 +138,24 @@ func (a *Authenticator) ReleaseTail() error {
 // DiscardTail drops the frames that no checkpoint covers.
 func (a *Authenticator) DiscardTail() {
 	a.unsigned, a.unsignedBytes = nil, 0
+}
+
+// ReleaseVerifiedRecords passes on the checkpoint and snapshot records that directly follow the signed ones. AddFrame and a store
+// verify the content of those, but no signature covers their terms and times, so the caller must trust the source for these.
+func (a *Authenticator) ReleaseVerifiedRecords() error {
+	count := 0
+	for count < len(a.unsigned) && (GetFrameKind(a.unsigned[count]) == ledger.KindCheckpoint || GetFrameKind(a.unsigned[count]) == ledger.KindSnapshot) {
+		count++
+	}
+	return a.releaseFrames(count)
+}
+
+// ListUnsignedFrames returns the frames that wait for a checkpoint. The caller must not modify them.
+func (a *Authenticator) ListUnsignedFrames() [][]byte {
+	return a.unsigned
+}
+
+// GetUnsignedBytes returns their size.
+func (a *Authenticator) GetUnsignedBytes() int {
+	return a.unsignedBytes
 }

@@ -87,6 +87,11 @@ func (s *Cluster) CloneSource() *Cluster {
 // SelectNextNode also reconnects, which lets a load balancer of connections select another node.
 func (s *Cluster) SelectNextNode() {
 	s.HTTPClient.CloseIdleConnections()
+	s.RotateEndpoints()
+}
+
+// RotateEndpoints selects the next node, and keeps the connections.
+func (s *Cluster) RotateEndpoints() {
 	s.Endpoints = append(s.Endpoints[1:], s.Endpoints[0])
 }
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ type Options struct {
 	Archive config.ArchiveOptions
 	// CreateCommand, if set, replaces init: restore or recover, with its source.
 	CreateCommand []string
+	// StandbyOf, unless nil, replaces init by `standby init`. UseTLS must be that of the followed cluster, which supplies the other settings of init. CreateCommand then holds flags.
+	StandbyOf *Cluster
 	// IsInitialized means that Directory holds the files of an earlier cluster with
 	// these options. Its nodes start at new addresses. It needs UseProxies.
 	IsInitialized bool
@@ -228,7 +231,11 @@ func (c *Cluster) writeConfiguration(ctx context.Context, configDirectory string
 		arguments = slices.Clone(options.CreateCommand)
 	}
 	arguments = append(arguments, "--output-dir", configDirectory)
-	if !options.UseTLS {
+	if followed := options.StandbyOf; followed != nil {
+		arguments = []string{"standby", "init", "--cluster-dir", followed.GetConfigDirectory(), "--output-dir", configDirectory, "--endpoints", strings.Join(followed.GetEndpoints(), ",")}
+		arguments, options.ChunkSizeBytes, options.SnapshotInterval = append(arguments, options.CreateCommand...), 0, 0
+		options.CreateCommand = nil
+	} else if !options.UseTLS {
 		arguments = append(arguments, "--insecure")
 	}
 	for _, node := range c.Nodes {

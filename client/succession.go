@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"hubbard.example/ledgerkv/internal/model/succession"
+)
+
+const (
+	// lookupInterval is the mean time between two requests for a statement while the cluster fails.
+	lookupInterval = 300 * time.Millisecond
+	lookupTimeout  = 2 * time.Second
+)
+
+// Succession says that another ledger has taken the place of the client's.
+type Succession struct {
+	PredecessorID, SuccessorID string
+	// LastKeptID is the last transaction of the predecessor that the successor has. Any later one is lost, even if it was reported as committed.
+	LastKeptID TransactionID
+}
+
+// successorLookup admits one request for a statement at a time.
+type successorLookup struct {
+	mutex  sync.Mutex
+	nextAt time.Time
+}
+
+type pinnedLedgerKey struct{}
+
+// pinLedger makes the calls with the result fail with ErrWrongLedger, where they would continue in a successor of ledgerID.
+func pinLedger(ctx context.Context, ledgerID string) context.Context {
+	return context.WithValue(ctx, pinnedLedgerKey{}, ledgerID)
+}
+
+// recordAnnouncement takes the succession key and the standby from a response of ledger ledgerID.
+func (d *memberDiscovery) recordAnnouncement(ledgerID, header string) {
+	announced, err := succession.ParseAnnouncement(header)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	known, knownErr := succession.ParseAnnouncement(d.known.Succession)
+	if err == nil && !d.hasLeftLocked(ledgerID) && (knownErr != nil || announced.Version > known.Version) {
+		d.known.LedgerID, d.known.Succession = ledgerID, announced.Format()
+		d.startSaveLocked()
+	}
+}
+
+func (d *memberDiscovery) hasLeftLocked(ledgerID string) bool {
+	return slices.Contains(d.known.PredecessorIDs, ledgerID)
+}
+
+// selectLookupSource returns the URL to ask after source has failed, or "" if the cluster probably still serves.
+func (d *memberDiscovery) selectLookupSource(source *endpoint, failure *Error) string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	announced, err := succession.ParseAnnouncement(d.known.Succession)
+	if err != nil {
+		return ""
+	}
+	endpoints, failedCount := d.balancer.listEndpoints(), 0
+	for _, target := range endpoints {
+		if target.discovery.hasFailed.Load() {
+			failedCount++
+		}
+	}
+	switch {
+	// A discovered address refuses the certificate of another ledger's node.
+	case isForeign(failure):
+		return source.url
+	case 2*failedCount <= len(endpoints) || len(announced.StandbyAddresses) == 0:
+		return ""
+	}
+	return d.scheme + announced.StandbyAddresses[rand.N(len(announced.StandbyAddresses))]
+}
+
+// startLookup asks for a statement in the background, if one may explain failure.
+func (c *Client) startLookup(source *endpoint, failure *Error) {
+	lookup := &c.discovery.lookup
+	if !lookup.mutex.TryLock() {
+		return
+	}
+	url := ""
+	if now := time.Now(); !now.Before(lookup.nextAt) {
+		if url = c.discovery.selectLookupSource(source, failure); url != "" {
+			lookup.nextAt = now.Add(lookupInterval/2 + rand.N(lookupInterval))
+		}
+	}
+	if url == "" {
+		lookup.mutex.Unlock()
+		return
+	}
+	go func() {
+		defer lookup.mutex.Unlock()
+		c.followStatements(c.lifetime, url)
+	}()
+}
+
+// hasLeftLedger is for a call that would end, because every endpoint is foreign to ledgerID. It first asks source for a statement.
+func (c *Client) hasLeftLedger(ctx context.Context, ledgerID string, source *endpoint, failure *Error) bool {
+	if c.discovery == nil || ledgerID == anyLedgerID {
+		return false
+	}
+	if url := c.discovery.selectLookupSource(source, failure); url != "" && c.getLedgerID() == ledgerID {
+		c.followStatements(ctx, url)
+	}
+	return c.getLedgerID() != ledgerID
+}
+
+// followStatements sends no credential, and trusts only the signatures in the answer.
+func (c *Client) followStatements(ctx context.Context, url string) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+succession.StatementsPath, nil)
+	if err != nil {
+		return
+	}
+	response, err := Options{TLSConfig: c.options.TLSConfig, authority: c.options.authority}.NewHTTPClient(0).Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	var list succession.StatementList
+	if json.UnmarshalRead(io.LimitReader(response.Body, succession.MaxListBytes), &list) != nil {
+		return
+	}
+	for _, signed := range list.Statements {
+		if adopted, isAdopted := c.adoptSuccessor(signed, url); isAdopted {
+			slog.Warn("ledgerkv: following the ledger's successor", "ledger_id", adopted.SuccessorID, "last_kept_transaction_id", adopted.LastKeptID)
+			if c.options.OnSuccession != nil {
+				c.options.OnSuccession(adopted)
+			}
+		}
+	}
+}
+
+// adoptSuccessor does nothing unless the announced key has signed a successor of the client's ledger. The file is saved before any request goes there.
+func (c *Client) adoptSuccessor(signed succession.SignedStatement, sourceURL string) (adopted Succession, isAdopted bool) {
+	d := c.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	announced, _ := succession.ParseAnnouncement(d.known.Succession) // Without a key, no statement opens.
+	statement, err := signed.Open(announced.PublicKey, c.getLedgerID())
+	if err != nil || d.hasLeftLocked(statement.SuccessorID) {
+		return adopted, false
+	}
+	next := savedMembers{
+		LedgerID: statement.SuccessorID, PredecessorIDs: append(slices.Clone(d.known.PredecessorIDs), statement.PredecessorID),
+		Succession: succession.Announcement{PublicKey: announced.PublicKey}.Format(), Addresses: statement.Addresses,
+	}
+	// A client that reaches no member directly may not reach the successor's either. It keeps a proxy that has answered for them.
+	if d.members == nil && slices.ContainsFunc(d.configured, func(target *endpoint) bool { return target.url == sourceURL }) {
+		next.Addresses = nil
+	}
+	// The discovered endpoints require the predecessor's certificates.
+	d.known, d.members, d.fallback = next, nil, nil
+	d.startSaveLocked()
+	<-d.lastSave
+	for _, target := range d.configured {
+		target.discovery.membersTag.Store(new(unknownMembersTag))
+	}
+	c.ledgerID.Store(&next.LedgerID)
+	d.setMembersLocked(next, true)
+	return Succession{PredecessorID: statement.PredecessorID, SuccessorID: statement.SuccessorID, LastKeptID: statement.LastKeptID}, true
+}
+
+// ResolveLedgerID returns the ledger with which a new Client starts: the one in MembersFile, if that applies, or else LedgerID.
+func (o *Options) ResolveLedgerID() string {
+	if o.getDiscoveryScheme() != "" {
+		if saved, isUsable := newMembersFile(o).loadMembers(); isUsable && len(saved.PredecessorIDs) > 0 {
+			return saved.LedgerID
+		}
+	}
+	return o.LedgerID
+}

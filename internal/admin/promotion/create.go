@@ -1,0 +1,138 @@
+package promotion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// CreateOptions configures Create.
+type CreateOptions struct {
+	provision.StandbyOptions
+	// Client reaches the cluster as an admin of every key.
+	Client client.Options
+	// KeyPath names the succession key. If the cluster has none, it takes this one, which is generated unless the file exists.
+	KeyPath string
+}
+
+// Created describes a new standby.
+type Created struct {
+	SuccessorID string `json:"successor_id"`
+	// BaseVersion is that of the archived snapshot from which the nodes start, or 0.
+	BaseVersion ledger.Version `json:"base_version"`
+	// HasNewKey is set if the cluster had no succession key before.
+	HasNewKey bool `json:"new_succession_key"`
+}
+
+// Create writes the directories of a standby, and registers it with its cluster. The nodes copy the data when they start.
+func Create(ctx context.Context, options CreateOptions) (_ *Created, err error) {
+	followed, err := config.LoadGenesis(options.ClusterDirectory)
+	if err != nil {
+		return nil, err
+	}
+	options.Client.LedgerID = followed.LedgerID
+	connection, err := client.New(options.Client)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	target := NewCluster(options.Client, followed.LedgerID)
+	defer target.Close()
+	state, err := target.GetState(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the succession settings: %w", err)
+	}
+	settings := config.Standby{Endpoints: target.endpoints, PublicKey: state.PublicKey, Followed: followed}
+	if !options.OmitsArchive {
+		if settings.BaseVersion, err = findBaseVersion(ctx, connection); err != nil {
+			return nil, err
+		}
+	}
+	if settings.BaseVersion == 0 && (followed.GetFirstAvailableVersion() > ledger.GenesisID.Version || followed.GetCopiedParent() != nil) {
+		return nil, errors.New("a restore left this ledger without its first records, so its standby needs an archive with a snapshot")
+	}
+	var credential client.Credential
+	if !provision.IsInsecureCluster(options.ClusterDirectory) {
+		settings.Token, credential = client.GenerateToken()
+	}
+	created := &Created{BaseVersion: settings.BaseVersion, HasNewKey: state.PublicKey == ""}
+	isRegistering := false
+	err = provision.WriteStandby(options.StandbyOptions, &settings, func() error {
+		isRegistering = true
+		if created.HasNewKey {
+			key, err := provision.LoadOrCreateSuccessionKey(options.KeyPath)
+			if err != nil {
+				return err
+			}
+			settings.PublicKey = succession.GetPublicKey(key)
+		}
+		change := succession.SettingsChange{PublicKey: settings.PublicKey}
+		for _, member := range options.Members {
+			change.AddedAddresses = append(change.AddedAddresses, member.ClientAddress)
+		}
+		if state, err = target.ChangeSettings(ctx, change); err != nil {
+			return fmt.Errorf("register the standby: %w", err)
+		}
+		if settings.SettingsVersion = state.SettingsVersion; settings.Token == "" {
+			return nil
+		}
+		grants := []client.Grant{{Rights: []client.Right{client.RightAudit}}}
+		_, err := connection.PutPrincipal(ctx, client.Principal{Name: getPrincipalName(settings.Successor), Grants: grants, Credentials: []client.Credential{credential}})
+		return err
+	})
+	if _, keyErr := os.Stat(options.KeyPath); err != nil && isRegistering && created.HasNewKey && keyErr == nil {
+		return nil, fmt.Errorf("%w; keep %s, since the cluster may have taken that key", err, options.KeyPath)
+	} else if err != nil {
+		return nil, err
+	}
+	created.SuccessorID = settings.Successor.LedgerID
+	return created, nil
+}
+
+// findBaseVersion returns the newest archived snapshot that any node knows, or 0.
+func findBaseVersion(ctx context.Context, connection *client.Client) (version ledger.Version, failures error) {
+	hasAnswer := false
+	for _, endpoint := range connection.GetEndpoints() {
+		statusContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		status, err := connection.GetNodeStatus(statusContext, endpoint)
+		cancel()
+		if failures, hasAnswer = errors.Join(failures, err), hasAnswer || err == nil; err == nil && status.Archive != nil {
+			version = max(version, status.Archive.SnapshotVersion)
+		}
+	}
+	if hasAnswer {
+		return version, nil
+	}
+	return 0, failures
+}
+
+// Remove makes the cluster forget a standby that is gone for good. It lifts that standby's fence, and revokes its principal.
+func (s *Standby) Remove(ctx context.Context, options client.Options) error {
+	for _, result := range s.ListStatuses(ctx) {
+		if result.Err == nil {
+			return fmt.Errorf("node %d still runs, as a %s; stop every node of the standby first", result.ID, result.Value.Role)
+		}
+	}
+	target := NewCluster(options, s.GetFollowedLedgerID())
+	defer target.Close()
+	if _, err := target.setFence(ctx, s.settings.Successor.LedgerID, false); err != nil {
+		return err
+	}
+	if _, err := target.ChangeSettings(ctx, succession.SettingsChange{RemovedAddresses: s.listAddresses()}); err != nil || s.scheme == "http://" {
+		return err
+	}
+	connection, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	_, err = connection.RevokePrincipal(ctx, getPrincipalName(s.settings.Successor))
+	return err
+}

@@ -1,0 +1,287 @@
+// Package promotion creates a standby for a running cluster, and promotes it. docs/guides/standby.md describes both.
+//
+// Invariants:
+//  1. A promotion is decided when its file is durable in the standby's directory. Until then a failure resumes the cluster
+//     and the standby. Afterwards every run delivers that one decision, so two runs never create two ledgers.
+//  2. A planned switch signs its statement only for a state that has every record and every refusal of the fenced cluster.
+package promotion
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	maxResponseBytes = 16 << 20
+	// queryTimeout is the wait for an answer that a node has in memory.
+	queryTimeout = 3 * time.Second
+	// clusterTimeout is how long no node of the cluster may answer. It covers an election.
+	clusterTimeout = 10 * time.Second
+	retryDelay     = 50 * time.Millisecond
+)
+
+// Standby is the directory that Create wrote.
+type Standby struct {
+	directory string
+	// settings is nil once every node is promoted.
+	settings *config.Standby
+	members  []config.Member
+	scheme   string
+	nodes    *http.Client
+}
+
+// Open reads the directory of a standby. It needs none of the nodes' keys.
+func Open(directory string) (*Standby, error) {
+	s := &Standby{directory: directory, scheme: "http://"}
+	var err error
+	if s.settings, err = config.LoadStandby(directory); errors.Is(err, fs.ErrNotExist) {
+		if genesis, genesisErr := config.LoadGenesis(directory); genesisErr == nil {
+			return nil, fmt.Errorf("%s is the directory of the cluster with ledger %s, and no standby", directory, genesis.LedgerID)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the standby's directory: %w", err)
+	}
+	nodes, err := provision.LoadNodes(directory)
+	if err != nil || len(nodes) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s has no node directory, expected at least one with its config.toml", directory))
+	}
+	var options client.Options
+	if s.members = nodes[0].Members; !nodes[0].Insecure {
+		if options, err = client.LoadCredentials(provision.GetAdminDirectory(directory)); err != nil {
+			return nil, err
+		}
+		s.scheme, options.MembersFile = "https://", ""
+	}
+	s.nodes = options.NewHTTPClient(1)
+	return s, nil
+}
+
+// Close releases the connections.
+func (s *Standby) Close() {
+	s.nodes.CloseIdleConnections()
+}
+
+// GetFollowedLedgerID returns the ID of the cluster's ledger.
+func (s *Standby) GetFollowedLedgerID() string {
+	return s.settings.Followed.LedgerID
+}
+
+func (s *Standby) listAddresses() (addresses []string) {
+	for _, member := range s.members {
+		addresses = append(addresses, member.ClientAddress)
+	}
+	return addresses
+}
+
+// responseError is an answer with an error status.
+type responseError struct {
+	status  int
+	message string
+}
+
+func (e *responseError) Error() string {
+	return fmt.Sprintf("status %d: %s", e.status, e.message)
+}
+
+func getStatusCode(err error) int {
+	if response, isResponse := errors.AsType[*responseError](err); isResponse {
+		return response.status
+	}
+	return 0
+}
+
+// exchangeJSON sends a GET if body is nil, and otherwise a PUT.
+func exchangeJSON(ctx context.Context, httpClient *http.Client, url string, header http.Header, body, result any) error {
+	method, content := http.MethodGet, []byte(nil)
+	if body != nil {
+		var err error
+		if content, err = jsonv2.Marshal(body); err != nil {
+			return err
+		}
+		method = http.MethodPut
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	if header != nil {
+		request.Header = header.Clone()
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if content, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)); err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		var failure struct {
+			Error struct{ Message string }
+		}
+		_ = json.Unmarshal(content, &failure) // The status suffices for the answer of a proxy.
+		return &responseError{response.StatusCode, fmt.Sprintf("%.1000s", strings.ToValidUTF8(failure.Error.Message, "?"))}
+	}
+	return json.Unmarshal(content, result)
+}
+
+// NodeResult is the answer of one node of a standby.
+type NodeResult[Value any] struct {
+	config.Member
+	// Value is nil if Err is not.
+	Value *Value
+	Err   error
+}
+
+// askMembers calls ask for all of members at once.
+func askMembers[Value any](members []config.Member, ask func(config.Member, *Value) error) []NodeResult[Value] {
+	results := make([]NodeResult[Value], len(members))
+	var requests sync.WaitGroup
+	for index, member := range members {
+		requests.Go(func() {
+			result := NodeResult[Value]{Member: member, Value: new(Value)}
+			if err := ask(member, result.Value); err != nil {
+				result.Value, result.Err = nil, fmt.Errorf("node %d: %w", member.ID, err)
+			}
+			results[index] = result
+		})
+	}
+	requests.Wait()
+	return results
+}
+
+// ListStatuses asks every node, whether it is promoted or not.
+func (s *Standby) ListStatuses(ctx context.Context) []NodeResult[cluster.Status] {
+	return s.listStatuses(ctx, s.members)
+}
+
+func (s *Standby) listStatuses(ctx context.Context, members []config.Member) []NodeResult[cluster.Status] {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return askMembers(members, func(member config.Member, status *cluster.Status) error {
+		if err := exchangeJSON(ctx, s.nodes, s.scheme+member.ClientAddress+"/v1/status", nil, nil, status); err != nil {
+			return err
+		}
+		ledgerID := status.LedgerID
+		if status.Standby != nil {
+			ledgerID = status.Standby.SuccessorID
+		}
+		if expected := s.settings.Successor.LedgerID; ledgerID != expected || status.NodeID != member.ID {
+			return fmt.Errorf("%s is node %d of ledger %.64q, expected a node of ledger %s", member.ClientAddress, status.NodeID, ledgerID, expected)
+		}
+		return nil
+	})
+}
+
+func (s *Standby) executeStep(ctx context.Context, key ed25519.PrivateKey, members []config.Member, step standby.Step, request *standby.StepRequest, timeout time.Duration) []NodeResult[standby.Report] {
+	ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
+	defer cancel()
+	header := http.Header{standby.ProofHeader: {succession.SignProof(key, s.settings.Successor.LedgerID)}}
+	return askMembers(members, func(member config.Member, report *standby.Report) error {
+		return exchangeJSON(ctx, s.nodes, fmt.Sprintf("%s%s/v1/promotion/steps/%s?timeout=%v", s.scheme, member.ClientAddress, step, timeout), header, request, report)
+	})
+}
+
+// Cluster reaches a running cluster as its admin.
+type Cluster struct {
+	endpoints  []string
+	header     http.Header
+	httpClient *http.Client
+}
+
+// NewCluster refuses the nodes of any ledger but ledgerID.
+func NewCluster(options client.Options, ledgerID string) *Cluster {
+	return &Cluster{endpoints: append([]string{}, options.ResolveEndpoints()...), header: http.Header{"Ledger-Id": {ledgerID}}, httpClient: options.NewHTTPClient(1)}
+}
+
+// Close releases the connections.
+func (c *Cluster) Close() {
+	c.httpClient.CloseIdleConnections()
+}
+
+// exchangeState repeats a request, which must be idempotent, on the nodes in turn.
+func (c *Cluster) exchangeState(ctx context.Context, path string, body any) (state succession.State, err error) {
+	for deadline := time.Now().Add(clusterTimeout); ; c.endpoints = append(c.endpoints[1:], c.endpoints[0]) {
+		attemptContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		err = exchangeJSON(attemptContext, c.httpClient, strings.TrimSuffix(c.endpoints[0], "/")+path, c.header, body, &state)
+		cancel()
+		status := getStatusCode(err)
+		if status == http.StatusNotFound {
+			return state, fmt.Errorf("%s does not know standbys; upgrade the cluster, and finalize the upgrade: %w", c.endpoints[0], err)
+		}
+		isFinal := status/100 == 4 && status != http.StatusTooManyRequests
+		if err == nil {
+			return state, nil
+		} else if isFinal || time.Now().After(deadline) || !timing.SleepContext(ctx, retryDelay) {
+			return state, fmt.Errorf("%s: %w", c.endpoints[0], err)
+		}
+	}
+}
+
+// ChangeSettings with the zero change only reads.
+func (c *Cluster) ChangeSettings(ctx context.Context, change succession.SettingsChange) (succession.State, error) {
+	return c.exchangeState(ctx, "/v1/succession/settings", change)
+}
+
+// GetState is linearizable.
+func (c *Cluster) GetState(ctx context.Context) (succession.State, error) {
+	return c.exchangeState(ctx, "/v1/succession/settings", nil)
+}
+
+func (c *Cluster) setFence(ctx context.Context, successorID string, isFenced bool) (succession.State, error) {
+	return c.exchangeState(ctx, "/v1/succession/fence", succession.FenceChange{SuccessorID: successorID, IsFenced: isFenced})
+}
+
+// announceSuccessor spares the nodes that answer within timeout the wait for their next poll.
+func (c *Cluster) announceSuccessor(ctx context.Context, statement succession.SignedStatement, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, endpoint := range c.endpoints {
+		requests.Go(func() {
+			_ = exchangeJSON(ctx, c.httpClient, strings.TrimSuffix(endpoint, "/")+succession.StatementsPath, c.header, map[string]any{"statement": statement}, new(succession.StatementList))
+		})
+	}
+	requests.Wait()
+}
+
+func getPrincipalName(successor *ledger.Genesis) string {
+	return "standby-" + strings.TrimPrefix(ledger.GetClientTag(successor.LedgerID), "@")
+}
+
+func (s *Standby) getDecisionPath() string {
+	return filepath.Join(s.directory, decisionFileName)
+}
+
+func (s *Standby) hasDecision() bool {
+	_, err := os.Stat(s.getDecisionPath())
+	return !errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,32 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+)
+
+func TestNoRequestIsDecidedAfterAFence(t *testing.T) {
+	for _, isInherited := range []bool{false, true} {
+		p := newPrincipalTest(t)
+		p.enqueueWrite(1, "other", 1, []byte("before"))
+		p.evaluateRequests()
+		p.enqueueWrite(2, "clerk", 1, []byte(succession.FenceKey))
+		p.evaluateRequests()
+		if isInherited {
+			p.commitLog()
+			p.storeLog()
+			p.term++
+			p.sequencer.RollBack(p.term)
+			p.store.base.IsFenced = true
+			p.sequencer.Activate(p.store.base)
+		}
+		p.enqueueWrite(3, "other", 1000, []byte("after"))
+		p.evaluateRequests()
+		p.commitLog()
+		require.Equal(t, map[uint64]transaction.ResultCode{1: transaction.Committed, 2: transaction.Committed, 3: transaction.Timeout}, p.replies, "a request passed the fence")
+	}
+}

@@ -1,0 +1,207 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const replayPageBytes = 4 << 20
+
+// Open recovers the data directory, or fills an empty one from the base snapshot.
+func Open(ctx context.Context, options Options) (*Follower, error) {
+	f := &Follower{options: options, genesis: options.Store.Genesis, files: Directory(options.Store.DataDirectory)}
+	var base baseFile
+	if exists, err := f.files.readFile(baseFileName, &base); err != nil {
+		return nil, err
+	} else if !exists {
+		if base.Version, err = f.copyBase(ctx); err == nil {
+			err = f.files.writeFile(baseFileName, base)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("copy the base snapshot: %w", err)
+		}
+	}
+	isHeld, err := f.files.readFile(holdFileName, new(Report))
+	if f.baseVersion = base.Version; err == nil {
+		f.isHeld.Store(isHeld)
+		err = f.openFiles(ctx, f.genesis, math.MaxUint64)
+	}
+	if err == nil {
+		err = f.startFollowing()
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.writer.Close())
+	}
+	return f, nil
+}
+
+// openFiles opens the ledger of genesis, and applies its local records through version last to the store.
+func (f *Follower) openFiles(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (err error) {
+	if f.writer.Chunks, err = chunkstore.Open(f.options.Store.FS, f.files.getPath(datadir.LedgerDirectoryName), genesis); err != nil {
+		return fmt.Errorf("open the ledger: %w", err)
+	}
+	// The store belongs to the ledger of its last record, and an empty one to the oldest.
+	var ledgers []*ledger.Genesis
+	for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
+		ledgers = append(ledgers, ancestor)
+	}
+	options := f.options.Store
+	for _, options.Genesis = range slices.Backward(ledgers) {
+		if f.writer.Store, err = store.Open(options); !errors.Is(err, store.ErrIncompatible) {
+			break
+		}
+	}
+	if err != nil {
+		return err
+	}
+	chunks, lastID := f.writer.Chunks, f.writer.Store.GetPosition().LastID
+	if version, expected, isFlushed := f.writer.Store.GetDurableRoot(); isFlushed {
+		if root, err := chunks.GetRootHash(version); err != nil || root != expected {
+			return errors.Join(fmt.Errorf("%w: the ledger lacks the records through version %d that the store has", store.ErrDamaged, version), err)
+		}
+	}
+	chunks.ConfirmThrough(lastID)
+	for next, last := lastID.Version+1, min(last, chunks.GetLastID().Version); next <= last && err == nil; {
+		var frames, frame []byte
+		for frames, err = chunks.ReadFrames(next, replayPageBytes); err == nil && len(frames) > 0 && next <= last; next++ {
+			if frame, frames, err = ledger.CutFrame(frames); err == nil {
+				err = f.applyFrame(frame)
+			}
+		}
+		err = errors.Join(err, ctx.Err())
+	}
+	return err
+}
+
+func (f *Follower) startFollowing() error {
+	chunks := f.writer.Chunks
+	f.sharedVersion.Store(uint64(chunks.GetFirstLocalVersion() - 1))
+	if err := f.resetAuthenticator(chunks.GetNextHeader().Tree); err != nil {
+		return err
+	}
+	return f.publishProgress()
+}
+
+// copyBase creates the store and the first chunk, and returns the version of the snapshot that it used.
+func (f *Follower) copyBase(ctx context.Context) (ledger.Version, error) {
+	// Without the base file, these are the remains of an interrupted copy.
+	if err := f.files.removeEntries(stateEntryNames...); err != nil || f.options.BaseVersion == 0 {
+		return 0, err
+	}
+	source := f.options.Archive
+	if source == nil {
+		return 0, errors.New("the standby starts from an archived snapshot, and config.toml has no [archive] section")
+	}
+	stored, err := f.selectBase(ctx, source)
+	if err != nil {
+		return 0, err
+	}
+	verifier, err := source.LoadVerifier(ctx, f.genesis)
+	if err == nil {
+		stored, err = source.SelectStatement(ctx, stored, verifier)
+	}
+	if err != nil {
+		return 0, err
+	}
+	statement, err := stored.OpenStatement(verifier)
+	if err == nil {
+		err = f.copyBaseChunk(ctx, source, statement)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("snapshot of version %d: %w", stored.GetVersion(), err)
+	}
+	options := f.options.Store
+	options.SystemObserver, options.OmitsRequestTable = nil, true
+	restored, err := transfer.RestoreSnapshot(ctx, source, stored, statement, options)
+	if err != nil {
+		return 0, fmt.Errorf("snapshot of version %d: %w", stored.GetVersion(), err)
+	}
+	return stored.GetVersion(), restored.Close()
+}
+
+// selectBase takes the newest snapshot if the configured one has expired. The node then has another request table than its siblings, and copies theirs after a promotion.
+func (f *Follower) selectBase(ctx context.Context, source *archive.Archive) (archive.Snapshot, error) {
+	versions, err := source.ListSnapshots(ctx)
+	switch {
+	case err != nil:
+		return archive.Snapshot{}, err
+	case slices.Contains(versions, f.options.BaseVersion):
+		return source.ReadSnapshot(ctx, f.options.BaseVersion)
+	case len(versions) == 0:
+		return archive.Snapshot{}, fmt.Errorf("the archive has no snapshot of ledger %s, expected that of version %d", f.genesis.LedgerID, f.options.BaseVersion)
+	}
+	f.options.Logger.Warn("the base snapshot has expired; using the newest", "expected_version", f.options.BaseVersion, "version", versions[len(versions)-1])
+	return source.ReadSnapshot(ctx, versions[len(versions)-1])
+}
+
+// copyBaseChunk starts the ledger with the chunk of the snapshot record, through that record. The earlier chunks count as pruned.
+func (f *Follower) copyBaseChunk(ctx context.Context, source *archive.Archive, statement ledger.StateStatement) (err error) {
+	archived, version := source.NewAuditSource(ctx, ""), statement.ID.Version
+	archived.Genesis = f.genesis
+	names, err := archived.ListChunks(version)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return name.FirstVersion > version })
+	if len(names) == 0 {
+		return fmt.Errorf("the archive has no chunk with version %d", version)
+	}
+	content, err := archived.OpenChunk(names[len(names)-1])
+	if err != nil {
+		return err
+	}
+	header, err := transfer.ReadObjectHeader(content)
+	directory := f.files.getPath(datadir.LedgerDirectoryName)
+	if err == nil && header.GetFirstVersion() > f.genesis.GetFirstAvailableVersion() {
+		err = durable.ReplaceFile(vfs.Default, directory+ledger.PrunedMarkerSuffix, header.AppendEncoding(nil, f.genesis))
+	}
+	if err != nil {
+		return err
+	}
+	chunks, err := chunkstore.Open(f.options.Store.FS, directory, f.genesis)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, chunks.Close()) }()
+	if err := transfer.VisitObjectFrames(content, header.GetFirstVersion(), version, chunks.AppendFrames); err != nil {
+		return err
+	}
+	if root, err := chunks.GetRootHash(version); err != nil || root != statement.Root {
+		return errors.Join(fmt.Errorf("%w: the records through version %d have root %s, and the voters signed %s", transfer.ErrNotAuthentic, version, root, statement.Root), err)
+	}
+	return chunks.Sync()
+}
+
+// stateEntryNames are the entries of a data directory that hold a standby's state.
+var stateEntryNames = []string{
+	datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName, datadir.DeletionsDirectoryName, "download",
+	datadir.LedgerDirectoryName, datadir.LedgerDirectoryName + ledger.PrunedMarkerSuffix,
+}
+
+func (d Directory) getPath(name string) string {
+	return filepath.Join(string(d), name)
+}
+
+func (d Directory) removeEntries(names ...string) error {
+	for _, name := range names {
+		if err := os.RemoveAll(d.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(vfs.Default, string(d))
+}

@@ -1,0 +1,86 @@
+package standby
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// inspectionInterval separates two looks at the archive for the newly sealed chunks.
+const inspectionInterval = 2 * time.Second
+
+// maintainChunks keeps sharedVersion current, so that a promotion lists nothing, and prunes. It outlasts every failure.
+func (f *Follower) maintainChunks(ctx context.Context) error {
+	for hasFailed := false; timing.SleepUntilTick(ctx, inspectionInterval); {
+		err := errors.Join(f.advanceSharedVersion(ctx), f.pruneChunks(ctx))
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			f.options.Logger.Warn("cannot confirm the archived chunks, so none is pruned", "error", err)
+		}
+		hasFailed = err != nil
+	}
+	return nil
+}
+
+// GetVerifier returns one that knows every member so far.
+func (f *Follower) GetVerifier() (*ledger.Verifier, error) {
+	return ledger.NewVerifier(f.genesis, f.GetProgress().Handovers...)
+}
+
+// advanceSharedVersion follows the rule of a restore: each chunk must be listed with valid attestations and the attested size.
+func (f *Follower) advanceSharedVersion(ctx context.Context) error {
+	first, lastSealed := ledger.Version(f.sharedVersion.Load())+1, f.writer.Chunks.GetLastSealedVersion()
+	if first > lastSealed {
+		return nil
+	}
+	verifier, err := f.GetVerifier()
+	if err != nil {
+		return err
+	}
+	last, err := f.options.Archive.FindAttestedEnd(ctx, first)
+	if err != nil || last < first {
+		return err
+	}
+	if last, err = f.options.Archive.FindVerifiableEnd(ctx, verifier, first, math.MaxUint64, min(last, lastSealed)); err != nil {
+		return err
+	}
+	// After a damaged attestation, last lies inside its chunk.
+	if name, isSealed := f.writer.Chunks.FindSealedChunk(last); isSealed && last >= first {
+		if name.LastVersion != last {
+			last = name.FirstVersion - 1
+		}
+		f.sharedVersion.Store(uint64(last))
+	}
+	return nil
+}
+
+// pruneChunks deletes the oldest chunks beyond the retention, each after it has authenticated the archived bytes.
+func (f *Follower) pruneChunks(ctx context.Context) error {
+	chunks := f.writer.Chunks
+	names := chunks.ListSealedChunks()
+	lastPrunable := min(ledger.Version(f.sharedVersion.Load()), f.writer.Store.GetLastPrunableVersion())
+	retainedCount := int(min(f.options.RetentionBytes/f.genesis.ChunkSizeBytes, int64(len(names))))
+	archived := f.options.Archive.NewAuditSource(ctx, "")
+	for _, name := range names[:len(names)-retainedCount] {
+		// The report of a held node has promised its successor the later chunks.
+		if name.LastVersion >= lastPrunable || f.isHeld.Load() {
+			break
+		}
+		content, err := archived.OpenChunk(name)
+		if err == nil {
+			err = chunks.AuthenticateCopy(name, bufio.NewReaderSize(content, int(min(content.Size(), replayPageBytes))))
+		}
+		if err == nil {
+			err = chunks.Prune(name.LastVersion + 1)
+		}
+		if err != nil {
+			return fmt.Errorf("prune chunk %s: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"hubbard.example/ledgerkv/internal/base/reactor"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var errStandby = fmt.Errorf("%w: it is a standby; send this request to the cluster", cluster.ErrUnavailable)
+
+// waitForFollower is waitUntilReadable on a standby.
+func (i *instance) waitForFollower(ctx context.Context, consistency service.Consistency) error {
+	if !consistency.Session || consistency.MinID.Version > i.follower.GetProgress().LastID.Version {
+		reactor.GetTask(ctx).Detach()
+	}
+	if consistency.Session {
+		return i.follower.WaitUntilDecided(ctx, consistency.MinID)
+	}
+	return i.follower.WaitUntilCurrent(ctx)
+}
+
+// getFollowerStatus is getStatus on a standby.
+func (i *instance) getFollowerStatus() replica.Status {
+	progress := i.follower.GetProgress()
+	status := replica.Status{
+		Committed: progress.LastID, ClusterVersion: progress.ClusterVersion, KeyCount: progress.KeyCount,
+		Checkpoint: progress.Checkpoint, CheckpointNote: progress.Note, Chain: progress.Handovers, Membership: progress.Membership,
+	}
+	status.Role, status.Term = cluster.RoleStandby, progress.LastID.Term
+	if i.follower.IsHeld() {
+		status.Detail = "a promotion has stopped it from following; finish that with `ledgerkv standby promote`, or end it with `ledgerkv standby cancel`"
+	} else if err := progress.CheckCurrent(); err != nil {
+		status.Detail = err.Error()
+	}
+	return status
+}
+
+// getProgress returns the zero value while the data directory is closed.
+func (s *standbyNode) getProgress() standby.Progress {
+	if current := s.instance.Load(); current != nil {
+		return current.follower.GetProgress()
+	}
+	return standby.Progress{}
+}
+
+// GetStatus implements service.Backend.
+func (s *standbyNode) GetStatus() cluster.Status {
+	local, progress := s.getReplicaStatus(), s.getProgress()
+	status := cluster.Status{
+		NodeID: s.config.NodeID, Role: cluster.RoleStandby, Term: local.Term, Committed: local.Committed, Members: []cluster.MemberStatus{},
+		ClusterName: s.config.Genesis.Name, LedgerID: s.config.Genesis.LedgerID, Build: cluster.OwnBuild, Upgrade: cluster.UpgradeNone,
+		ClusterVersion: s.GetClusterVersion(), MinClusterVersion: s.directory.identity.GetMinClusterVersion(),
+		Detail:            cmp.Or(s.security.describeExpiredCertificate(), s.describeSuccession(), local.Detail),
+		Successor:         s.succession.GetView().Successor,
+		CheckpointVersion: local.Checkpoint.Version,
+		Standby:           &cluster.StandbyStatus{SuccessorID: s.settings.Successor.LedgerID, LagSeconds: progress.GetLag().Seconds()},
+	}
+	if status.Ready = status.Detail == ""; local.Checkpoint.Version != 0 {
+		status.CheckpointRoot = local.Checkpoint.Root.String()
+	}
+	if current := s.instance.Load(); current != nil {
+		status.Standby.BaseVersion = current.follower.GetBaseVersion()
+	}
+	if failure := cmp.Or(s.failure.Load(), &progress.Failure); *failure != nil {
+		status.Standby.Failure = redactQuotedText((*failure).Error())
+	}
+	return status
+}
+
+func (s *standbyNode) newMetricsRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), storeCollector{s.Node}, s.admission)
+	addGauge := func(name, help string, getValue func(cluster.Status) float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Subsystem: "standby", Name: name, Help: help},
+			func() float64 { return getValue(s.GetStatus()) }))
+	}
+	addGauge("ready", "1 if the standby node serves reads.", func(status cluster.Status) float64 { return convertBool(status.Ready) })
+	addGauge("lag_seconds", "Upper bound on the age of the oldest write that the standby node lacks.", func(status cluster.Status) float64 { return status.Standby.LagSeconds })
+	addGauge("applied_version", "Last version in the standby node's store.", func(status cluster.Status) float64 { return float64(status.Committed.Version) })
+	registry.MustRegister(s.fileMetrics...)
+	registry.MustRegister(s.security.listCollectors()...)
+	registry.MustRegister(s.ledger.listCollectors()...)
+	return registry
+}
+
+// getSuccessionKey takes the configured key until the store has reached it.
+func (s *standbyNode) getSuccessionKey() succession.PublicKey {
+	if view := s.succession.GetView(); view.SettingsVersion >= s.settings.SettingsVersion {
+		return view.PublicKey
+	}
+	return s.settings.PublicKey
+}
+
+// VerifyProof implements service.PromotionBackend.
+func (s *standbyNode) VerifyProof(proof string) bool {
+	return s.getSuccessionKey().VerifyProof(proof, s.settings.Successor.LedgerID)
+}
+
+// ExecuteStep implements service.PromotionBackend.
+func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, request *standby.StepRequest, proof string) (report *standby.Report, err error) {
+	s.stepMutex.Lock()
+	defer s.stepMutex.Unlock()
+	if step == standby.StepCommit && request.Promotion != nil {
+		if err = request.Promotion.Verify(s.getSuccessionKey(), s.settings.Followed, s.settings.Successor); err == nil {
+			err = s.files.AcceptPromotion(request.Promotion)
+		}
+		if err == nil {
+			s.markPromoted()
+		}
+		return &standby.Report{}, err
+	}
+	if promotion, err := s.files.ReadPromotion(); err != nil || promotion != nil {
+		return nil, cmp.Or(err, fmt.Errorf("%w: the node is already promoted", standby.ErrRefused))
+	}
+	current, err := s.getInstance()
+	if err != nil {
+		return nil, err
+	}
+	// The step's own requests can outlast ctx, whose memory the next request uses.
+	stepContext, cancel := context.WithDeadline(context.Background(), getDeadline(ctx))
+	defer cancel()
+	err = current.useReplica(func() (err error) {
+		report, err = current.follower.ExecuteStep(stepContext, step, request, proof)
+		return err
+	})
+	return report, err
+}
+
+// ReadBackupFrames implements service.BackupBackend. The other methods of that and of service.MemberBackend need the voters.
+func (s *standbyNode) ReadBackupFrames(ctx context.Context, first ledger.Version, maxBytes int) ([]byte, error) {
+	return s.backups.ReadBackupFrames(ctx, first, maxBytes)
+}
+
+func (*standbyNode) PlanBackup(context.Context, ledger.ClusterVersion, archive.SnapshotSelection) (*archive.BackupPlan, error) {
+	return nil, errStandby
+}
+
+func (*standbyNode) ReadBackupFile(context.Context, string, int64, int) ([]byte, error) {
+	return nil, errStandby
+}
+
+func (*standbyNode) ReadBackupStatement(context.Context, ledger.NodeID, cluster.LogIndex) ([]byte, error) {
+	return nil, errStandby
+}
+
+func (*standbyNode) CompleteBackup(context.Context, ledger.Version) (*cluster.BackupStatus, error) {
+	return nil, errStandby
+}
+
+func (*standbyNode) ListMembers(context.Context) (service.MemberList, error) {
+	return service.MemberList{}, errStandby
+}
+
+func (*standbyNode) ValidateAddresses(ledger.Node) error {
+	return nil
+}
+
+func (*standbyNode) ChangeMembers(context.Context, membership.Change) (service.MemberList, error) {
+	return service.MemberList{}, errStandby
+}
+
+func (*standbyNode) GetRejoinPlan(context.Context, string) (cluster.RejoinPlan, []transaction.Item, error) {
+	return cluster.RejoinPlan{}, nil, errStandby
+}
+
+func (*standbyNode) ListLoggedAdmins(context.Context) []transaction.Item {
+	return nil
+}
+
+func (*standbyNode) ConfirmDisks(context.Context, cluster.RejoinPlan) (cluster.RejoinPlan, error) {
+	return cluster.RejoinPlan{}, errStandby
+}

@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// announcedMembers caches the advertisement that getAdvertisement has derived from members.
+type announcedMembers struct {
+	members *cluster.Advertisement
+	cluster.Advertisement
+}
+
+// getAdvertisement adds the succession key and the standby to the members. The tag covers both, so a client receives each change once.
+func (n *Node) getAdvertisement() *cluster.Advertisement {
+	members, announcement := n.members.getAdvertisement(), n.succession.GetView().Announcement
+	if announcement == "" {
+		return members
+	}
+	cached := n.announced.Load()
+	if cached == nil || cached.members != members || cached.Succession != announcement {
+		cached = &announcedMembers{members, *members}
+		cached.Succession, cached.Tag = announcement, fmt.Sprintf("%s%08x", members.Tag, crc32.ChecksumIEEE([]byte(announcement)))
+		n.announced.Store(cached)
+	}
+	return &cached.Advertisement
+}
+
+// newNodeClient reaches the client ports of the nodes of ledger ledgerID, or of any ledger if that is empty. It returns the scheme of their URLs.
+func (n *Node) newNodeClient(ledgerID string) (httpClient *http.Client, scheme string) {
+	transport := &http.Transport{MaxIdleConnsPerHost: transfer.MaxConcurrency + 1}
+	httpClient = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	if n.security.identity == nil {
+		return httpClient, "http://"
+	}
+	transport.TLSClientConfig = n.security.identity.NewClientPortDialConfig(ledgerID)
+	return httpClient, "https://"
+}
+
+func (n *Node) pollStandbys(ctx context.Context) {
+	httpClient, scheme := n.newNodeClient("")
+	n.succession.PollStandbys(ctx, httpClient, scheme)
+}
+
+// mayForward reports whether this node passes requests to its leader. Only a change of the fence passes a fence.
+func (n *Node) mayForward(requests []transaction.Request) bool {
+	view := n.succession.GetView()
+	return n.config.Standby == nil && (view.CheckServing() == nil || view.Successor == nil && succession.IsFenceChange(requests[0].Writes))
+}
+
+// describeSuccession is empty unless the node refuses clients because of a successor.
+func (n *Node) describeSuccession() string {
+	view := n.succession.GetView()
+	switch err := view.CheckServing(); {
+	case err == nil:
+		return ""
+	case view.Successor != nil:
+		return fmt.Sprintf("%v; `ledgerkv audit export --from %d` lists what only this ledger has", err, view.Successor.LastKeptID.Version+1)
+	default:
+		return err.Error()
+	}
+}
+
+// ReadPosition implements service.StandbySource.
+func (s *backupService) ReadPosition(ctx context.Context) (succession.Position, error) {
+	current, err := s.node.waitUntilCurrent(ctx)
+	if err != nil {
+		return succession.Position{}, err
+	}
+	id := current.replica.GetChunks().GetConfirmedID()
+	root, err := readDiskUntilDone(ctx, current.gates.chunks, func() (root ledger.Hash, err error) {
+		err = s.node.ledger.readChunks(current, func(chunks *chunkstore.Store) (err error) {
+			root, err = chunks.GetRootHash(id.Version)
+			return err
+		})
+		return root, err
+	})
+	return succession.Position{LastID: id, Root: root.String()}, err
+}
+
+// ReadRefusals implements service.StandbySource.
+func (s *backupService) ReadRefusals(ctx context.Context) ([]byte, error) {
+	current, err := s.node.waitUntilCurrent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fence := s.node.succession.GetView().Fence
+	exportContext, cancel := context.WithDeadline(context.Background(), getDeadline(ctx))
+	defer cancel()
+	// One export runs at a time, which bounds the memory.
+	refusals, err := readDiskUntilDone(ctx, s.stagings, func() (refusals []byte, err error) {
+		err = current.readStore(func(committed *store.Store) (err error) {
+			refusals, err = committed.ExportRefusals(standby.MaxRefusalBytes, exportContext.Err)
+			return err
+		})
+		return refusals, err
+	})
+	if errors.Is(err, store.ErrTooManyRefusals) {
+		err = fmt.Errorf("%w: %w", standby.ErrRefused, err)
+	}
+	if fence.FencedFor == "" || fence != s.node.succession.GetView().Fence {
+		fence.FenceVersion = 0
+	}
+	return standby.EncodeRefusals(fence.FenceVersion, refusals), err
+}

@@ -1,0 +1,190 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/server/successor"
+)
+
+// StandbySource is what a node supplies to the standbys of its ledger, under the rules of Backend. Both methods are linearizable.
+type StandbySource interface {
+	ReadPosition(ctx context.Context) (succession.Position, error)
+	// ReadRefusals returns the result of standby.EncodeRefusals. It fails with standby.ErrRefused if that is too large.
+	ReadRefusals(ctx context.Context) ([]byte, error)
+}
+
+// PromotionBackend is a node of a standby.
+type PromotionBackend interface {
+	// VerifyProof reports whether proof authorizes the promotion of this standby.
+	VerifyProof(proof string) bool
+	ExecuteStep(ctx context.Context, step standby.Step, request *standby.StepRequest, proof string) (*standby.Report, error)
+}
+
+// checkServing refuses the operations that disclose or change the state of a ledger that is fenced or has a successor.
+// An operator can still inspect it, back it up, and bring its nodes together.
+func (s *Service) checkServing(operation *Operation) *Error {
+	if s.succession == nil {
+		return nil
+	}
+	view := s.succession.GetView()
+	err := view.CheckServing()
+	switch {
+	case err == nil, operation.Scope == ScopePublic, operation.Scope == ScopeLocal, operation == OperationBackUp, operation == OperationRejoin:
+		return nil
+	case operation == OperationChangeSuccession && view.Successor == nil:
+		return nil
+	}
+	return s.ConvertError(err)
+}
+
+// ListStatements answers from memory.
+func (s *Service) ListStatements() succession.StatementList {
+	return s.succession.GetView().ListStatements()
+}
+
+// AcceptStatement tells this node of its ledger's successor. The signature authorizes the request.
+func (s *Service) AcceptStatement(signed succession.SignedStatement) *Error {
+	err := s.succession.AcceptStatement(signed)
+	if errors.Is(err, succession.ErrInvalidStatement) {
+		return NewError(CodeInvalidRequest, "%v", err)
+	}
+	return s.ConvertError(err)
+}
+
+// GetSuccession is linearizable.
+func (s *Service) GetSuccession(call *Call) (succession.State, *Error) {
+	if _, err := s.backend.GetItems(call, nil, 0, Consistency{}); err != nil {
+		return succession.State{}, s.ConvertError(err)
+	}
+	state := s.succession.GetView().State
+	state.StandbyAddresses, state.Statements = append([]string{}, state.StandbyAddresses...), append([]succession.SignedStatement{}, state.Statements...)
+	return state, nil
+}
+
+// ChangeSuccession names the succession key, and adds or removes the addresses of standby nodes.
+func (s *Service) ChangeSuccession(call *Call, change succession.SettingsChange) (succession.State, *Error) {
+	return s.writeSuccessionKey(call, succession.SettingsKey, func(previous []byte) ([]byte, *Error) {
+		settings, err := succession.DecodeSettings(previous)
+		if err != nil {
+			return nil, s.ConvertError(err)
+		}
+		if change.PublicKey != "" {
+			settings.PublicKey = change.PublicKey
+		}
+		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.StandbyAddresses, change.AddedAddresses))))
+		settings.StandbyAddresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(change.RemovedAddresses, address) })
+		if err := errors.Join(settings.PublicKey.Validate(), succession.ValidateAddresses(settings.StandbyAddresses)); err != nil {
+			return nil, NewError(CodeInvalidRequest, "%v", err)
+		}
+		if failure := s.checkServing(OperationWrite); failure != nil && !slices.Equal(previous, settings.Encode()) {
+			return nil, failure
+		}
+		return settings.Encode(), nil
+	})
+}
+
+// SetFence makes the cluster decide no further request, in favour of ledger successorID. With isFenced false, it lifts that fence, and leaves any other.
+func (s *Service) SetFence(call *Call, successorID string, isFenced bool) (succession.State, *Error) {
+	if !succession.IsLedgerID(successorID) {
+		return succession.State{}, NewError(CodeInvalidRequest, "successor_id is %.64q, expected 32 lowercase hexadecimal digits", successorID)
+	}
+	return s.writeSuccessionKey(call, succession.FenceKey, func(previous []byte) ([]byte, *Error) {
+		switch {
+		case isFenced && len(previous) > 0 && string(previous) != successorID:
+			return nil, NewError(CodeChangeRefused, "the cluster is already fenced for ledger %s, expected no fence or one for %s", previous, successorID)
+		case isFenced:
+			return []byte(successorID), nil
+		case string(previous) == successorID:
+			return []byte{}, nil
+		}
+		return previous, nil
+	})
+}
+
+// writeSuccessionKey replaces the value of key by the result of update, unless that is equal. It repeats the call after a concurrent change.
+func (s *Service) writeSuccessionKey(call *Call, key string, update func(previous []byte) ([]byte, *Error)) (succession.State, *Error) {
+	if failure := s.requireClusterVersion3(call, "a standby"); failure != nil {
+		return succession.State{}, failure
+	}
+	for {
+		page, err := s.backend.GetItems(call, [][]byte{[]byte(key)}, MaxPageBytes, Consistency{})
+		if err != nil {
+			return succession.State{}, s.ConvertError(err)
+		}
+		var previous []byte
+		condition := transaction.Condition{Kind: transaction.KeyAbsent, Key: []byte(key)}
+		if len(page.Items) > 0 {
+			item := page.Items[0]
+			if condition.Kind, condition.ID = transaction.IDEquals, item.ID; key != succession.FenceKey || item.ID.Version > s.genesis.GetID().Version {
+				previous = item.Value
+			}
+		}
+		value, failure := update(previous)
+		if failure != nil {
+			return succession.State{}, failure
+		} else if slices.Equal(value, previous) {
+			return s.GetSuccession(call)
+		}
+		requests := []transaction.Request{{Conditions: []transaction.Condition{condition}, Writes: []transaction.Write{{Key: []byte(key), Value: value}}}}
+		if !s.attributeRequests(call, requests) {
+			return succession.State{}, ErrPrincipalChanged
+		}
+		if result := s.submitRequest(call, requests[0], false); result.Code == transaction.Committed {
+			return s.GetSuccession(call)
+		} else if result.Code != transaction.ConditionFailed {
+			return succession.State{}, getResultError(result)
+		}
+	}
+}
+
+// ReadPosition fails once the ledger has a successor, so that no standby takes it for current.
+func (s *Service) ReadPosition(call *Call) (succession.Position, *Error) {
+	position, err := s.standbySource.ReadPosition(call)
+	if err == nil {
+		if err = s.succession.GetView().CheckServing(); !errors.Is(err, successor.ErrSuperseded) {
+			position.IsFenced, err = err != nil, nil
+		}
+	}
+	return position, s.ConvertError(err)
+}
+
+// ReadRefusals returns what a planned switch needs beyond the records.
+func (s *Service) ReadRefusals(call *Call) ([]byte, *Error) {
+	refusals, err := s.standbySource.ReadRefusals(call)
+	if err != nil {
+		return nil, s.convertPromotionError(err)
+	}
+	return refusals, call.ReserveMemory(len(refusals))
+}
+
+// AuthorizePromotion precedes the other requests of a promotion. They take no credential, since the principals of a lost cluster cannot be confirmed.
+func (s *Service) AuthorizePromotion(proof string) *Error {
+	if s.promotion == nil {
+		return NewError(CodeNotFound, "this node is a member of ledger %s, and no standby", s.genesis.LedgerID)
+	} else if !s.promotion.VerifyProof(proof) {
+		return NewError(CodePermissionDenied, "header %s is no signature of this standby's ledger ID by the succession key of ledger %s", standby.ProofHeader, s.genesis.LedgerID)
+	}
+	return nil
+}
+
+// ExecutePromotionStep follows AuthorizePromotion.
+func (s *Service) ExecutePromotionStep(call *Call, step standby.Step, request *standby.StepRequest, proof string) (*standby.Report, *Error) {
+	report, err := s.promotion.ExecuteStep(call, step, request, proof)
+	if err != nil {
+		// The holder of the succession key may see the cause, which can name files.
+		return nil, NewError(CodeChangeRefused, "%v", err)
+	}
+	return report, nil
+}
+
+func (s *Service) convertPromotionError(err error) *Error {
+	if errors.Is(err, standby.ErrRefused) {
+		return NewError(CodeChangeRefused, "%v", err)
+	}
+	return s.ConvertError(err)
+}

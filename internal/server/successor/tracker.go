@@ -1,0 +1,257 @@
+// Package successor keeps a node from serving a ledger that is fenced, or that has a successor.
+//
+// Invariants:
+//  1. Once a node has seen a valid statement, it serves its ledger to no client again, also after a restart.
+//  2. Its replica keeps running, so that every write that it confirmed is committed, signed and archived for the operator.
+package successor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const (
+	// MarkerFileName holds the statement beside config.toml, where it outlasts the data directory.
+	MarkerFileName = "superseded"
+
+	pollInterval = time.Second
+	// pollTimeout also bounds how long an unreachable standby delays the start of a node.
+	pollTimeout = time.Second
+)
+
+// ErrSuperseded reports a ledger that has a successor.
+var ErrSuperseded = errors.New("this ledger has a successor")
+
+var errUnconfirmed = fmt.Errorf("%w: it is asking its standby whether that has been promoted", cluster.ErrUnavailable)
+
+// View is one immutable state of a Tracker.
+type View struct {
+	succession.State
+	// Announcement is the value of succession.AnnouncementHeader, or empty without a key.
+	Announcement string
+	// KeyCount is how many of the two system keys exist.
+	KeyCount uint64
+	// Successor is nil unless the ledger has one. signedSuccessor is its signed form.
+	Successor       *succession.Statement
+	signedSuccessor succession.SignedStatement
+	// isOpened is set by the first system keys. awaitsPoll is set from then until the first poll, if they name a standby.
+	isOpened, awaitsPoll bool
+	hasFenceKey          bool
+}
+
+// Tracker mirrors the system keys of package succession. It is safe for concurrent use.
+type Tracker struct {
+	genesis    *ledger.Genesis
+	markerPath string
+	logger     *slog.Logger
+	// mutex orders the replacements of view, and markerMutex the writes of the marker.
+	mutex, markerMutex sync.Mutex
+	view               atomic.Pointer[View]
+	hasMarker          bool
+	settingsChanged    chan struct{}
+}
+
+// NewTracker reads the marker in the node's directory. An unreadable one is an error, because it may forbid service.
+func NewTracker(genesis *ledger.Genesis, nodeDirectory string, logger *slog.Logger) (*Tracker, error) {
+	t := &Tracker{genesis: genesis, markerPath: filepath.Join(nodeDirectory, MarkerFileName), logger: logger, settingsChanged: make(chan struct{}, 1)}
+	view := &View{}
+	t.view.Store(view)
+	content, err := os.ReadFile(t.markerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return t, nil
+	}
+	var statement succession.Statement
+	signed := succession.SignedStatement(strings.TrimSpace(string(content)))
+	if err == nil {
+		statement, err = signed.Parse()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s, which says that this node's ledger has a successor: %w", t.markerPath, err)
+	}
+	// The directory may since have passed to a node of another ledger.
+	if statement.PredecessorID == genesis.LedgerID {
+		view.Successor, view.signedSuccessor, t.hasMarker = &statement, signed, true
+	}
+	return t, nil
+}
+
+// GetView returns an empty View for a nil Tracker.
+func (t *Tracker) GetView() *View {
+	if t == nil {
+		return &View{}
+	}
+	return t.view.Load()
+}
+
+func (t *Tracker) updateView(update func(*View)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	next := *t.view.Load()
+	update(&next)
+	t.view.Store(&next)
+}
+
+// ApplyItems is part of the store.SystemObserver.
+func (t *Tracker) ApplyItems(items []transaction.Item) {
+	if len(items) == 0 && t.view.Load().isOpened {
+		return
+	}
+	t.updateView(func(view *View) {
+		for _, item := range items {
+			view.hasFenceKey = view.hasFenceKey || string(item.Key) == succession.FenceKey
+			switch key, version := string(item.Key), item.ID.Version; {
+			case key == succession.SettingsKey && version > view.SettingsVersion:
+				t.applySettings(view, item)
+			case key == succession.FenceKey && version > max(view.FenceVersion, t.genesis.GetID().Version):
+				view.Fence = succession.Fence{FencedFor: string(item.Value), FenceVersion: version}
+			}
+		}
+		if view.KeyCount = min(uint64(view.SettingsVersion), 1); view.hasFenceKey {
+			view.KeyCount++
+		}
+		if !view.isOpened {
+			view.isOpened, view.awaitsPoll = true, len(view.StandbyAddresses) > 0
+		}
+	})
+	select {
+	case t.settingsChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Tracker) applySettings(view *View, item transaction.Item) {
+	settings, err := succession.DecodeSettings(item.Value)
+	if err != nil {
+		t.logger.Error("ignoring invalid succession settings", "transaction_id", item.ID, "error", err)
+		return
+	}
+	view.Settings, view.SettingsVersion = settings, item.ID.Version
+	view.Announcement = succession.Announcement{Version: item.ID.Version, PublicKey: settings.PublicKey, StandbyAddresses: settings.StandbyAddresses}.Format()
+}
+
+// CheckServing returns nil if clients may read and write the ledger. An error wraps ErrSuperseded or cluster.ErrUnavailable.
+func (v *View) CheckServing() error {
+	switch {
+	case v.Successor != nil:
+		return fmt.Errorf("%w: ledger %s at %s has kept it through %s", ErrSuperseded, v.Successor.SuccessorID, strings.Join(v.Successor.Addresses, " "), v.Successor.LastKeptID)
+	case v.FencedFor != "":
+		return fmt.Errorf("%w: the cluster is fenced for a switch to ledger %s; finish that with `ledgerkv standby promote`, or end it with `ledgerkv standby cancel`", cluster.ErrUnavailable, v.FencedFor)
+	case v.awaitsPoll:
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// ListStatements returns the statements that lead to this ledger, and any that leads on from it.
+func (v *View) ListStatements() succession.StatementList {
+	statements := append([]succession.SignedStatement{}, v.Statements...)
+	if v.Successor != nil {
+		statements = append(statements, v.signedSuccessor)
+	}
+	return succession.StatementList{Statements: statements}
+}
+
+// AcceptStatement stops the service for good, unless it fails with succession.ErrInvalidStatement. After any other error the marker is not yet durable.
+func (t *Tracker) AcceptStatement(signed succession.SignedStatement) error {
+	statement, err := signed.Open(t.view.Load().PublicKey, t.genesis.LedgerID)
+	if err != nil {
+		return err
+	}
+	t.updateView(func(view *View) {
+		if view.Successor == nil {
+			view.Successor, view.signedSuccessor = &statement, signed
+			t.logger.Error("not serving: the ledger has a successor", "successor_id", statement.SuccessorID, "last_kept_transaction_id", statement.LastKeptID)
+		}
+	})
+	return t.writeMarker()
+}
+
+func (t *Tracker) writeMarker() error {
+	t.markerMutex.Lock()
+	defer t.markerMutex.Unlock()
+	if t.hasMarker {
+		return nil
+	}
+	if err := durable.ReplaceFile(vfs.Default, t.markerPath, []byte(t.view.Load().signedSuccessor+"\n")); err != nil {
+		return fmt.Errorf("record that the ledger has a successor: %w", err)
+	}
+	t.hasMarker = true
+	return nil
+}
+
+// PollStandbys asks the standby nodes for a statement until ctx ends. scheme ends with "://".
+func (t *Tracker) PollStandbys(ctx context.Context, httpClient *http.Client, scheme string) {
+	defer httpClient.CloseIdleConnections()
+	for ctx.Err() == nil {
+		view := t.view.Load()
+		// A ledger without a standby runs no timer.
+		var nextPoll <-chan time.Time
+		wakeUp := t.settingsChanged
+		switch {
+		case view.Successor != nil:
+			if t.writeMarker() == nil {
+				return
+			}
+			nextPoll = time.After(pollInterval)
+		case len(view.StandbyAddresses) > 0:
+			var requests sync.WaitGroup
+			for _, address := range view.StandbyAddresses {
+				requests.Go(func() { t.pollStandby(ctx, httpClient, scheme+address) })
+			}
+			requests.Wait()
+			nextPoll, wakeUp = time.After(pollInterval), nil
+		}
+		if view.awaitsPoll {
+			t.updateView(func(view *View) { view.awaitsPoll = false })
+		}
+		select {
+		case <-ctx.Done():
+		case <-nextPoll:
+		case <-wakeUp:
+		}
+	}
+}
+
+func (t *Tracker) pollStandby(ctx context.Context, httpClient *http.Client, endpoint string) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+succession.StatementsPath, nil)
+	if err != nil {
+		return
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		t.logger.Debug("a standby node did not answer", "endpoint", endpoint, "error", err)
+		return
+	}
+	defer response.Body.Close()
+	var list succession.StatementList
+	if content, err := io.ReadAll(io.LimitReader(response.Body, succession.MaxListBytes)); err != nil || json.Unmarshal(content, &list) != nil {
+		return
+	}
+	for _, signed := range list.Statements {
+		if err := t.AcceptStatement(signed); err != nil && !errors.Is(err, succession.ErrInvalidStatement) {
+			t.logger.Error("a restart of this node would forget its successor", "error", err)
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	newMutation := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) mutation {
+		return mutation{name: name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
+	}
+	const processes, planned = "./tests", "TestPlannedSwitchLosesNothing"
+	registerMutations(
+		newMutation("standby/statement-not-verified", "./internal/model/succession", "TestOnlyTheSignedStatementOpens", "a statement of another key",
+			replaceText("model/succession/succession.go", "case !key.verifyText(text, signature):", "case !key.verifyText(text, signature) && false:")),
+		newMutation("standby/sequencer-ignores-fence", "./internal/replication/sequencer", "TestNoRequestIsDecidedAfterAFence", "a request passed the fence",
+			replaceText("replication/sequencer/evaluate.go", "s.isFenced = len(write.Value) > 0", "s.isFenced = false")),
+		newMutation("standby/expired-numbers-not-merged", "./internal/storage/store", "TestMergedRefusalsLetNoDecidedRequestExecute", "request",
+			replaceText("storage/requesttable/refusals.go", "w.expiredThrough = max(w.expiredThrough, number)", "_ = number")),
+		newMutation("standby/refusals-not-copied", processes, planned, "a refused request executed in the successor",
+			replaceText("replication/standby/commit.go", "prepared.RefusalsHash != (Hash{}) {", "prepared.RefusalsHash != prepared.RefusalsHash {")),
+		newMutation("standby/failover-beside-a-serving-cluster", processes, planned, "--accept-loss",
+			replaceText("admin/promotion/promote.go", "case report.HasCluster:", "case false:")),
+		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
+			replaceText("server/service/succession.go", "!s.promotion.VerifyProof(proof)", "false")),
+		newMutation("standby/successor-forgotten", processes, "TestSuccessionNeedsTheKey", "a restart forgot the successor",
+			replaceText("server/successor/tracker.go", "if statement.PredecessorID == genesis.LedgerID {", "if false {")),
+		newMutation("standby/outdated-principals-serve", processes, "TestStandbyServesReadsAndKeepsIdenticalChunks", "--min-transaction-id",
+			replaceText("server/service/authenticate.go", "syncedAt = new(s.getSyncTime())", "syncedAt = &now")),
+	)
+}

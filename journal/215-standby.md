@@ -1,0 +1,37 @@
+# A standby, its promotion, and succession
+
+**Problem.** After the loss of a site, a restore took time in proportion to the state, and every terminal then needed a new `ledger_id`, new endpoints and a restart.
+The aim was a copy within 2 s at 30,000 handoffs/s, a promotion within 60 s at any size, a planned switch that loses nothing within 5 s, and clients that follow alone.
+[docs/standby.md](../docs/standby.md) describes the result.
+
+## What a standby follows
+
+| Option | Result |
+|---|---|
+| Learners in the Raft group | Not built. The leader would keep its WAL for them, they would hold uncommitted entries, and they could not follow an archive |
+| One copy that a promotion clones to the other nodes | Not built. The clone takes time in proportion to the state |
+| Every future member follows the signed records by itself | Kept. A promotion writes a few records on each node. The price is one copy of the records per node on the link |
+
+Members must have equal request tables, and the table's contents depend on the boundaries of log entries, which the records do not show. The standby therefore applies **each record as one entry**.
+Its state is then a function of the base snapshot and the records, whatever pages and restarts a node saw. A node with another base, or one that missed the promotion, starts empty and is rebuilt like any member.
+
+The standby keeps only signed records. The lag is thus between 0.1 s and the 500 ms between two checkpoints plus one round, and a failover loses that much. Keeping the unsigned tail of a node that TLS
+has authenticated would save about half a second of writes, but a standby would then serve records that no auditor can verify. The tail only supplies revocations, as in a restore.
+
+## Promotion
+
+The command holds every node, brings a majority to the version of the most advanced one, compares their states, records its decision in a file, and delivers it. A node accepts one promotion only.
+The steps are authorized by a signature of the succession key, because the principals of a lost cluster cannot be confirmed.
+
+Refusals are not in the ledger, so a restore retires the old clients. A planned switch instead **fences** the cluster with a system key, after which the sequencer decides nothing, and copies the refusals
+from the fenced request table. The genesis says `complete`, and the old clients continue. A fence in the log needs no lease and no clock, and survives a restart and an election.
+
+## Succession
+
+| Option | Result |
+|---|---|
+| A record kind for the key | Not built. A system key needs no change in either verifier, and is in every snapshot |
+| The old voters sign their successor | Not built. They are gone when it matters |
+| A key that is named in advance signs one line of text | Kept. A client needs one header, one GET and Ed25519, which the Python client does in pure Python |
+
+An old cluster that learns of its successor stops its client port but keeps its replica, so that the writes that it confirmed are signed and can be exported.

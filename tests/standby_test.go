@@ -1,0 +1,639 @@
+//go:build process
+
+package tests
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/promotion"
+	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/internal/testkit/s3test"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func startStandby(ctx context.Context, t *testing.T, followed *localcluster.Cluster, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	options.StandbyOf, options.UseTLS = followed, followed.AdminDirectory != ""
+	return startCluster(ctx, t, options)
+}
+
+func getSuccessionKeyPath(cluster *localcluster.Cluster) string {
+	return filepath.Join(cluster.GetConfigDirectory(), provision.SuccessionKeyFileName)
+}
+
+func listSwitchArguments(followed, standby *localcluster.Cluster) []string {
+	return []string{"standby", "promote", standby.GetConfigDirectory(), "--cluster-dir", followed.GetConfigDirectory(), "--endpoints", strings.Join(followed.GetEndpoints(), ",")}
+}
+
+func listFailoverArguments(followed, standby *localcluster.Cluster) []string {
+	return []string{"standby", "promote", standby.GetConfigDirectory(), "--succession-key", getSuccessionKeyPath(followed), "--accept-loss"}
+}
+
+// switchToStandby repeats a promotion that a busy machine has made too slow, which must leave the cluster serving.
+func switchToStandby(ctx context.Context, t *testing.T, followed, standby *localcluster.Cluster, flags ...string) promotion.Result {
+	t.Helper()
+	arguments := append(listSwitchArguments(followed, standby), flags...)
+	var result promotion.Result
+	waitUntil(ctx, t, "the planned switch succeeds", func() bool { return tryJSONCommand(ctx, t, &result, arguments...) })
+	return result
+}
+
+func killNodes(t *testing.T, nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		require.NoError(t, node.Kill())
+	}
+}
+
+func startNodes(t *testing.T, nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+	}
+}
+
+func waitForStandby(ctx context.Context, t *testing.T, id ledger.TransactionID, nodes ...*localcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		waitUntil(ctx, t, "the standby has the transaction", func() bool {
+			status, err := node.GetStatus(ctx)
+			return err == nil && status.Committed.Version >= id.Version
+		})
+	}
+}
+
+func waitUntilSuperseded(ctx context.Context, t *testing.T, nodes ...*localcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		waitUntil(ctx, t, "the old node knows its successor", func() bool {
+			status, err := node.GetStatus(ctx)
+			return err == nil && status.Successor != nil && !status.Ready
+		})
+	}
+}
+
+// connectToNodes presents the credentials in directory to nodes alone.
+func connectToNodes(t *testing.T, directory string, nodes ...*localcluster.Node) *client.Client {
+	options, err := client.LoadCredentials(directory)
+	require.NoError(t, err)
+	options.Endpoints, options.DisableDiscovery = nil, true
+	for _, node := range nodes {
+		options.Endpoints = append(options.Endpoints, node.Endpoint)
+	}
+	return connectToCluster(t, options)
+}
+
+func TestStandbyServesReadsAndKeepsIdenticalChunks(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	writer := connectToCluster(t, cluster.GetClientOptions())
+	first, err := writer.Put(ctx, "key", []byte("first"))
+	require.NoError(t, err)
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	node := standby.Nodes[0]
+	load := startTerminalLoad(ctx, t, cluster, "gate")
+	for range 3 {
+		waitForStandby(ctx, t, load.waitForWrites(ctx, t, 200)[0].id, node)
+		killNodes(t, node)
+		startNodes(t, node)
+	}
+	load.stop()
+	credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "reader", "--grant", "read,audit")
+	reader := connectToNodes(t, credentials, node)
+	second, err := writer.Put(ctx, "key", []byte("second"))
+	require.NoError(t, err)
+	waitForStandby(ctx, t, second.TransactionID, node)
+
+	for _, consistency := range []client.Consistency{client.Session, client.Linearizable} {
+		written, err := writer.Put(ctx, "other", nil)
+		require.NoError(t, err)
+		reader.AdvanceSessionToken(written.TransactionID)
+		item, err := reader.Get(ctx, "other", consistency)
+		require.NoError(t, err)
+		require.Equal(t, written.TransactionID, item.TransactionID)
+	}
+	history, err := reader.GetHistory(ctx, "key", client.HistoryOptions{})
+	require.NoError(t, err)
+	require.Len(t, history.Entries, 2)
+	page, err := reader.Scan(ctx, client.ScanOptions{Prefix: "key", AsOf: first.TransactionID})
+	require.NoError(t, err)
+	require.Equal(t, "first", string(page.Items[0].Value))
+	for event, err := range reader.Watch(ctx, client.WatchOptions{Prefix: "key", After: first.TransactionID}) {
+		require.NoError(t, err)
+		if event.TransactionID != second.TransactionID {
+			require.Equal(t, "third", string(event.Writes[0].Value))
+			break
+		}
+		_, err = writer.Put(ctx, "key", []byte("third"))
+		require.NoError(t, err)
+	}
+	receipt := runCommand(ctx, t, "receipt", "get", second.TransactionID.String(), "--credentials", credentials, "--endpoints", node.Endpoint)
+	runWithInput(ctx, t, 0, strings.NewReader(receipt), "receipt", "verify", "-", "--trust", cluster.TrustPath)
+	require.Contains(t, runFailingCommand(ctx, t, 1, "put", "key", "x", "--credentials", cluster.AdminDirectory, "--endpoints", node.Endpoint, "--timeout", "1s"), "not_submitted")
+	require.Contains(t, runCommand(ctx, t, "standby", "status", standby.GetConfigDirectory()), "standby")
+
+	revokedID, err := writer.RevokePrincipal(ctx, "reader")
+	require.NoError(t, err)
+	waitForStandby(ctx, t, revokedID, node)
+	_, err = reader.Get(ctx, "key", client.Session)
+	require.ErrorIs(t, err, client.ErrUnauthenticated)
+
+	// A standby that cannot learn of revocations stops serving.
+	require.NoError(t, cluster.Stop(ctx))
+	waitUntil(ctx, t, "the standby is not ready", func() bool { return !getStatus(ctx, t, node).Ready })
+	runFailingCommand(ctx, t, 1, "get", "key", "--min-transaction-id", first.TransactionID.String(), "--credentials", cluster.AdminDirectory, "--endpoints", node.Endpoint, "--timeout", "1s")
+	runFailingCommand(ctx, t, 1, "standby", "status", standby.GetConfigDirectory())
+	require.NoError(t, standby.Stop(ctx))
+	chunkPaths, err := filepath.Glob(filepath.Join(cluster.Nodes[0].GetLedgerDirectory(), "*-*.chunk"))
+	require.NoError(t, err)
+	require.Greater(t, len(chunkPaths), 5)
+	for _, path := range chunkPaths[:len(chunkPaths)-2] {
+		expected, err := os.ReadFile(path)
+		require.NoError(t, err)
+		actual, err := os.ReadFile(filepath.Join(node.GetLedgerDirectory(), filepath.Base(path)))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, path)
+	}
+}
+
+// countingTerminals each add 1 to their own key without pause, so a second execution or a loss changes the sums.
+type countingTerminals struct {
+	stop  func()
+	mutex sync.Mutex
+	// ids holds the acknowledged transactions of each terminal.
+	ids             [][]ledger.TransactionID
+	failures        [][]error
+	successionCount atomic.Int64
+}
+
+func startCountingTerminals(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) *countingTerminals {
+	var group sync.WaitGroup
+	var isStopped atomic.Bool
+	terminals := &countingTerminals{stop: func() { isStopped.Store(true); group.Wait() }, ids: make([][]ledger.TransactionID, terminalCount), failures: make([][]error, terminalCount)}
+	for index := range terminalCount {
+		options := cluster.GetClientOptions()
+		options.Timeout, options.MembersFile = testTimeout, ""
+		options.OnSuccession = func(client.Succession) { terminals.successionCount.Add(1) }
+		connection := connectToCluster(t, options)
+		group.Go(func() {
+			for !isStopped.Load() && ctx.Err() == nil {
+				result, err := connection.Add(ctx, fmt.Sprint("count/", index), client.Addition{Delta: 1})
+				terminals.mutex.Lock()
+				if err == nil {
+					terminals.ids[index] = append(terminals.ids[index], result.TransactionID)
+				} else {
+					terminals.failures[index] = append(terminals.failures[index], err)
+				}
+				terminals.mutex.Unlock()
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	t.Cleanup(terminals.stop)
+	return terminals
+}
+
+// waitForWrites returns once every terminal has had count more acknowledgements.
+func (c *countingTerminals) waitForWrites(ctx context.Context, t *testing.T, count int) {
+	t.Helper()
+	getCount := func(index int) int {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return len(c.ids[index])
+	}
+	var expected []int
+	for index := range c.ids {
+		expected = append(expected, getCount(index)+count)
+	}
+	for index := range c.ids {
+		waitUntil(ctx, t, "each terminal writes", func() bool { return getCount(index) >= expected[index] })
+	}
+}
+
+// requireCounts follows stop. It returns the acknowledged transactions that promoted has lost.
+func (c *countingTerminals) requireCounts(ctx context.Context, t *testing.T, promoted *localcluster.Cluster, lastKeptID ledger.TransactionID) (lostIDs []ledger.TransactionID) {
+	t.Helper()
+	reader := connectToCluster(t, promoted.GetClientOptions())
+	genesis, err := config.LoadGenesis(promoted.GetConfigDirectory())
+	require.NoError(t, err)
+	for index, ids := range c.ids {
+		expected := 0
+		for _, id := range ids {
+			if id.Version > lastKeptID.Version && id.Term < genesis.Parent.FirstTerm {
+				lostIDs = append(lostIDs, id)
+			} else {
+				expected++
+			}
+		}
+		item, err := reader.Get(ctx, fmt.Sprint("count/", index))
+		require.NoError(t, err)
+		require.Equal(t, strconv.Itoa(expected), string(item.Value), "terminal %d, with failures %v", index, c.failures[index])
+	}
+	return lostIDs
+}
+
+func TestPlannedSwitchLosesNothing(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
+	// The clients run before the cluster has a succession key.
+	terminals := startCountingTerminals(ctx, t, cluster)
+	terminals.waitForWrites(ctx, t, 5)
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 3})
+	writer := connectToCluster(t, cluster.GetClientOptions())
+	refused := client.Transaction{
+		RequestID: client.RequestID{ClientID: "gate", Number: 1}, Conditions: []client.Condition{client.RequireExists("release")}, Writes: []client.Write{{Key: "exit"}},
+	}
+	_, err := writer.Commit(ctx, refused)
+	require.ErrorIs(t, err, client.ErrConditionFailed)
+	_, err = writer.Put(ctx, "release", nil)
+	require.NoError(t, err)
+
+	require.Contains(t, runFailingCommand(ctx, t, 1, listFailoverArguments(cluster, standby)...), "the cluster still serves")
+	otherKeyPath := filepath.Join(t.TempDir(), "other.key")
+	_, err = provision.LoadOrCreateSuccessionKey(otherKeyPath)
+	require.NoError(t, err)
+	require.Contains(t, runFailingCommand(ctx, t, 1, append(listSwitchArguments(cluster, standby), "--succession-key", otherKeyPath)...), "no signature")
+	terminals.waitForWrites(ctx, t, 20)
+
+	result := switchToStandby(ctx, t, cluster, standby)
+	t.Logf("writes paused for %.2f s", result.PauseSeconds)
+	terminals.waitForWrites(ctx, t, 20)
+	terminals.stop()
+	require.Empty(t, slices.Concat(terminals.failures...))
+	require.Empty(t, terminals.requireCounts(ctx, t, standby, result.LastKeptID))
+	require.EqualValues(t, terminalCount, terminals.successionCount.Load())
+	_, err = writer.Commit(ctx, refused)
+	require.ErrorIs(t, err, client.ErrConditionFailed, "a refused request executed in the successor")
+	refused.RequestID.Number++
+	_, err = writer.Commit(ctx, refused)
+	require.NoError(t, err, "a chosen client ID continues")
+	waitUntilSuperseded(ctx, t, cluster.Nodes...)
+	require.Equal(t, result.LedgerID, switchToStandby(ctx, t, cluster, standby).LedgerID, "a second run only reports")
+
+	// The old site becomes the standby, and takes the ledger back.
+	require.NoError(t, cluster.Stop(ctx))
+	authorityFlags := []string{"--ca-cert", filepath.Join(cluster.GetConfigDirectory(), "ca.crt"), "--ca-key", filepath.Join(cluster.GetConfigDirectory(), "ca.key")}
+	second := startStandby(ctx, t, standby, localcluster.Options{NodeCount: 1, CreateCommand: authorityFlags})
+	_, err = writer.Put(ctx, "before", nil)
+	require.NoError(t, err)
+	switchToStandby(ctx, t, standby, second, "--succession-key", getSuccessionKeyPath(cluster))
+	_, err = writer.Put(ctx, "after", nil, client.RequireExists("before"))
+	require.NoError(t, err)
+	stopAndAudit(ctx, t, second)
+}
+
+func TestFenceStopsTheClusterUntilCanceled(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	endpoint := cluster.Nodes[0].Endpoint
+	fence := fmt.Sprintf(`{"successor_id":%q,"fenced":true}`, getStatus(ctx, t, standby.Nodes[0]).Standby.SuccessorID)
+	require.Equal(t, 200, sendPut(ctx, t, endpoint+"/v1/succession/fence", fence))
+	for range 2 {
+		require.Equal(t, 503, sendPut(ctx, t, endpoint+"/v1/kv/key?timeout=1s", `"value"`))
+		killNodes(t, cluster.Nodes...)
+		startNodes(t, cluster.Nodes...)
+		waitUntil(ctx, t, "the node reports its fence", func() bool {
+			status, err := cluster.Nodes[0].GetStatus(ctx)
+			return err == nil && strings.Contains(status.Detail, "fenced")
+		})
+	}
+	arguments := listSwitchArguments(cluster, standby)
+	arguments[1] = "cancel"
+	runCommand(ctx, t, arguments...)
+	written, err := newClient(t, endpoint).Put(ctx, "key", nil, client.RequireAbsent("key"))
+	require.NoError(t, err)
+	waitForStandby(ctx, t, written.TransactionID, standby.Nodes...)
+
+	arguments[1] = "remove"
+	require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "still runs")
+	require.NoError(t, standby.Stop(ctx))
+	runCommand(ctx, t, arguments...)
+}
+
+// The drill of docs/guides/standby.md.
+func TestDrillOfALostSite(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	environment := []string{"AWS_ACCESS_KEY_ID=" + s3test.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + s3test.SecretAccessKey, "AWS_SESSION_TOKEN="}
+	location := s3test.StartServer(t).GetLocation("port")
+	cluster := startCluster(ctx, t, localcluster.Options{
+		UseTLS: true, Environment: environment, ChunkSizeBytes: 64 << 10,
+		Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"},
+	})
+	terminals := startCountingTerminals(ctx, t, cluster)
+	waitUntil(ctx, t, "the archive has a snapshot", func() bool {
+		return slices.ContainsFunc(cluster.Nodes, func(node *localcluster.Node) bool { return getStatus(ctx, t, node).Archive.SnapshotVersion > 0 })
+	})
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 3, Environment: environment})
+	require.NotZero(t, getStatus(ctx, t, standby.Nodes[0]).Standby.BaseVersion)
+	// One node is behind the others at the promotion, and one misses it.
+	terminals.waitForWrites(ctx, t, 20)
+	killNodes(t, standby.Nodes[1:]...)
+	terminals.waitForWrites(ctx, t, 50)
+	killNodes(t, cluster.Nodes...)
+	startNodes(t, standby.Nodes[1])
+
+	var result promotion.Result
+	waitUntil(ctx, t, "a majority is promoted", func() bool { return tryJSONCommand(ctx, t, &result, listFailoverArguments(cluster, standby)...) })
+	require.Equal(t, []ledger.NodeID{3}, result.PendingIDs)
+	terminals.waitForWrites(ctx, t, 20)
+	startNodes(t, standby.Nodes[2])
+	waitUntil(ctx, t, "the last node is promoted", func() bool {
+		return tryJSONCommand(ctx, t, &result, listFailoverArguments(cluster, standby)...) && len(result.PendingIDs) == 0
+	})
+	require.NoError(t, standby.WaitUntilReady(ctx))
+
+	startNodes(t, cluster.Nodes...)
+	waitUntilSuperseded(ctx, t, cluster.Nodes...)
+	terminals.waitForWrites(ctx, t, 20)
+	terminals.stop()
+	for _, failures := range terminals.failures {
+		require.LessOrEqual(t, len(failures), 1)
+		for _, err := range failures {
+			require.ErrorIs(t, err, client.ErrLedgerRestored)
+		}
+	}
+	lostIDs := terminals.requireCounts(ctx, t, standby, result.LastKeptID)
+	t.Logf("%d acknowledged transactions were lost", len(lostIDs))
+	reader := connectToCluster(t, standby.GetClientOptions())
+	for _, id := range lostIDs {
+		status, err := reader.GetTransactionStatus(ctx, id)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusInvalid, status, id)
+	}
+	old := cluster.Nodes[0]
+	if len(lostIDs) > 0 {
+		waitForStandby(ctx, t, slices.MaxFunc(lostIDs, func(left, right ledger.TransactionID) int { return int(left.Version) - int(right.Version) }), old)
+	}
+	require.NoError(t, cluster.Stop(ctx))
+	exported := runCommand(ctx, t, "audit", "export", old.GetLedgerDirectory(), "--from", fmt.Sprint(result.LastKeptID.Version+1), "--archive", location, "--s3-credentials", s3test.WriteCredentialsFile(t, s3test.SecretAccessKey))
+	for _, id := range lostIDs {
+		require.Contains(t, exported, strconv.Quote(id.String()))
+	}
+
+	for _, node := range standby.Nodes {
+		waitUntil(ctx, t, "the successor archives its own records", func() bool {
+			_, err := reader.Put(ctx, "filler", make([]byte, 8<<10))
+			status := getStatus(ctx, t, node)
+			return assert.NoError(t, err) && status.Archive.PrunedVersion > result.LastKeptID.Version
+		})
+		require.Empty(t, getStatus(ctx, t, node).Alarms)
+	}
+	history, err := reader.GetHistory(ctx, "count/0", client.HistoryOptions{Before: result.LastKeptID, Limit: 1000})
+	require.NoError(t, err)
+	require.NotEmpty(t, history.Entries)
+	require.NoError(t, standby.Stop(ctx))
+	runCommand(ctx, t, "audit", "verify", standby.Nodes[0].GetLedgerDirectory(), "--trust", standby.TrustPath, "--allow-unsigned", "--archive", location, "--s3-credentials", s3test.WriteCredentialsFile(t, s3test.SecretAccessKey))
+}
+
+func TestConformanceOfSuccession(t *testing.T) {
+	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+		configuration := conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write")}
+		d, directory, increment := startDriver(ctx, t, program, configuration), t.TempDir(), formatEntry(`{"writes":[{"key":"count","add":1}]}`)
+		d.openOutbox(directory)
+		d.appendEntries(increment, increment)
+		image := readOutboxLog(t, directory)
+		kept := d.runCommand(flushCommand)
+		keptID, err := ledger.ParseTransactionID(kept[1].TransactionID)
+		require.NoError(t, err)
+		waitForStandby(ctx, t, keptID, standby.Nodes...)
+		killNodes(t, standby.Nodes...)
+		lost := d.putValue("lost", []byte("value"))
+		killNodes(t, cluster.Nodes...)
+		startNodes(t, standby.Nodes...)
+
+		// The batch is on its way to the lost cluster when the standby is promoted.
+		d.appendEntries(increment, increment)
+		d.sendCommand(flushCommand)
+		waitUntil(ctx, t, "the standby is promoted", func() bool {
+			return tryJSONCommand(ctx, t, new(promotion.Result), listFailoverArguments(cluster, standby)...)
+		})
+		for _, expected := range []int64{3, 4} {
+			message := d.readMessage()
+			require.Equal(t, map[string]int64{"count": expected}, message.Sums, "%+v", message)
+		}
+		require.Equal(t, conformance.Message{Done: true}, d.readMessage())
+		require.Empty(t, d.runCommand(conformance.Command{Operation: conformance.Get, Key: lost.Key}))
+		require.Equal(t, standby.GetEndpoints(), d.getEndpoints())
+		d.stopProcess()
+
+		// A restarted client does not go back, although only the old cluster runs and has not heard of its successor.
+		killNodes(t, standby.Nodes...)
+		startNodes(t, cluster.Nodes...)
+		require.NoError(t, cluster.WaitUntilReady(ctx))
+		configuration.TimeoutSeconds = 1
+		d = startDriver(ctx, t, program, configuration)
+		_, completion := d.tryCommand(newCommit(increment))
+		require.Equal(t, "not_submitted", completion.Outcome, "the client returned to the predecessor")
+		d.killProcess()
+
+		startNodes(t, standby.Nodes...)
+		waitUntilSuperseded(ctx, t, cluster.Nodes...)
+		configuration.TimeoutSeconds = 0
+		d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, image)
+		require.Equal(t, kept, d.runCommand(flushCommand), "entries executed again")
+	})
+}
+
+func TestConformanceOfPlannedSwitch(t *testing.T) {
+	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+		d := startDriver(ctx, t, program, conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write")})
+		watcher := startDriver(ctx, t, program, conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "watcher", "--grant", "read")})
+		first := d.putValue("watched/1", []byte("1"))
+		watcher.sendCommand(conformance.Command{Operation: conformance.Watch, Key: "watched/", Position: ledger.GenesisID.String(), Number: 2})
+		require.Equal(t, first, watcher.readMessage())
+
+		entries := newScanEntries("scan/", 300)
+		d.openOutbox(t.TempDir())
+		results := d.runCommand(conformance.Command{Operation: conformance.StartSender})
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { switchToStandby(ctx, t, cluster, standby) })
+		for _, entry := range entries {
+			results = append(results, d.appendEntries(entry)...)
+			time.Sleep(5 * time.Millisecond)
+		}
+		for len(results) < len(entries) {
+			results = append(results, d.readMessage())
+		}
+		group.Wait()
+		requireScansInLedger(ctx, t, standby, "scan/", len(entries), results)
+		require.Equal(t, d.putValue("watched/2", []byte("2")), watcher.readMessage())
+	})
+}
+
+func TestDevRunsAStandby(t *testing.T) {
+	t.Parallel()
+	ctx, directory := newContext(t), t.TempDir()
+	basePort, release, err := localcluster.ReserveBasePort(1, 51, 101, 151)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	endpoint, standbyEndpoint := fmt.Sprint("http://127.0.0.1:", basePort+1), fmt.Sprint("http://127.0.0.1:", basePort+51)
+	_, stopDev := startDev(t, "--data-dir", directory, "--nodes", "1", "--base-port", strconv.Itoa(basePort), "--standby")
+	runCommand(ctx, t, "put", "key", "value", "--endpoints", endpoint)
+	require.Equal(t, "value", runCommand(ctx, t, "get", "key", "--endpoints", standbyEndpoint))
+	waitUntil(ctx, t, "the planned switch succeeds", func() bool {
+		return tryJSONCommand(ctx, t, new(promotion.Result), "standby", "promote", filepath.Join(directory, "standby"), "--cluster-dir", directory)
+	})
+	stopDev()
+	startDev(t, "--data-dir", directory)
+	runCommand(ctx, t, "delete", "key", "--if-exists", "--endpoints", standbyEndpoint)
+	_, err = newClient(t, endpoint).Get(ctx, "key")
+	require.True(t, errors.Is(err, client.ErrWrongLedger), err)
+}
+
+func tryJSONCommand(ctx context.Context, t *testing.T, result any, arguments ...string) bool {
+	command := exec.CommandContext(ctx, binaryPath, append(arguments, "--json")...)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	return err == nil && assert.NoError(t, json.Unmarshal(output, result))
+}
+
+func sendPut(ctx context.Context, t *testing.T, url, body string) (statusCode int) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := localcluster.NewHTTPClient(client.Options{}, false).Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+// A statement of another key moves no client and stops no node. That of a restore does both.
+func TestConformanceOfSuccessionByARestore(t *testing.T) {
+	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
+		cluster, location := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true}), t.TempDir()
+		directory, otherKeyPath := cluster.GetConfigDirectory(), filepath.Join(t.TempDir(), "other.key")
+		runCommand(ctx, t, "standby", "set-key", "--cluster-dir", directory)
+		_, err := provision.LoadOrCreateSuccessionKey(otherKeyPath)
+		require.NoError(t, err)
+		configuration := conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write")}
+		d := startDriver(ctx, t, program, configuration)
+		kept := d.putValue("key", []byte("kept"))
+		runCommand(ctx, t, listBackupArguments(cluster, location)...)
+		d.putValue("key", []byte("lost"))
+		d.stopProcess()
+		require.NoError(t, cluster.Stop(ctx))
+
+		for _, keyPath := range []string{otherKeyPath, getSuccessionKeyPath(cluster)} {
+			restored, err := localcluster.StartSuccessor(ctx, localcluster.Options{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, UseTLS: true, CreateCommand: []string{
+				"restore", location, "--trust", cluster.TrustPath, "--succession-key", keyPath, "--ca-cert", filepath.Join(directory, "ca.crt"), "--ca-key", filepath.Join(directory, "ca.key"),
+			}}, cluster.Nodes[0])
+			require.NoError(t, err)
+			closeRestored := sync.OnceFunc(func() { require.NoError(t, restored.Close()) })
+			t.Cleanup(closeRestored)
+			messages, completion := startDriver(ctx, t, program, configuration).tryCommand(conformance.Command{Operation: conformance.Get, Key: "key"})
+			if keyPath == otherKeyPath {
+				require.NotEmpty(t, completion.Error, "the client followed another key")
+			} else {
+				require.Equal(t, []conformance.Message{kept}, messages, completion.Error)
+				require.Equal(t, "kept", runCommand(ctx, t, "get", "key", "--credentials", cluster.AdminDirectory))
+				stopAndAudit(ctx, t, restored)
+			}
+			closeRestored()
+		}
+	})
+}
+
+func TestSuccessionNeedsTheKey(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	node, status := cluster.Nodes[0], getStatus(ctx, t, standby.Nodes[0])
+	require.Equal(t, 403, sendPut(ctx, t, standby.Nodes[0].Endpoint+"/v1/promotion/steps/hold", "{}"))
+	response, err := localcluster.NewHTTPClient(client.Options{}, false).Get(standby.Nodes[0].Endpoint + "/v1/promotion/records?from=1")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, 403, response.StatusCode)
+	require.NoError(t, standby.Stop(ctx))
+
+	statement := succession.Statement{
+		PredecessorID: status.LedgerID, SuccessorID: status.Standby.SuccessorID, LastKeptID: status.Committed, GenesisHash: strings.Repeat("b", 64), Addresses: []string{"127.0.0.1:1"},
+	}
+	sendStatement := func(keyPath string) int {
+		key, err := provision.LoadOrCreateSuccessionKey(keyPath)
+		require.NoError(t, err)
+		return sendPut(ctx, t, node.Endpoint+succession.StatementsPath, fmt.Sprintf(`{"statement":%q}`, statement.Sign(key)))
+	}
+	require.Equal(t, 400, sendStatement(filepath.Join(t.TempDir(), "other.key")))
+	require.Equal(t, 200, sendPut(ctx, t, node.Endpoint+"/v1/kv/key", "value"))
+	require.Equal(t, 200, sendStatement(getSuccessionKeyPath(cluster)))
+	require.Equal(t, 421, sendPut(ctx, t, node.Endpoint+"/v1/kv/key", "value"))
+	killNodes(t, node)
+	startNodes(t, node)
+	waitUntil(ctx, t, "the node has started", func() bool {
+		status, err := node.GetStatus(ctx)
+		return err == nil && (status.Ready || status.Successor != nil)
+	})
+	require.Equal(t, 421, sendPut(ctx, t, node.Endpoint+"/v1/kv/key", "value"), "a restart forgot the successor")
+}
+
+// The command and the standby's nodes are killed at random points of a planned switch, after the cluster has replaced its only member.
+func TestInterruptedSwitchCompletes(t *testing.T) {
+	t.Parallel()
+	ctx, seed := newContext(t), rand.Uint64()
+	t.Logf("seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 3})
+	terminals := startCountingTerminals(ctx, t, cluster)
+	added, err := cluster.AddMember(ctx, 0)
+	require.NoError(t, err)
+	startNodes(t, added)
+	admin := connectToCluster(t, cluster.GetClientOptions())
+	waitUntil(ctx, t, "the first member is removed", func() bool {
+		_, err := admin.RemoveMember(ctx, 1)
+		return err == nil
+	})
+	terminals.waitForWrites(ctx, t, 150)
+	waitForStandby(ctx, t, getStatus(ctx, t, added).Committed, standby.Nodes...)
+	require.NoError(t, cluster.DiscardNode(cluster.Nodes[0]))
+
+	for attempt, isComplete := 1, false; !isComplete; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(int64(attempt)*int64(100*time.Millisecond))))
+		var result promotion.Result
+		isComplete = tryJSONCommand(attemptContext, t, &result, listSwitchArguments(cluster, standby)...) && len(result.PendingIDs) == 0
+		cancel()
+		require.NoError(t, ctx.Err())
+		if node := standby.Nodes[random.IntN(len(standby.Nodes))]; !isComplete && attempt < 20 {
+			killNodes(t, node)
+			startNodes(t, node)
+		}
+	}
+	result := switchToStandby(ctx, t, cluster, standby)
+	terminals.waitForWrites(ctx, t, 20)
+	terminals.stop()
+	require.Empty(t, slices.Concat(terminals.failures...))
+	require.Empty(t, terminals.requireCounts(ctx, t, standby, result.LastKeptID))
+	stopAndAudit(ctx, t, standby)
+}
