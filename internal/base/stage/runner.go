@@ -31,11 +31,11 @@ type LookupScheduler interface {
 // Runner is the production Scheduler. Each stage is a pool of coroutines, with
 // one for an ordered stage, so a task starts on the thread that scheduled it.
 type Runner struct {
-	postEvent    func(Event)
-	pools        [lookupPool + 1]pool
-	logCoroutine *reactor.Task
-	isStopped    atomic.Bool
-	coroutines   sync.WaitGroup
+	postEvent                    func(Event)
+	pools                        [lookupPool + 1]pool
+	logCoroutine, applyCoroutine *reactor.Task
+	isStopped                    atomic.Bool
+	coroutines                   sync.WaitGroup
 }
 
 // pool holds the queued tasks and the idle coroutines of one stage.
@@ -66,7 +66,7 @@ func StartRunner(postEvent func(Event)) *Runner {
 			pool.idle = append(pool.idle, reactor.NewTask(priority, func(coroutine *reactor.Task) { r.runTasks(stage, coroutine) }))
 		}
 	}
-	r.logCoroutine = r.pools[Log].idle[0]
+	r.logCoroutine, r.applyCoroutine = r.pools[Log].idle[0], r.pools[Apply].idle[0]
 	return r
 }
 

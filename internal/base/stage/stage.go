@@ -49,6 +49,14 @@ func FinishLogWrite(scheduler Scheduler) {
 	}
 }
 
+// StartLongApply states that the running task of the Apply stage will run for long. A Runner
+// then leaves the other tasks of its thread to another, as it does for the stages that block.
+func StartLongApply(scheduler Scheduler) {
+	if runner, isRunner := scheduler.(*Runner); isRunner {
+		runner.applyCoroutine.Detach()
+	}
+}
+
 // ReportError returns an event that stops the replica with err, or nil if err is nil.
 func ReportError(err error) Event {
 	if err == nil {

@@ -24,6 +24,8 @@ const (
 	maxPendingFlushes = 2
 	// ledgerWriteDelay is how long a record stays in the chunk store's buffer, or twice that on an idle node.
 	ledgerWriteDelay = 5 * time.Millisecond
+	// Hashing an entry of minLongApplyBytes takes several times as long as waking another thread.
+	minLongApplyBytes = 128 << 10
 )
 
 type applier struct {
@@ -87,6 +89,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 	payload, err := consensus.GetPayload(entry)
 	if err != nil {
 		return err
+	}
+	if len(payload) >= minLongApplyBytes {
+		stage.StartLongApply(r.options.Scheduler)
 	}
 	var batch *transaction.Batch
 	if len(payload) > 0 {

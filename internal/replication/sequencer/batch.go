@@ -106,7 +106,8 @@ func (b *batchBuilder) appendRecord(record *ledger.Record, keyHashes []uint64) l
 	b.batch.RecordCount++
 	if b.genesis.IsSnapshotVersion(state.lastVersion + 1) {
 		b.endsWithSnapshot = true
-		b.appendRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: state.digest[:]}, nil)
+		digest := state.completeDigest()
+		b.appendRecord(&ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]}, nil)
 	}
 	return record.ID
 }

@@ -232,14 +232,13 @@ func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.
 	next := s.writes.allocateEntry(&s.builder.pending.writes, layerKey{write.Key, keyHash}, speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}})
 	if replaced := s.writes.putEntry(next); replaced != nil {
 		previous := &replaced.value
-		write.PreviousVersion, write.Replaces, write.ReplacedHash = previous.entry.ID.Version, previous.entry.HasValue(), previous.hash
+		write.PreviousVersion, write.Replaces, write.ReplacedHash = previous.entry.ID.Version, previous.entry.HasValue(), previous.getHash()
 	}
 	if write.Replaces {
-		s.digest.SubtractHash(write.ReplacedHash)
+		s.partialDigest.SubtractHash(write.ReplacedHash)
 	}
 	if !write.Delete {
-		next.value.hash = ledger.HashEntry(write.Key, id.Version, write.Value)
-		s.digest.AddHash(next.value.hash)
+		s.hashWrite(write.Key, &next.value)
 	}
 	s.prefixes.applyWrite(write.Key, write.Delete)
 	if transaction.IsSystemKey(write.Key) {

@@ -78,6 +78,7 @@ func (s *speculation) evictWrite(evicted *layerEntry[speculativeWrite]) {
 		return
 	}
 	write := evicted.value
+	write.getHash() // The deferred hash would retain the value.
 	if write.isEvicted = true; len(write.entry.Value) > transaction.MaxIntegerBytes {
 		write.entry.Value = nil
 	}

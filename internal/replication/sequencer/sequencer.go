@@ -140,8 +140,8 @@ type Sequencer struct {
 	speculation *speculation
 	queue       jobQueue
 	// The counts include tasks of earlier fences, which still occupy the stage.
-	prefetchTaskCount, bulkTaskCount int
-	prefetchCount                    uint64
+	prefetchTaskCount, bulkTaskCount, hashTaskCount int
+	prefetchCount                                   uint64
 	// largeValueSlots is a semaphore for the Prefetch stage.
 	largeValueSlots chan struct{}
 
@@ -183,7 +183,7 @@ func (s *Sequencer) RollBack(term ledger.Term) {
 // applied its whole log, which ends at base.Index.
 func (s *Sequencer) Activate(base Base) {
 	s.speculation = newSpeculation(base)
-	s.speculation.salts = s.salts
+	s.speculation.salts, s.speculation.startHash = s.salts, s.startHash
 	s.speculation.rules.setRules(base.Rules)
 }
 
@@ -349,7 +349,9 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	s.hasConcurrentRequests = len(builder.batch.Decisions) > 1
 	state.addProposedBatch(builder.pending, index, len(payload), now)
 	// A follower may apply the batch before this node does.
-	s.options.Validator.History.AddState(lookup.State{Log: cluster.LogPosition{Term: s.fence.Term, Index: index}, LastVersion: state.lastVersion, Digest: state.digest})
+	if len(state.deferredHashes) == 0 {
+		s.options.Validator.History.AddState(lookup.State{Log: cluster.LogPosition{Term: s.fence.Term, Index: index}, LastVersion: state.lastVersion, Digest: state.completeDigest()})
+	}
 	s.options.Timer.FinishStep(stage.StepEvaluation, startedAt)
 	builder.pending.proposedAt = s.options.Timer.StartStep()
 	// An ID is disclosed only now. A dropped proposal's versions are reused.

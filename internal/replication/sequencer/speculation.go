@@ -38,7 +38,10 @@ type speculation struct {
 
 	lastVersion ledger.Version
 	time        ledger.Timestamp
-	digest      ledger.StateDigest
+	// partialDigest lacks the deferredHashes, whose tasks startHash has started.
+	partialDigest  ledger.StateDigest
+	deferredHashes []*deferredHash
+	startHash      func(*deferredHash) bool
 	// clusterVersion is that of the base. Nothing is evaluated once hasProposedUpgrade is set.
 	clusterVersion     ledger.ClusterVersion
 	hasProposedUpgrade bool
@@ -89,7 +92,9 @@ type speculation struct {
 
 type speculativeWrite struct {
 	entry transaction.Entry
-	hash  ledger.Hash
+	// hash is valid once deferred is nil.
+	hash     ledger.Hash
+	deferred *deferredHash
 	// isEvicted marks a pinned write whose batch is evicted. Its entry then lacks a Value above transaction.MaxIntegerBytes.
 	isEvicted bool
 }
@@ -127,7 +132,7 @@ func newSpeculation(base Base) *speculation {
 		evictedVersion:   base.LastVersion,
 		lastVersion:      base.LastVersion,
 		time:             base.Time,
-		digest:           base.Digest,
+		partialDigest:    base.Digest,
 		appliedIndex:     base.Index,
 		keyPinCounts:     map[string]int{},
 		requestPinCounts: map[string]int{},

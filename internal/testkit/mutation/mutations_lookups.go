@@ -13,7 +13,12 @@ func init() {
 	newModelMutation := func(name, expectedFailure string, edit overlay.Replacement) mutation {
 		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/lookup", test: "TestAcceptedFindingsEqualTheLeadersLookups", expectedFailure: expectedFailure}
 	}
+	newHashMutation := func(name string, edit overlay.Replacement) mutation {
+		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/sequencer", test: "TestDeferredHashesMatchSerialExecution", expectedFailure: "Not equal"}
+	}
 	registerMutations(
+		newHashMutation("deferred-hash/missing-from-snapshot-record", replaceText("replication/sequencer/batch.go", "state.completeDigest()", "state.partialDigest")),
+		newHashMutation("deferred-hash/missing-from-link", replaceText("replication/sequencer/evaluate.go", "previous.getHash()", "previous.hash")),
 		newSimulationMutation("findings/condition-not-validated", superseded+"/condition_held/memtable", "P1: condition 0 of",
 			replaceText(validator, "found && isCurrent(request.Conditions[index].Key)", "found")),
 		newSimulationMutation("findings/link-not-validated", superseded+"/link/memtable", "P3: write of key",
