@@ -40,16 +40,21 @@ type replicaChunk struct {
 // at the chunk that holds version from, whose header covers all earlier records.
 // It checks no signature.
 func Compare(ctx context.Context, sources []Source, from ledger.Version) (*CompareResult, error) {
+	return CompareRange(ctx, sources, Range{From: from})
+}
+
+// CompareRange is Compare for the chunks that hold versions. Every source must reach versions.To.
+func CompareRange(ctx context.Context, sources []Source, versions Range) (*CompareResult, error) {
 	if len(sources) < 2 {
 		return nil, fmt.Errorf("compare ledgers: directory count is %d, expected at least 2", len(sources))
 	}
-	from = sources[0].resolveFirstVersion(from)
+	from := sources[0].resolveFirstVersion(versions.From)
 	result := &CompareResult{Replicas: make([]Replica, len(sources))}
 	geneses := make([]*ledger.Genesis, len(sources))
 	firstFiles := make([]chunkFile, len(sources))
 	copiesByFirstVersion := make(map[ledger.Version][]replicaChunk)
 	for index, source := range sources {
-		files, genesis, err := listChunksWithoutTrust(source, Range{From: from})
+		files, genesis, err := listChunksWithoutTrust(source, Range{From: from, To: versions.To})
 		if err != nil {
 			return nil, err
 		}
@@ -93,6 +98,9 @@ func Compare(ctx context.Context, sources []Source, from ledger.Version) (*Compa
 	// Without a common chunk, nothing was compared.
 	if result.CommonVersion < from {
 		return nil, fmt.Errorf("cannot compare from version %d: %q ends at version %d", from, shortest.Directory, shortest.LastVersion)
+	}
+	if result.CommonVersion < versions.To {
+		return nil, fmt.Errorf("cannot compare through version %d: %q ends at version %d", versions.To, shortest.Directory, shortest.LastVersion)
 	}
 	// Boundaries are a function of the records, so different boundaries prove different records.
 	for _, file := range firstFiles {

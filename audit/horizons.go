@@ -17,13 +17,17 @@ func (l *horizonList) addRecord(record *ledger.Record) error {
 	for index := range record.Writes {
 		if write := &record.Writes[index]; string(write.Key) == ledger.DeletionIndexKey {
 			horizon, err := ledger.DecodeTombstoneHorizon(write.Value, record.ID.Version)
-			if horizon > l.getHorizonBefore(record.ID.Version) {
-				*l = append(*l, horizonChange{version: record.ID.Version, horizon: horizon})
-			}
+			l.addChange(horizonChange{version: record.ID.Version, horizon: horizon})
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *horizonList) addChange(change horizonChange) {
+	if change.horizon > l.getHorizonBefore(change.version) {
+		*l = append(*l, change)
+	}
 }
 
 func (l horizonList) getHorizonBefore(version ledger.Version) ledger.Version {

@@ -17,12 +17,23 @@ func runPipeline[Job, Result any](
 	process func(context.Context, Job) (Result, error),
 	consume func(Result) error,
 ) error {
+	return runLimitedPipeline(ctx, 2*runtime.GOMAXPROCS(0), produce, process, consume)
+}
+
+// runLimitedPipeline is runPipeline with about jobCount jobs in progress or awaiting consumption.
+func runLimitedPipeline[Job, Result any](
+	ctx context.Context,
+	jobCount int,
+	produce func(submit func(Job) error) error,
+	process func(context.Context, Job) (Result, error),
+	consume func(Result) error,
+) error {
 	type outcome struct {
 		result Result
 		err    error
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	queue := make(chan chan outcome, 2*runtime.GOMAXPROCS(0))
+	queue := make(chan chan outcome, jobCount)
 
 	group.Go(func() error {
 		for pending := range queue {

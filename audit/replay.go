@@ -1,18 +1,18 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// DefaultReplayMemoryBytes is the default size of the sort buffer of Replay.
-const DefaultReplayMemoryBytes = 256 << 20
+// DefaultReplayMemoryBytes is the default size of the sort buffers of Replay.
+const DefaultReplayMemoryBytes = 512 << 20
 
 // Entry is a key of the replayed state.
 type Entry struct {
@@ -27,15 +27,34 @@ type ReplayOptions struct {
 	To ledger.Version
 	// TemporaryDirectory needs space for all replayed writes. It defaults to os.TempDir.
 	TemporaryDirectory string
-	// MemoryBytes is the size of the sort buffer. It defaults to DefaultReplayMemoryBytes.
+	// MemoryBytes is the size of the sort buffers. It defaults to DefaultReplayMemoryBytes.
 	MemoryBytes int
+	// State, if set, is what an earlier Replay wrote to SaveState. Only the later records are read. The ledger must have
+	// the same history through the state's version, and reach its checkpoint unless SignatureOptions has another.
+	// The keys are taken on trust, like a kept checkpoint. StateBytes, its size, serves only ReportProgress.
+	State      io.Reader
+	StateBytes int64
+	// SaveState, if set, receives the replayed state. Keep it only after success.
+	SaveState io.Writer
+	// ReportProgress, if set, is called often, and never concurrently.
+	ReportProgress func(ReplayProgress)
+}
+
+// ReplayProgress describes a running Replay, which first reads the records and then merges their writes.
+type ReplayProgress struct {
+	// Version is the last one that was read.
+	Version ledger.Version
+	// TotalBytes is 0 until the merge starts.
+	MergedBytes, TotalBytes int64
 }
 
 // ReplayResult describes the replayed state.
 type ReplayResult struct {
-	LastID      ledger.TransactionID
-	KeyCount    uint64
-	StateDigest ledger.StateDigest
+	// SavedVersion is that of ReplayOptions.State, or 0.
+	SavedVersion ledger.Version
+	LastID       ledger.TransactionID
+	KeyCount     uint64
+	StateDigest  ledger.StateDigest
 }
 
 // Replay calls visit with each entry of the state at a version, in key order. The
@@ -47,108 +66,66 @@ type ReplayResult struct {
 // The writes are checked in key order, so entries
 // can be visited before an error is returned.
 func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
+	r := &replayer{source: s, options: options}
+	if options.SaveState != nil && s.getSignatureOptions().IncludeUnsigned {
+		return ReplayResult{}, errors.New("a saved state cannot include unsigned records")
+	}
+	var baseKeys *runReader
+	if options.State != nil {
+		if baseKeys, err = r.loadState(); err != nil {
+			return ReplayResult{}, err
+		}
+	}
 	runDirectory, err := os.MkdirTemp(options.TemporaryDirectory, "ledgerkv-replay-")
 	if err != nil {
 		return ReplayResult{}, fmt.Errorf("create temporary directory: %w", err)
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
-
-	sorter := newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
-	var horizons horizonList
-	var rules ruleChecker
-	if result, err = sortWrites(ctx, s, options.To, sorter, &horizons, &rules); err != nil {
+	r.sorter = newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
+	if err := r.sortRecords(ctx); err != nil {
 		return ReplayResult{}, err
 	}
-	var state keyState
-	checkRules := func(lastVersion ledger.Version) error {
-		if version, err := rules.findViolation(state.Key, lastVersion); err != nil {
-			return locateError(ctx, s, version, err)
-		}
-		return nil
-	}
-	visitLiveEntry := func() error {
-		if !state.exists {
-			return nil
-		}
-		if err := checkRules(result.LastID.Version); err != nil {
-			return err
-		}
-		result.KeyCount++
-		return visit(&state.Entry)
-	}
-	err = sorter.visitWrites(ctx, func(id ledger.TransactionID, write *ledger.Write) error {
-		if !bytes.Equal(write.Key, state.Key) {
-			if err := visitLiveEntry(); err != nil {
-				return err
-			}
-			state = keyState{Entry: Entry{Key: append(state.Key[:0], write.Key...), Value: state.Value[:0]}}
-		}
-		switch {
-		case rules.isProbe(write.Key):
-			rules.addProbe(write.Key, id.Version)
-			return nil
-		case !state.exists:
-			rules.createdAt = id.Version
-		case write.Delete:
-			if err := checkRules(id.Version); err != nil {
-				return err
-			}
-		}
-		if err := state.applyWrite(id, write, horizons); err != nil {
-			return locateError(ctx, s, id.Version, fmt.Errorf("write of key %.200q: %w", write.Key, err))
-		}
-		return nil
-	})
+	keyCount, err := r.visitKeys(ctx, baseKeys, visit)
 	if err != nil {
 		return ReplayResult{}, err
 	}
-	err = visitLiveEntry()
-	return result, err
+	return ReplayResult{SavedVersion: r.base.LastID.Version, LastID: r.point.LastID, KeyCount: keyCount, StateDigest: r.point.StateDigest}, nil
 }
 
-// sortWrites adds the writes through version to to sorter, horizons and rules, and checks the snapshots.
-func sortWrites(ctx context.Context, source Source, to ledger.Version, sorter *writeSorter, horizons *horizonList, rules *ruleChecker) (result ReplayResult, err error) {
-	var copiedParent *ledger.Parent
-	var transactionCount uint64
-	coverage, err := source.readSignedRecords(ctx, recordSelector{versions: Range{To: to}}, func(record *ledger.Record, location Location) (err error) {
-		if record.ID == ledger.GenesisID {
-			if copiedParent, err = parseCopiedParent(record); err != nil {
-				return &CheckError{Location: location, Err: err}
-			}
-		} else if record.Kind == ledger.KindTransaction {
-			transactionCount++
-		}
-		result.LastID = record.ID
-		result.StateDigest.ApplyRecord(record)
-		if err := horizons.addRecord(record); err != nil {
-			return &CheckError{Location: location, Err: err}
-		}
-		if record.Kind != ledger.KindSnapshot {
-			probes, err := rules.listProbes(record)
-			if err != nil {
-				return &CheckError{Location: location, Err: err}
-			}
-			return errors.Join(sorter.addWrites(record), sorter.addWrites(&ledger.Record{ID: record.ID, Writes: probes}))
-		}
-		recorded, err := parseStateDigest(record)
-		if err == nil {
-			err = checkStateDigest(recorded, result.StateDigest)
-		}
-		if err != nil {
-			return &CheckError{Location: location, Err: err}
-		}
-		return nil
-	})
-	switch {
-	case err != nil:
-	case coverage.lastVersion < to:
-		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", to, coverage.lastVersion)
-	case result.LastID.Version < to && coverage.UnsignedCount > 0:
-		err = fmt.Errorf("%w: cannot replay to version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
-	case copiedParent != nil && transactionCount < copiedParent.KeyCount:
-		err = fmt.Errorf("%w: at version %d, the restore that created this ledger had copied %d of %d keys", ErrHistoryUnavailable, result.LastID.Version, transactionCount, copiedParent.KeyCount)
+// replayer is the state of one Replay.
+type replayer struct {
+	source  Source
+	options ReplayOptions
+	sorter  *writeSorter
+	// base is zero without a saved state. point follows the records that were read.
+	base, point      replayPoint
+	horizons         horizonList
+	probes           probeSource
+	copiedParent     *ledger.Parent
+	transactionCount uint64
+}
+
+func (r *replayer) loadState() (keys *runReader, err error) {
+	if r.base, keys, err = openSavedState(r.options.State); err != nil {
+		return nil, err
 	}
-	return result, err
+	if to := r.options.To; to != 0 && to < r.base.LastID.Version {
+		return nil, fmt.Errorf("cannot replay to version %d: %s has version %d", to, savedStateName, r.base.LastID.Version)
+	}
+	r.point, r.probes.hasProbeLikeKey = r.base, r.base.HasProbeLikeKey
+	r.horizons.addChange(horizonChange{version: r.base.LastID.Version, horizon: r.base.Horizon})
+	signatures := r.source.getSignatureOptions()
+	if signatures.Checkpoint == nil {
+		signatures.Checkpoint = r.base.Checkpoint
+	}
+	r.source.Signatures = &signatures
+	return keys, nil
+}
+
+func (r *replayer) reportProgress(progress ReplayProgress) {
+	if r.options.ReportProgress != nil {
+		r.options.ReportProgress(progress)
+	}
 }
 
 // locateError attributes cause to the record of version.
@@ -159,29 +136,4 @@ func locateError(ctx context.Context, source Source, version ledger.Version, cau
 		return nil
 	})
 	return errors.Join(failure, err)
-}
-
-// keyState is the result of the writes of one key so far.
-type keyState struct {
-	Entry
-	exists bool
-}
-
-func (s *keyState) applyWrite(id ledger.TransactionID, write *ledger.Write, horizons horizonList) error {
-	previousVersion := s.TransactionID.Version
-	isLinkExpired := write.PreviousVersion == 0 && !s.exists && previousVersion <= horizons.getHorizonBefore(id.Version)
-	switch {
-	case previousVersion == id.Version:
-		return errors.New("record writes the key more than once")
-	case write.PreviousVersion != previousVersion && !isLinkExpired:
-		return fmt.Errorf("previous version is %d, replay computed %d", write.PreviousVersion, previousVersion)
-	case write.Replaces != s.exists:
-		return fmt.Errorf("replaces flag is %t, replay computed %t", write.Replaces, s.exists)
-	case s.exists:
-		if expected := ledger.HashEntry(s.Key, previousVersion, s.Value); write.ReplacedHash != expected {
-			return fmt.Errorf("replaced hash is %s, replay computed %s", write.ReplacedHash, expected)
-		}
-	}
-	s.TransactionID, s.Value, s.exists = id, append(s.Value[:0], write.Value...), !write.Delete
-	return nil
 }

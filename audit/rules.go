@@ -15,11 +15,16 @@ import (
 // probeSuffix replaces the final slash of a prefix. No UTF-8 key has it, or lies between it and the prefix.
 const probeSuffix = ".\xff"
 
-// ruleChecker checks that no transaction violates a rule.
-type ruleChecker struct {
+// probeSource derives the probes of consecutive records.
+type probeSource struct {
 	rules []ledger.Rule
 	// hasProbes and hasProbeLikeKey exclude each other.
 	hasProbes, hasProbeLikeKey bool
+	prefix                     []byte
+}
+
+// ruleChecker checks that no transaction violates a rule.
+type ruleChecker struct {
 	// open holds the required prefixes of the current key, shortest first.
 	open []requiredPrefix
 	// createdAt is the version since which the current key has had a value.
@@ -36,32 +41,38 @@ func isProbeKey(key []byte) bool {
 	return bytes.HasSuffix(key, []byte(probeSuffix))
 }
 
-// listProbes takes the records in order.
-func (c *ruleChecker) listProbes(record *ledger.Record) (probes []ledger.Write, err error) {
-	rules := c.rules
+// appendProbes takes the records in order, and appends each probe as a sortedWrite.
+func (s *probeSource) appendProbes(content []byte, record *ledger.Record) (_ []byte, err error) {
+	rules, initialBytes, hasProbeLikeKey := s.rules, len(content), false
 	for index := range record.Writes {
 		write := &record.Writes[index]
 		for ruleIndex := range rules {
-			if prefix, matches := rules[ruleIndex].AppendRequiredPrefix(nil, write.Key); matches {
-				probes = append(probes, ledger.Write{Key: append(prefix[:len(prefix)-1], probeSuffix...), Delete: true})
+			if prefix, matches := rules[ruleIndex].AppendRequiredPrefix(s.prefix[:0], write.Key); matches {
+				prefix = append(prefix[:len(prefix)-1], probeSuffix...)
+				s.prefix = prefix
+				content = appendSortedWrite(content, record.ID, &ledger.Write{Key: s.prefix, Delete: true})
 			}
 		}
-		c.hasProbeLikeKey = c.hasProbeLikeKey || isProbeKey(write.Key)
+		hasProbeLikeKey = hasProbeLikeKey || isProbeKey(write.Key)
 		if string(write.Key) == ledger.RulesKey {
-			if c.rules, err = ledger.DecodeRules(write.Value); err != nil {
+			if s.rules, err = ledger.DecodeRules(write.Value); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if c.hasProbes = c.hasProbes || len(probes) > 0; c.hasProbes && c.hasProbeLikeKey {
-		return nil, fmt.Errorf("a key through this version ends in %q, expected UTF-8", probeSuffix)
+	return content, s.addKeyKinds(len(content) > initialBytes, hasProbeLikeKey)
+}
+
+func (s *probeSource) addKeyKinds(hasProbes, hasProbeLikeKey bool) error {
+	if s.hasProbes, s.hasProbeLikeKey = s.hasProbes || hasProbes, s.hasProbeLikeKey || hasProbeLikeKey; s.hasProbes && s.hasProbeLikeKey {
+		return fmt.Errorf("a key through this version ends in %q, expected UTF-8", probeSuffix)
 	}
-	return probes, nil
+	return nil
 }
 
 // isProbe takes a key from the sort.
-func (c *ruleChecker) isProbe(key []byte) bool {
-	return c.hasProbes && isProbeKey(key)
+func (s *probeSource) isProbe(key []byte) bool {
+	return s.hasProbes && isProbeKey(key)
 }
 
 // addProbe takes the probes in the order of the sort.

@@ -47,6 +47,9 @@ type Coverage struct {
 	MatchesCheckpoint bool
 	// lastVersion is that of the last record examined.
 	lastVersion ledger.Version
+	// end is the root at the last released version, and keptCheckpoint covers it.
+	end            ledger.Checkpoint
+	keptCheckpoint []byte
 }
 
 // addEarlierRead extends c by the coverage of a read of the versions that precede those of c.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type signedReader struct {
 	// knowsAllSigners is false while membership records before the range may be unread.
 	knowsAllSigners bool
 	kept            keptCheckpoint
+	// lastNote is the verified note of coverage.SignedVersion.
+	lastNote []byte
 
 	sequence sequenceChecker
 	lastFile chunkFile
@@ -143,6 +146,13 @@ func (r *signedReader) addChunk(ctx context.Context, scan *chunkScan, chunk *pen
 	if err := r.checkKeptCheckpoint(ctx, chunk); err != nil {
 		return err
 	}
+	if start := r.selector.start; start.Version != 0 && chunk.hasRoot(start.Version) {
+		if root, err := chunk.computeRoot(ctx, r.genesis, start.Version); err != nil {
+			return err
+		} else if root != start.Root {
+			return newCheckError(chunk.file.getLocation(0, start.Version), "root of version %d is %s, expected %s from %s, which is of another history", start.Version, root, start.Root, savedStateName)
+		}
+	}
 	for index := range chunk.trustRecords {
 		if err := r.addTrustRecord(ctx, &chunk.trustRecords[index]); err != nil {
 			return err
@@ -151,6 +161,9 @@ func (r *signedReader) addChunk(ctx context.Context, scan *chunkScan, chunk *pen
 	releasable := r.coverage.SignedVersion
 	if r.signers == nil {
 		releasable = chunk.end.Version
+	}
+	if err := r.recordEnd(ctx, releasable); err != nil {
+		return err
 	}
 	if err := r.releaseRecords(releasable); err != nil {
 		return err
@@ -161,13 +174,40 @@ func (r *signedReader) addChunk(ctx context.Context, scan *chunkScan, chunk *pen
 	return nil
 }
 
+// recordEnd precedes the release of the records through last.
+func (r *signedReader) recordEnd(ctx context.Context, last ledger.Version) (err error) {
+	version := min(last, cmp.Or(r.selector.versions.To, last))
+	if !r.selector.needsEndRoot || version <= r.releasedVersion || version < r.selector.versions.From {
+		return nil
+	}
+	r.coverage.end.Version, r.coverage.keptCheckpoint = version, ledger.EncodeKeptCheckpoint(r.lastNote, r.signers.GetChain(last))
+	r.coverage.end.Root, err = r.findPendingChunk(version).computeRoot(ctx, r.genesis, version)
+	return err
+}
+
+func (r *signedReader) findPendingChunk(version ledger.Version) *pendingChunk {
+	return r.pending[slices.IndexFunc(r.pending, func(chunk *pendingChunk) bool { return chunk.end.Version >= version })]
+}
+
+// recordSignature takes a verified note.
+func (r *signedReader) recordSignature(version ledger.Version, note []byte) {
+	if version > r.coverage.SignedVersion {
+		r.coverage.SignedVersion, r.lastNote = version, note
+	}
+}
+
+// hasRoot reports whether version is in the chunk, or directly precedes it.
+func (c *pendingChunk) hasRoot(version ledger.Version) bool {
+	return c.file.name.FirstVersion-1 <= version && version <= c.end.Version
+}
+
 func getEndCheckpoint(builder *ledger.ChunkBuilder) ledger.Checkpoint {
 	tree := &builder.GetNextHeader().Tree
 	return ledger.Checkpoint{Version: tree.GetSize(), Root: tree.GetRootHash()}
 }
 
 func (r *signedReader) checkKeptCheckpoint(ctx context.Context, chunk *pendingChunk) error {
-	if r.kept.Version < max(chunk.file.name.FirstVersion-1, 1) || r.kept.Version > chunk.end.Version {
+	if r.kept.Version == 0 || !chunk.hasRoot(r.kept.Version) {
 		return nil
 	}
 	root, err := chunk.computeRoot(ctx, r.genesis, r.kept.Version)
@@ -177,12 +217,18 @@ func (r *signedReader) checkKeptCheckpoint(ctx context.Context, chunk *pendingCh
 	if err := checkRoot(r.kept.Checkpoint, root); err != nil {
 		return newCheckError(chunk.file.getLocation(0, r.kept.Version), "kept checkpoint: %w", err)
 	}
-	r.coverage.SignedVersion, r.coverage.MatchesCheckpoint = max(r.coverage.SignedVersion, r.kept.Version), true
+	r.recordSignature(r.kept.Version, r.kept.note)
+	r.coverage.MatchesCheckpoint = true
 	return nil
 }
 
 func (r *signedReader) addTrustRecord(ctx context.Context, record *trustRecord) error {
 	signers, err := record.applyTo(r.signers)
+	if err != nil && !r.knowsAllSigners {
+		if archived := r.source.readArchivedSigners(r.genesis, record.location.Version); archived != nil {
+			signers, err = record.applyTo(archived)
+		}
+	}
 	if err != nil && !r.knowsAllSigners {
 		earlier, readErr := r.source.readSigners(ctx, r.genesis, record.location.Version-1)
 		if readErr != nil {
@@ -198,7 +244,7 @@ func (r *signedReader) addTrustRecord(ctx context.Context, record *trustRecord) 
 	version := record.checkpoint.Version
 	if record.note == nil || version < r.pending[0].file.name.FirstVersion-1 {
 		// It covers no pending record, but shows that the ledger is signed.
-		r.coverage.SignedVersion = max(r.coverage.SignedVersion, version)
+		r.recordSignature(version, record.note)
 		return nil
 	}
 	if version <= r.kept.Version {
@@ -207,15 +253,14 @@ func (r *signedReader) addTrustRecord(ctx context.Context, record *trustRecord) 
 			return newCheckError(record.location, "under the memberships of the kept checkpoint: %w", err)
 		}
 	}
-	chunk := r.pending[slices.IndexFunc(r.pending, func(chunk *pendingChunk) bool { return chunk.end.Version >= version })]
-	root, err := chunk.computeRoot(ctx, r.genesis, version)
+	root, err := r.findPendingChunk(version).computeRoot(ctx, r.genesis, version)
 	if err != nil {
 		return err
 	}
 	if err := checkRoot(record.checkpoint, root); err != nil {
 		return &CheckError{Location: record.location, Err: err}
 	}
-	r.coverage.SignedVersion = max(r.coverage.SignedVersion, version)
+	r.recordSignature(version, record.note)
 	return nil
 }
 

@@ -96,6 +96,19 @@ func (s Source) listSignerChunks(first, last ledger.Version) ([]chunkFile, error
 	return files, err
 }
 
+// readArchivedSigners returns the Verifier after the archived handovers of the memberships before version, or nil.
+// They only spare readSigners, so an archive that lacks them or has invalid ones is no error.
+func (s Source) readArchivedSigners(genesis *ledger.Genesis, version ledger.Version) (verifier *ledger.Verifier) {
+	if archive, hasHandovers := s.Archive.(HandoverArchive); hasHandovers {
+		if chain, err := archive.ReadHandovers(); err == nil {
+			if newest, err := ledger.NewVerifier(genesis, chain...); err == nil {
+				verifier, _ = ledger.NewVerifier(genesis, newest.GetChain(version)...)
+			}
+		}
+	}
+	return verifier
+}
+
 // readSigners returns the Verifier after the records through version last.
 func (s Source) readSigners(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (*ledger.Verifier, error) {
 	files, err := s.listSignerChunks(genesis.GetID().Version, last)

@@ -2,183 +2,208 @@ package audit
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
 	"container/heap"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"runtime"
 	"slices"
-
-	"hubbard.example/ledgerkv/ledger"
+	"sort"
 )
 
 const (
-	// maxMergeRunCount bounds the open files and read buffers of one merge.
-	maxMergeRunCount = 64
-	runBufferBytes   = 64 << 10
-	// sortItemBytes is the size of a sortItem, charged against the memory limit.
-	sortItemBytes = 56
+	// maxMergeRunCount bounds the open files and the read buffers of one merge.
+	maxMergeRunCount = 256
+	// More workers would make the runs too short for their memory.
+	maxSortWorkerCount, minWorkerMemoryBytes = 16, 32 << 20
+	// A job holds its input, the encoded writes and their index, which is about jobMemoryPercent of the input.
+	jobMemoryPercent = 230
 )
 
-// writeSorter is an external merge sort of writes by key, then version. A run is
-// a temporary file of record frames in that order, each holding one write.
+// writeSorter is an external merge sort of writes by key and version, on several cores.
 type writeSorter struct {
 	directory   string
-	memoryBytes int
-	arena       []byte // The frames of items.
-	items       []sortItem
-	runPaths    []string
+	workerCount int
+	// jobBytes is the input of one job, and so the size of a new run.
+	jobBytes int
+	runs     []runFile
 }
 
-type sortItem struct {
-	key     []byte
-	version ledger.Version
-	frame   []byte
-}
-
-func compareSortItems(left, right sortItem) int {
-	return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(left.version, right.version))
+type runFile struct {
+	path      string
+	sizeBytes int64
 }
 
 // newWriteSorter returns a sorter that stores its runs in directory, which the caller removes.
 func newWriteSorter(directory string, memoryBytes int) *writeSorter {
-	return &writeSorter{directory: directory, memoryBytes: memoryBytes, arena: make([]byte, 0, memoryBytes)}
+	workerCount := max(min(runtime.GOMAXPROCS(0), maxSortWorkerCount, memoryBytes/minWorkerMemoryBytes), 1)
+	return &writeSorter{directory: directory, workerCount: workerCount, jobBytes: max(memoryBytes/workerCount*100/jobMemoryPercent, 1)}
 }
 
-// addWrites copies the writes of record into the sorter.
-func (s *writeSorter) addWrites(record *ledger.Record) error {
-	for index := range record.Writes {
-		single := ledger.Record{Kind: ledger.KindTransaction, ID: record.ID, Writes: record.Writes[index : index+1]}
-		keyOffset, frameOffset := len(s.arena), len(s.arena)+len(single.Writes[0].Key)
-		s.arena = single.AppendFrame(append(s.arena, single.Writes[0].Key...))
-		s.items = append(s.items, sortItem{key: s.arena[keyOffset:frameOffset], version: record.ID.Version, frame: s.arena[frameOffset:]})
-		if len(s.arena)+len(s.items)*sortItemBytes >= s.memoryBytes {
-			if err := s.spillItems(); err != nil {
-				return err
-			}
+// writeSortedRun stores the consecutive writes of content as a run, which the caller adds to runs. It is safe for concurrent use.
+func (s *writeSorter) writeSortedRun(content []byte) (runFile, error) {
+	writes, err := splitWrites(nil, content)
+	if err != nil {
+		return runFile{}, err
+	}
+	slices.SortFunc(writes, compareWrites)
+	return s.writeRun(func(output *runWriter) error { return addWrites(output, writes) })
+}
+
+func addWrites(output *runWriter, writes []sortedWrite) error {
+	for _, write := range writes {
+		if err := output.addWrite(write); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *writeSorter) spillItems() error {
-	slices.SortFunc(s.items, compareSortItems)
-	err := s.writeRun(func(output io.Writer) error {
-		for _, item := range s.items {
-			if _, err := output.Write(item.frame); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	s.arena, s.items = s.arena[:0], s.items[:0]
-	return err
-}
-
-func (s *writeSorter) writeRun(writeFrames func(io.Writer) error) error {
+func (s *writeSorter) writeRun(fillRun func(*runWriter) error) (runFile, error) {
 	file, err := os.CreateTemp(s.directory, "*.run")
 	if err != nil {
-		return fmt.Errorf("create sorted run: %w", err)
+		return runFile{}, fmt.Errorf("create sorted run: %w", err)
 	}
-	output := bufio.NewWriterSize(file, runBufferBytes)
-	if err := errors.Join(writeFrames(output), output.Flush(), file.Close()); err != nil {
-		return fmt.Errorf("write sorted run: %w", err)
+	output := newRunWriter(file)
+	if err = fillRun(output); err == nil {
+		err = output.finishRun()
 	}
-	s.runPaths = append(s.runPaths, file.Name())
-	return nil
+	info, statErr := file.Stat()
+	if err := errors.Join(err, statErr, file.Close()); err != nil {
+		return runFile{}, fmt.Errorf("write sorted run: %w", err)
+	}
+	return runFile{file.Name(), info.Size()}, nil
 }
 
-// visitWrites visits every added write in order. The write is valid only during the call.
-func (s *writeSorter) visitWrites(ctx context.Context, visit func(ledger.TransactionID, *ledger.Write) error) error {
-	if err := s.spillItems(); err != nil {
-		return err
-	}
-	for len(s.runPaths) > maxMergeRunCount {
-		inputPaths := s.runPaths[:maxMergeRunCount]
-		s.runPaths = s.runPaths[maxMergeRunCount:]
-		err := s.writeRun(func(output io.Writer) error {
-			return mergeRuns(ctx, inputPaths, func(run *runReader) error {
-				_, err := output.Write(run.item.frame)
-				return err
+// reduceRuns merges runs until one more merge can read all of them. reportBytes receives the size of each merged run.
+func (s *writeSorter) reduceRuns(ctx context.Context, reportBytes func(int64)) error {
+	for len(s.runs) > maxMergeRunCount {
+		inputs := s.runs[:min(maxMergeRunCount, len(s.runs)-maxMergeRunCount+1)]
+		merged, err := s.writeRun(func(output *runWriter) error {
+			return mergeRuns(ctx, s, inputs, nil, func(job *mergeJob) (*mergeJob, error) { return job, nil }, func(job *mergeJob) error {
+				reportBytes(job.inputBytes)
+				return addWrites(output, job.writes)
 			})
 		})
 		if err != nil {
 			return err
 		}
-	}
-	return mergeRuns(ctx, s.runPaths, func(run *runReader) error {
-		return visit(run.record.ID, &run.record.Writes[0])
-	})
-}
-
-// mergeRuns visits the writes of the runs at paths in order, and removes the runs.
-func mergeRuns(ctx context.Context, paths []string, visit func(*runReader) error) (err error) {
-	var runs runHeap
-	for _, path := range paths {
-		file, openErr := os.Open(path)
-		if openErr != nil {
-			return fmt.Errorf("open sorted run: %w", openErr)
-		}
-		defer func() { err = errors.Join(err, file.Close(), os.Remove(path)) }()
-		run := &runReader{path: path, frames: ledger.NewFrameReader(file, runBufferBytes)}
-		if found, err := run.readWrite(); err != nil {
-			return err
-		} else if found {
-			heap.Push(&runs, run)
-		}
-	}
-	for len(runs) > 0 {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := visit(runs[0]); err != nil {
-			return err
-		}
-		switch found, err := runs[0].readWrite(); {
-		case err != nil:
-			return err
-		case found:
-			heap.Fix(&runs, 0)
-		default:
-			heap.Pop(&runs)
-		}
+		s.runs = append(s.runs[len(inputs):], merged)
 	}
 	return nil
 }
 
-type runReader struct {
-	path   string
-	frames *ledger.FrameReader
-	record ledger.Record
-	item   sortItem
+// countMergedBytes returns what reduceRuns and the last merge will read.
+func (s *writeSorter) countMergedBytes() (totalBytes int64) {
+	for runs := slices.Clone(s.runs); ; {
+		count := len(runs)
+		if count > maxMergeRunCount {
+			count = min(maxMergeRunCount, count-maxMergeRunCount+1)
+		}
+		var merged runFile
+		for _, run := range runs[:count] {
+			merged.sizeBytes += run.sizeBytes
+		}
+		if totalBytes += merged.sizeBytes; count == len(runs) {
+			return totalBytes
+		}
+		runs = append(runs[count:], merged)
+	}
 }
 
-// readWrite advances to the next write, and returns false at the end of the run.
-func (r *runReader) readWrite() (bool, error) {
-	frame, err := r.frames.ReadFrame()
-	if errors.Is(err, io.EOF) {
-		return false, nil
-	}
-	if err == nil {
-		err = r.record.DecodeBody(frame[ledger.FrameHeaderBytes:])
-	}
-	if err != nil {
-		return false, fmt.Errorf("read sorted run %s: %w", r.path, err)
-	}
-	r.item = sortItem{key: r.record.Writes[0].Key, version: r.record.ID.Version, frame: frame}
-	return true, nil
+// mergeJob is the writes after lower through upper. A nil lower precedes every write.
+type mergeJob struct {
+	lower, upper sortedWrite
+	// blocks includes the current block of every run, which other jobs share.
+	blocks     [][]sortedWrite
+	inputBytes int64
+	// writes is the result of sortWrites.
+	writes []sortedWrite
 }
 
-// runHeap implements heap.Interface, ordered by each run's current write.
+func (j *mergeJob) sortWrites() {
+	countThrough := func(block []sortedWrite, bound sortedWrite) int {
+		return sort.Search(len(block), func(index int) bool { return bound == nil || compareWrites(block[index], bound) > 0 })
+	}
+	for index, block := range j.blocks {
+		block = block[:countThrough(block, j.upper)]
+		j.blocks[index] = block[countThrough(block, j.lower):]
+	}
+	j.writes, j.blocks = slices.Concat(j.blocks...), nil
+	slices.SortFunc(j.writes, compareWrites)
+}
+
+// mergeRuns divides the writes of runs and of base, which may be nil, into consecutive jobs. It passes them to process
+// concurrently, and the results to consume in order. It removes the files of runs.
+func mergeRuns[Result any](ctx context.Context, sorter *writeSorter, runs []runFile, base *runReader, process func(*mergeJob) (Result, error), consume func(Result) error) (err error) {
+	var readers runHeap
+	if base != nil {
+		readers = append(readers, base)
+	}
+	for _, run := range runs {
+		file, openErr := os.Open(run.path)
+		if openErr != nil {
+			return fmt.Errorf("open sorted run: %w", openErr)
+		}
+		defer func() { err = errors.Join(err, file.Close(), os.Remove(run.path)) }()
+		readers = append(readers, &runReader{name: run.path, input: bufio.NewReaderSize(file, runBufferBytes)})
+	}
+	return runLimitedPipeline(ctx, sorter.workerCount,
+		func(submit func(*mergeJob) error) error { return readers.submitJobs(int64(sorter.jobBytes), submit) },
+		func(_ context.Context, job *mergeJob) (Result, error) {
+			job.sortWrites()
+			return process(job)
+		}, consume)
+}
+
+// runHeap implements heap.Interface, ordered by the last write of each run's current block.
 type runHeap []*runReader
 
-func (h runHeap) Len() int           { return len(h) }
-func (h runHeap) Less(i, j int) bool { return compareSortItems(h[i].item, h[j].item) < 0 }
-func (h runHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *runHeap) Push(run any)      { *h = append(*h, run.(*runReader)) }
+// submitJobs takes blocks in the order of their last writes. Every write through the last one taken is then
+// in a taken block or in a current one, provided that no current block ends with an equal write.
+func (h *runHeap) submitJobs(jobBytes int64, submit func(*mergeJob) error) error {
+	for _, reader := range *h {
+		if err := reader.readNextBlock(); err != nil {
+			return err
+		}
+	}
+	*h = slices.DeleteFunc(*h, func(reader *runReader) bool { return len(reader.writes) == 0 })
+	heap.Init(h)
+	for job := new(mergeJob); len(*h) > 0; {
+		first := (*h)[0]
+		job.blocks, job.upper, job.inputBytes = append(job.blocks, first.writes), first.getLastWrite(), job.inputBytes+int64(first.sizeBytes)
+		switch err := first.readNextBlock(); {
+		case err != nil:
+			return err
+		case len(first.writes) == 0:
+			heap.Pop(h)
+		case compareWrites(first.getLastWrite(), job.upper) < 0:
+			return fmt.Errorf("read %s: %w", first.name, errRunDamaged)
+		default:
+			heap.Fix(h, 0)
+		}
+		if len(*h) > 0 && (job.inputBytes < jobBytes || compareWrites((*h)[0].getLastWrite(), job.upper) == 0) {
+			continue
+		}
+		for _, reader := range *h {
+			job.blocks = append(job.blocks, reader.writes)
+		}
+		next := &mergeJob{lower: job.upper}
+		if err := submit(job); err != nil {
+			return err
+		}
+		job = next
+	}
+	return nil
+}
+
+func (h runHeap) Len() int { return len(h) }
+func (h runHeap) Less(i, j int) bool {
+	return compareWrites(h[i].getLastWrite(), h[j].getLastWrite()) < 0
+}
+func (h runHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *runHeap) Push(run any) { *h = append(*h, run.(*runReader)) }
 
 func (h *runHeap) Pop() any {
 	run := (*h)[len(*h)-1]

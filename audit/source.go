@@ -40,6 +40,13 @@ type Archive interface {
 	OpenChunk(name ledger.ChunkName) (*io.SectionReader, error)
 }
 
+// HandoverArchive is an Archive that also stores the ledger's membership changes. An audit of a range then needs no earlier chunk for the signers' keys.
+type HandoverArchive interface {
+	Archive
+	// ReadHandovers returns the chain from trust.json. It is untrusted, and may lack its end.
+	ReadHandovers() ([]ledger.Handover, error)
+}
+
 // String returns the directory or, without one, the location of the archive.
 func (s Source) String() string {
 	if s.Directory == "" && s.Archive != nil {

@@ -21,6 +21,10 @@ type recordSelector struct {
 	matches  func(*ledger.Record) bool
 	// needsSignedEnd is set if the absence of a match is a result, which needs a signature of versions.To.
 	needsSignedEnd bool
+	// start, unless its version is 0, is the root that the ledger must have directly before versions.
+	start ledger.Checkpoint
+	// needsEndRoot requests the fields end and keptCheckpoint of the Coverage.
+	needsEndRoot bool
 }
 
 func (s recordSelector) selectsRecord(record *ledger.Record) bool {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ type VerifyOptions struct {
 	// starts at the chunk of the last snapshot that Checkpoint covers, and earlier
 	// chunks are not read.
 	Resume bool
+	// Range narrows the verification. It starts at the chunk of the last snapshot through From and through each kept
+	// checkpoint, and ends with the first chunk in which a checkpoint covers To and those. It excludes Resume and Child.
+	Range
 	// Child, if set, is the trust.json of a ledger that was restored from this one.
 	// This ledger must have the root and the state that Child names.
 	Child *ledger.Genesis
@@ -32,6 +36,8 @@ func (o *VerifyOptions) validate() error {
 	switch {
 	case o.Genesis == nil || (o.Resume && o.Checkpoint == nil):
 		return errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
+	case o.Range != Range{} && (o.Resume || o.Child != nil):
+		return errors.New("verify ledger: a range excludes the options Resume and Child")
 	case o.Child != nil && o.findChildLink() == nil:
 		return fmt.Errorf("verify ledger: ledger %s was not restored from ledger %s", o.Child.LedgerID, o.Genesis.LedgerID)
 	}
@@ -60,10 +66,10 @@ func (o *VerifyOptions) findChildLink() *ledger.Parent {
 
 // getResumeVersion returns the version at which verification starts: that of a snapshot, or the first.
 func (o *VerifyOptions) getResumeVersion(keptVersion ledger.Version) ledger.Version {
-	if !o.Resume {
-		return o.Genesis.GetFirstAvailableVersion()
-	}
 	version := keptVersion
+	if !o.Resume {
+		version = min(o.From, cmp.Or(keptVersion, o.From))
+	}
 	if o.Child != nil {
 		version = min(version, o.findChildLink().TransactionID.Version)
 	}
@@ -89,6 +95,8 @@ type VerifyResult struct {
 	IncompleteTails []Location `json:"incomplete_tails"`
 	// HasOpenChunk is false if the last file is sealed, so the copy omits the node's newest records.
 	HasOpenChunk bool `json:"has_open_chunk"`
+	// HasLaterChunks is set if the verification ended at VerifyOptions.To, so that a later chunk may sign the unsigned records.
+	HasLaterChunks bool `json:"has_later_chunks,omitempty"`
 	// Membership is the newest one that its previous voters signed.
 	// PendingMembership is a later record without their signatures, or nil.
 	Membership        *ledger.Membership `json:"membership"`
@@ -136,25 +144,65 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 	if err != nil {
 		return nil, err
 	}
-	verifier := ledgerVerifier{result: VerifyResult{FirstVersion: files[0].name.FirstVersion, IncompleteTails: []Location{}}}
+	if options.From <= ledger.GenesisID.Version {
+		return s.verifyChunks(ctx, options, files, trust, allKept)
+	}
+	first := files[0].name.FirstVersion
+	if options.From < genesis.GetFirstAvailableVersion() {
+		return nil, checkVersionAvailable(genesis, options.From)
+	}
+	if archived := s.readArchivedSigners(genesis, first); archived != nil && archived.GetMembership().Version > trust.GetMembership().Version {
+		trust = archived
+	}
+	result, err := s.verifyChunks(ctx, options, files, trust, allKept)
+	if first > genesis.GetID().Version && kept.Version < first && (errors.Is(err, ledger.ErrInvalidCheckpoint) || errors.Is(err, ledger.ErrInvalidMembership)) {
+		// The known keys may lack a membership change before the range.
+		earlier, readErr := s.readSigners(ctx, genesis, first-1)
+		if readErr != nil {
+			return nil, fmt.Errorf("%w; with the known keys: %w", readErr, err)
+		}
+		return s.verifyChunks(ctx, options, files, earlier, allKept)
+	}
+	return result, err
+}
+
+// verifyChunks takes the signers before the first of files.
+func (s Source) verifyChunks(ctx context.Context, options VerifyOptions, files []chunkFile, trust *ledger.Verifier, allKept []keptCheckpoint) (*VerifyResult, error) {
+	genesis, totalCount, last := options.Genesis, len(files), options.To
+	if last != 0 {
+		for _, kept := range allKept {
+			last = max(last, kept.Version)
+		}
+		totalCount = findChunkIndex(files, last) + 1
+	}
+	verifier := ledgerVerifier{roots: rootFinder{files: files, genesis: genesis}, result: VerifyResult{FirstVersion: files[0].name.FirstVersion, IncompleteTails: []Location{}}}
 	verifier.trust.Store(trust)
-	err = scanChunksInParallel(ctx, files, genesis,
+	err := scanChunksInParallel(ctx, files, genesis,
 		func(ctx context.Context, scan *chunkScan) (*chunkVerifier, error) {
-			chunk := &chunkVerifier{scan: scan, trust: newTrustChecker(verifier.trust.Load()), roots: rootFinder{files: files, genesis: genesis}}
-			return chunk, chunk.verifyRecords(ctx)
+			chunk := &chunkVerifier{scan: scan, trust: newTrustChecker(verifier.trust.Load())}
+			err := chunk.verifyRecords(ctx)
+			chunk.isComplete = err == nil
+			return chunk, err
 		},
 		func(_ *chunkScan, chunk *chunkVerifier) error {
 			err := verifier.addChunk(ctx, chunk)
+			isCovered := last != 0 && verifier.lastCheckpoint.Version >= last && verifier.result.ChunkCount < len(files)
 			if err == nil && options.ReportProgress != nil {
-				options.ReportProgress(verifier.result.ChunkCount, len(files))
+				options.ReportProgress(verifier.result.ChunkCount, max(totalCount, verifier.result.ChunkCount))
+			}
+			if err == nil && isCovered && chunk.isComplete {
+				return errRangeEnd
 			}
 			return err
 		})
+	if errors.Is(err, errRangeEnd) {
+		files, verifier.result.HasLaterChunks, err = files[:verifier.result.ChunkCount], true, nil
+	}
 	if err == nil {
 		err = s.compareArchivedCopies(ctx, files)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return verifier.completeResult(ctx, options, files, allKept)
+	return verifier.completeResult(ctx, options, files[0], allKept)
 }

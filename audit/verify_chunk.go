@@ -3,7 +3,6 @@ package audit
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -15,9 +14,10 @@ import (
 type chunkVerifier struct {
 	scan     *chunkScan
 	trust    trustChecker
-	roots    rootFinder
 	upgrades upgradeChecker
 
+	// isComplete is false if the scan failed.
+	isComplete       bool
 	previousTerm     ledger.Term
 	previousTime     ledger.Timestamp
 	transactionCount uint64
@@ -29,6 +29,8 @@ type chunkVerifier struct {
 	firstSnapshot   snapshotPoint
 	firstCheckpoint checkpointPoint
 	lastCheckpoint  checkpointPoint
+	// earlierCheckpoints cover versions of earlier chunks. ledgerVerifier checks their roots, since it has the scan of the previous chunk.
+	earlierCheckpoints []checkpointPoint
 	// trustVersions holds the versions of the genesis, checkpoint, membership and upgrade records.
 	trustVersions []ledger.Version
 	// sortedKeys is the buffer of findRepeatedKey.
@@ -70,15 +72,15 @@ func (p checkpointPoint) checkOrder(previous checkpointPoint) error {
 func (v *chunkVerifier) verifyRecords(ctx context.Context) error {
 	return v.scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) error {
 		v.trust.addRecord(record, frame, v.scan.frameLocation)
-		err := v.checkRecord(ctx, record, frame)
-		if err == nil || errors.Is(err, ctx.Err()) {
-			return err
+		err := v.checkRecord(record, frame)
+		if err == nil {
+			return nil
 		}
 		return &CheckError{Location: v.scan.frameLocation, Err: err}
 	})
 }
 
-func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, frame []byte) error {
+func (v *chunkVerifier) checkRecord(record *ledger.Record, frame []byte) error {
 	genesis, version := v.scan.genesis, record.ID.Version
 	if header := v.scan.builder.GetHeader(); version == header.GetFirstVersion() {
 		v.previousTerm, v.previousTime = header.PreviousTerm, header.PreviousTime
@@ -110,7 +112,7 @@ func (v *chunkVerifier) checkRecord(ctx context.Context, record *ledger.Record, 
 	case record.Kind == ledger.KindSnapshot:
 		return v.checkSnapshot(record)
 	case record.Kind == ledger.KindCheckpoint:
-		return v.checkCheckpoint(ctx, record)
+		return v.checkCheckpoint(record)
 	case record.Kind == ledger.KindMembership:
 		return nil // The trustChecker checks it.
 	case record.Kind == ledger.KindUpgrade:
@@ -170,7 +172,7 @@ func (v *chunkVerifier) checkSnapshot(record *ledger.Record) error {
 	return snapshot.checkDigest(v.firstSnapshot.computeStartDigest())
 }
 
-func (v *chunkVerifier) checkCheckpoint(ctx context.Context, record *ledger.Record) error {
+func (v *chunkVerifier) checkCheckpoint(record *ledger.Record) error {
 	signed, err := parseCheckpointRecord(v.scan.genesis, record)
 	if err != nil {
 		return err
@@ -184,15 +186,11 @@ func (v *chunkVerifier) checkCheckpoint(ctx context.Context, record *ledger.Reco
 		v.firstCheckpoint = checkpoint
 	}
 
-	var root ledger.Hash
-	switch {
-	case signed.Version >= v.scan.handle.name.FirstVersion:
-		root, err = computeRoot(v.scan.handle, v.scan.builder, signed.Version)
-	case signed.Version >= v.roots.files[0].name.FirstVersion:
-		root, err = v.roots.findRoot(ctx, signed.Version)
-	default:
-		return nil // The root precedes the resume point, whose own root covers it.
+	if signed.Version < v.scan.handle.name.FirstVersion {
+		v.earlierCheckpoints = append(v.earlierCheckpoints, checkpoint)
+		return nil
 	}
+	root, err := computeRoot(v.scan.handle, v.scan.builder, signed.Version)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 type ledgerVerifier struct {
 	result         VerifyResult
 	lastScan       *chunkScan
+	roots          rootFinder
 	lastCheckpoint checkpointPoint
 	restored       restoredState
 	upgrades       upgradeChecker
@@ -27,6 +28,9 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 	if previous := v.lastScan; previous != nil && scan.firstFrameBytes > 0 && previous.builder.HasCapacity(scan.firstFrameBytes) {
 		return newCheckError(previous.handle.getLocation(previous.builder.GetSize(), previous.getLastVersion()),
 			"chunk ends before its boundary: the next record of %d bytes fits in the chunk size of %d bytes", scan.firstFrameBytes, scan.genesis.ChunkSizeBytes)
+	}
+	if err := v.checkEarlierRoots(ctx, chunk.earlierCheckpoints); err != nil {
+		return err
 	}
 	trust, err := chunk.trust.confirmTrust(ctx, scan, v.trust.Load())
 	if err != nil {
@@ -70,14 +74,32 @@ func (v *ledgerVerifier) addChunk(ctx context.Context, chunk *chunkVerifier) err
 	return nil
 }
 
+// checkEarlierRoots omits the roots before the first chunk, which that chunk's own root covers.
+func (v *ledgerVerifier) checkEarlierRoots(ctx context.Context, checkpoints []checkpointPoint) error {
+	for _, checkpoint := range checkpoints {
+		if checkpoint.Version < v.result.FirstVersion {
+			continue
+		} else if checkpoint.Version >= v.lastScan.handle.name.FirstVersion {
+			v.roots.cached = v.lastScan
+		}
+		root, err := v.roots.findRoot(ctx, checkpoint.Version)
+		if err != nil {
+			return err
+		} else if err := checkRoot(checkpoint.Checkpoint, root); err != nil {
+			return &CheckError{Location: checkpoint.location, Err: err}
+		}
+	}
+	return nil
+}
+
 // completeResult runs the checks that need the whole ledger, after the last addChunk.
-func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptions, files []chunkFile, allKept []keptCheckpoint) (*VerifyResult, error) {
+func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptions, first chunkFile, allKept []keptCheckpoint) (*VerifyResult, error) {
 	result, genesis := &v.result, options.Genesis
-	roots := &rootFinder{files: files, genesis: genesis}
+	roots := &v.roots
 	if result.LastVersion == 0 {
 		return nil, newCheckError(v.lastScan.frameLocation, "%w: ledger has no genesis record", ledger.ErrTruncated)
 	}
-	if err := v.checkParent(genesis, files[0]); err != nil {
+	if err := v.checkParent(genesis, first); err != nil {
 		return nil, err
 	}
 	newestNote := v.lastCheckpoint.note
@@ -92,6 +114,11 @@ func (v *ledgerVerifier) completeResult(ctx context.Context, options VerifyOptio
 		if kept.Version > result.SignedVersion {
 			result.SignedVersion, newestNote = kept.Version, kept.note
 		}
+	}
+	if end := max(options.From, options.To); result.LastVersion < end {
+		return nil, fmt.Errorf("cannot verify version %d: ledger ends at version %d", end, result.LastVersion)
+	} else if result.SignedVersion < end {
+		return nil, fmt.Errorf("cannot verify version %d: the checkpoints cover version %d", end, result.SignedVersion)
 	}
 	trust := v.trust.Load()
 	result.Checkpoint = ledger.EncodeKeptCheckpoint(newestNote, trust.GetChain(result.SignedVersion))

@@ -76,7 +76,7 @@ func TestReadsAcceptTimesOnlineAndOffline(t *testing.T) {
 	}
 	require.Equal(t, 10, itemCount)
 	text := tenth.Time.In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
-	replacer := strings.NewReplacer("TIME", text, "NODE", "--endpoints "+endpoint, "DIR", cluster.Nodes[1].GetLedgerDirectory()+" --trust "+cluster.TrustPath)
+	replacer := strings.NewReplacer("OTHER", cluster.Nodes[0].GetLedgerDirectory(), "TIME", text, "NODE", "--endpoints "+endpoint, "DIR", cluster.Nodes[1].GetLedgerDirectory()+" --trust "+cluster.TrustPath)
 	for _, testCase := range []struct {
 		commandLine string
 		status      int
@@ -97,6 +97,9 @@ func TestReadsAcceptTimesOnlineAndOffline(t *testing.T) {
 		{"audit get DIR c --as-of 2999-01-01T00:00:00Z", 1, `no signed record follows`},
 		{"audit export DIR --from TIME --to TIME", 0, `^\{"transaction_id":"` + tenth.TransactionID.String() + `".*\nsigned`},
 		{"audit export DIR --from 2001-01-01T00:00:00Z --to 2002-01-01T00:00:00Z", 0, `^signed`},
+		{"audit verify DIR --from TIME --to TIME", 0, `^ok: versions`},
+		{"audit compare DIR OTHER --from TIME --to TIME", 0, `^ok: 2 replicas agree`},
+		{"audit compare DIR OTHER --to 2999-01-01T00:00:00Z", 1, `no signed record follows`},
 		{"audit replay DIR --to TIME", 0, `: 11 keys`},
 	} {
 		command := exec.CommandContext(ctx, binaryPath, strings.Fields(replacer.Replace(testCase.commandLine))...)

@@ -22,17 +22,6 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
-func addRangeFlags(command *cobra.Command, versions *audit.Range) {
-	addVersionFlag(command, &versions.From, "from", "first `version` (default: 1)")
-	addVersionFlag(command, &versions.To, "to", "last `version` (default: the last signed one)")
-	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if first := max(versions.From, 1); command.Flags().Changed("to") && versions.To < first {
-			return newUsageError("--to is %d, expected at least the first version, %d", versions.To, first)
-		}
-		return nil
-	}
-}
-
 // printAuditFailureJSON prints the report of a failed --json command, and returns cause.
 func printAuditFailureJSON(stdout io.Writer, cause error) error {
 	type failure struct {

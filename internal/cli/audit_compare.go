@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,8 @@ const attestationTimeout = 10 * time.Second
 type auditCompareFlags struct {
 	archive    *archiveFlags
 	trustPath  string
-	from       ledger.Version
+	versions   audit.Range
+	selection  *rangeFlags
 	outputJSON bool
 	// allowMissing accepts chunks that a voter has not attested.
 	allowMissing bool
@@ -88,13 +90,14 @@ names each range that a voter has not attested, and then exits with status 1.`,
 	}
 	flags.archive = addArchiveFlags(command)
 	command.Flags().StringVar(&flags.trustPath, "trust", "", "the cluster's trust.json `file`; also checks the signatures, and is needed with --archive")
-	addVersionFlag(command, &flags.from, "from", "start at the chunk that holds this `version` (default: 1)")
+	flags.selection = addRangeFlags(command, &flags.versions)
+	command.Flag("to").Usage = strings.Replace(command.Flag("to").Usage, "signed ", "", 1)
 	command.Flags().BoolVar(&flags.allowMissing, "allow-missing-attestations", false, "list the chunks that a voter has not attested, but exit with status 0")
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
 }
 
-func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []string) (report compareReport, err error) {
+func (f *auditCompareFlags) compareReplicas(ctx context.Context, directories []string) (report compareReport, err error) {
 	report.OK = true
 	var genesis *ledger.Genesis
 	if f.trustPath != "" || f.archive.location != "" {
@@ -103,29 +106,36 @@ func (f auditCompareFlags) compareReplicas(ctx context.Context, directories []st
 		}
 	}
 	if f.archive.location == "" {
-		return f.compareSources(ctx, newAuditSources(directories, nil), genesis)
+		sources := newAuditSources(directories, nil)
+		if err := f.selection.resolveChunkRange(ctx, sources[0], audit.SignatureOptions{Genesis: genesis}); err != nil {
+			return report, err
+		}
+		return f.compareSources(ctx, sources, genesis)
 	}
 	archived, err := f.archive.openArchive(ctx, "", genesis)
 	if err != nil {
 		return report, err
 	}
+	sources := append(newAuditSources(directories, archived), audit.Source{Archive: archived})
+	if err := f.selection.resolveChunkRange(ctx, sources[0], audit.SignatureOptions{Genesis: genesis}); err != nil {
+		return report, err
+	}
 	if len(directories) > 0 {
-		sources := append(newAuditSources(directories, archived), audit.Source{Archive: archived})
 		if report, err = f.compareSources(ctx, sources, genesis); err != nil {
 			return report, err
 		}
 	}
-	archived.AttestationTimeout = attestationTimeout
+	archived.AttestationTimeout, archived.LastComparedVersion = attestationTimeout, f.versions.To
 	// A backup has no attestation, and is compared with directories only.
-	if report.Attestations, err = archived.CompareAttestations(genesis, f.from); err == nil && len(report.Attestations.Replicas)+len(report.Attestations.Missing)+len(directories) == 0 {
-		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.from, 1))
+	if report.Attestations, err = archived.CompareAttestations(genesis, f.versions.From); err == nil && len(report.Attestations.Replicas)+len(report.Attestations.Missing)+len(directories) == 0 {
+		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.versions.From, 1))
 	}
 	return report, err
 }
 
 // compareSources checks the signatures of the longest source, unless genesis is nil.
-func (f auditCompareFlags) compareSources(ctx context.Context, sources []audit.Source, genesis *ledger.Genesis) (compareReport, error) {
-	result, err := audit.Compare(ctx, sources, f.from)
+func (f *auditCompareFlags) compareSources(ctx context.Context, sources []audit.Source, genesis *ledger.Genesis) (compareReport, error) {
+	result, err := audit.CompareRange(ctx, sources, f.versions)
 	report := compareReport{OK: true, CompareResult: result}
 	if err != nil || genesis == nil {
 		return report, err
@@ -133,7 +143,7 @@ func (f auditCompareFlags) compareSources(ctx context.Context, sources []audit.S
 	longest := slices.MaxFunc(result.Replicas, func(left, right audit.Replica) int { return cmp.Compare(left.LastVersion, right.LastVersion) })
 	source := sources[slices.Index(result.Replicas, longest)]
 	source.Signatures = &audit.SignatureOptions{Genesis: genesis}
-	signedVersion, err := source.FindSignedVersion(ctx, audit.Range{From: f.from, To: result.CommonVersion})
+	signedVersion, err := source.FindSignedVersion(ctx, audit.Range{From: f.versions.From, To: result.CommonVersion})
 	report.SignedVersion = &signedVersion
 	return report, err
 }

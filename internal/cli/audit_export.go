@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/audit"
@@ -11,7 +9,7 @@ import (
 func newAuditExportCommand() *cobra.Command {
 	var options audit.ExportOptions
 	var flags *signedSourceFlags
-	var from, to *timeFlag
+	var selection *rangeFlags
 	command := &cobra.Command{
 		Use:   "export [LEDGER_DIR]",
 		Short: "Print signed transactions as JSON Lines or CSV",
@@ -23,29 +21,16 @@ func newAuditExportCommand() *cobra.Command {
 				return newUsageError("--format is %q, expected %s or %s", options.Format, audit.FormatJSONLines, audit.FormatCSV)
 			}
 			return flags.readSource(command, arguments, "transactions", func(source audit.Source) error {
-				if err := from.resolveVersion(command.Context(), source.FindFirstVersion, &options.From); err != nil {
+				if err := selection.resolveTimes(command.Context(), source); err != nil {
 					return err
 				}
-				if err := to.resolveVersion(command.Context(), source.FindLastVersion, &options.To); err != nil {
-					return err
-				}
-				options.FromTime = from.instant
+				options.FromTime = selection.from.instant
 				return source.Export(command.Context(), options, command.OutOrStdout())
 			})
 		},
 	}
 	flags = addSignedSourceFlags(command)
-	addRangeFlags(command, &options.Range)
-	from, to = acceptTime(command, "from"), acceptTime(command, "to")
-	checkVersions := command.PreRunE
-	command.PreRunE = func(command *cobra.Command, arguments []string) error {
-		if to.instant.IsZero() {
-			return checkVersions(command, arguments)
-		} else if to.instant.Before(from.instant) {
-			return newUsageError("--to is %s, expected at least --from, which is %s", to.instant.Format(time.RFC3339Nano), from.instant.Format(time.RFC3339Nano))
-		}
-		return nil
-	}
+	selection = addRangeFlags(command, &options.Range)
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "only transactions that write a key with this `prefix`")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(audit.FormatJSONLines), "output `format`: jsonl or csv")
 	return command

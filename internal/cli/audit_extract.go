@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ const extractionConcurrency = 8
 func newAuditExtractCommand() *cobra.Command {
 	var flags *archiveFlags
 	var versions audit.Range
+	var selection *rangeFlags
 	command := &cobra.Command{
 		Use:   "extract OUTPUT_DIR --archive LOCATION",
 		Short: "Copy an archive or a backup into an ordinary ledger directory",
@@ -48,6 +50,9 @@ node's files. The command checks no signature: verify the directory afterwards.`
 			if err != nil {
 				return err
 			}
+			if err := selection.resolveChunkRange(command.Context(), audit.Source{Archive: source}, audit.SignatureOptions{}); err != nil {
+				return explainAuditError(err)
+			}
 			names, err := source.ListChunks(versions.From)
 			if err != nil {
 				return err
@@ -68,10 +73,10 @@ node's files. The command checks no signature: verify the directory afterwards.`
 		},
 	}
 	flags = addArchiveFlags(command)
-	addRangeFlags(command, &versions)
+	selection = addRangeFlags(command, &versions)
 	command.Flag("archive").Usage = "`LOCATION` of the archive or the backup"
 	command.Flag("ledger-id").Usage = "`ID` of the ledger in the archive (default: the only one)"
-	command.Flag("to").Usage = "last `version` (default: the last one)"
+	command.Flag("to").Usage = strings.Replace(command.Flag("to").Usage, "signed ", "", 1)
 	return command
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,14 @@ func listKeptPaths(checkpointPaths []string, savePath string) []string {
 
 // saveCheckpoint replaces path atomically, because it may hold the auditor's only earlier checkpoint.
 func saveCheckpoint(path string, note []byte) error {
+	return replaceAuditFile(path, func(file io.Writer) error {
+		_, err := file.Write(note)
+		return err
+	})
+}
+
+// replaceAuditFile leaves path unchanged unless writeContent succeeds.
+func replaceAuditFile(path string, writeContent func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%q has mode %s, expected a regular file", path, info.Mode())
 	}
@@ -62,8 +71,7 @@ func saveCheckpoint(path string, note []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(note)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(writeContent(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

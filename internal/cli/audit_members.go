@@ -14,12 +14,16 @@ func newAuditMembersCommand() *cobra.Command {
 	var versions audit.Range
 	var outputJSON bool
 	var flags *signedSourceFlags
+	var selection *rangeFlags
 	command := &cobra.Command{
 		Use:     "members [LEDGER_DIR]",
 		Short:   "Print who changed the members, when, and to what",
 		Example: "  ledgerkv audit members data/ledger",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.readSource(command, arguments, "membership changes", func(source audit.Source) error {
+				if err := selection.resolveTimes(command.Context(), source); err != nil {
+					return err
+				}
 				printer := newResultPrinter(command.OutOrStdout(), outputJSON)
 				return printer.finishOutput(source.ReadMemberships(command.Context(), versions, func(record audit.MembershipRecord) error {
 					printer.printMembershipRecord(record)
@@ -29,7 +33,7 @@ func newAuditMembersCommand() *cobra.Command {
 		},
 	}
 	flags = addSignedSourceFlags(command)
-	addRangeFlags(command, &versions)
+	selection = addRangeFlags(command, &versions)
 	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines, with the keys and addresses")
 	return command
 }

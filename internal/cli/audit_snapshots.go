@@ -14,12 +14,16 @@ func newAuditSnapshotsCommand() *cobra.Command {
 	var versions audit.Range
 	var outputJSON bool
 	var flags *signedSourceFlags
+	var selection *rangeFlags
 	command := &cobra.Command{
 		Use:     "snapshots [LEDGER_DIR]",
 		Short:   "Print the version and state digest of each snapshot point",
 		Example: "  ledgerkv audit snapshots data/ledger",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.readSource(command, arguments, "snapshot points", func(source audit.Source) error {
+				if err := selection.resolveTimes(command.Context(), source); err != nil {
+					return err
+				}
 				output := bufio.NewWriter(command.OutOrStdout())
 				err := source.ReadSnapshots(command.Context(), versions, func(snapshot audit.Snapshot) (err error) {
 					if outputJSON {
@@ -34,7 +38,7 @@ func newAuditSnapshotsCommand() *cobra.Command {
 		},
 	}
 	flags = addSignedSourceFlags(command)
-	addRangeFlags(command, &versions)
+	selection = addRangeFlags(command, &versions)
 	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines")
 	return command
 }

@@ -5,18 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/ledger"
-)
-
-const (
-	auditProgressInterval = 200 * time.Millisecond
-	clearTerminalLine     = "\r\x1b[K"
 )
 
 type auditVerifyFlags struct {
@@ -28,6 +21,8 @@ type auditVerifyFlags struct {
 	allowUnsigned      bool
 	requireSigned      bool
 	outputJSON         bool
+	versions           audit.Range
+	selection          *rangeFlags
 }
 
 func newAuditVerifyCommand() *cobra.Command {
@@ -40,6 +35,13 @@ func newAuditVerifyCommand() *cobra.Command {
   ledgerkv audit verify data/ledger --trust trust.json --checkpoint kept.note --resume
   ledgerkv audit verify data/ledger --trust trust.json --archive s3://ledgers/rotterdam`,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if isRanged := command.Flags().Changed("from") || command.Flags().Changed("to"); isRanged && (flags.resume || flags.childPath != "") {
+				return newUsageError("--from and --to exclude --resume and --child")
+			} else if command.Flags().Changed("from") && flags.saveCheckpointPath != "" {
+				return newUsageError("--from excludes --save-checkpoint, because --resume would take the earlier versions for verified")
+			} else if command.Flags().Changed("to") && (flags.requireSigned || flags.allowUnsigned) {
+				return newUsageError("--to excludes --require-signed and --allow-unsigned, because a signature must cover it")
+			}
 			options, err := flags.readOptions()
 			if err != nil {
 				return err
@@ -48,6 +50,9 @@ func newAuditVerifyCommand() *cobra.Command {
 			var result *audit.VerifyResult
 			source, err := archived.openSource(command.Context(), arguments, options.Genesis)
 			if err == nil {
+				err = flags.selection.resolveChunkRange(command.Context(), source, audit.SignatureOptions{Genesis: options.Genesis})
+			}
+			if options.Range = flags.versions; err == nil {
 				result, err = runAuditVerify(command, source, options, flags)
 			}
 			switch err = explainAuditError(err); {
@@ -79,6 +84,7 @@ func newAuditVerifyCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.resume, "resume", false, "skip the chunks that were verified when --checkpoint was saved")
 	command.Flags().BoolVar(&flags.allowUnsigned, "allow-unsigned", false, "extend the result to the unsigned tail, and accept a ledger without any signature")
 	command.Flags().BoolVar(&flags.requireSigned, "require-signed", false, "also fail if the unsigned tail has a transaction")
+	flags.selection = addRangeFlags(command, &flags.versions)
 	command.Flags().BoolVar(&flags.outputJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -114,14 +120,10 @@ func (f auditVerifyFlags) readOptions() (audit.VerifyOptions, error) {
 }
 
 func runAuditVerify(command *cobra.Command, source audit.Source, options audit.VerifyOptions, flags auditVerifyFlags) (*audit.VerifyResult, error) {
-	if stderr := command.ErrOrStderr(); isCharacterDevice(stderr) {
-		throttle := rate.Sometimes{Interval: auditProgressInterval}
-		options.ReportProgress = func(verifiedChunkCount, totalChunkCount int) {
-			throttle.Do(func() {
-				fmt.Fprintf(stderr, "%sverified %d of %d chunks (%d%%)", clearTerminalLine, verifiedChunkCount, totalChunkCount, 100*verifiedChunkCount/totalChunkCount)
-			})
-		}
-		defer fmt.Fprint(stderr, clearTerminalLine)
+	progress := newProgressLine(command.ErrOrStderr())
+	defer progress.clearLine()
+	options.ReportProgress = func(verifiedChunkCount, totalChunkCount int) {
+		progress.printLine("verified %d of %d chunks (%d%%)", verifiedChunkCount, totalChunkCount, 100*verifiedChunkCount/totalChunkCount)
 	}
 	result, err := source.Verify(command.Context(), options)
 	if err == nil {
@@ -182,6 +184,9 @@ func printVerifyResult(stdout io.Writer, result *audit.VerifyResult, accepted ac
 	}
 	if pending := result.PendingMembership; pending != nil {
 		fmt.Fprintf(stdout, "the membership record at version %d is not signed yet and does not count\n", pending.Version)
+	}
+	if result.HasLaterChunks {
+		return
 	}
 	if result.UnsignedRecordCount > 0 {
 		fmt.Fprintf(stdout, "unsigned tail: versions %d to %d are consistent but not authenticated\n", result.SignedVersion+1, result.LastVersion)

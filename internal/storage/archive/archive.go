@@ -212,18 +212,25 @@ func (a *Archive) WriteHandovers(ctx context.Context, chain []ledger.Handover, f
 
 // LoadVerifier returns the keys of genesis, and those that the archived handovers prove.
 func (a *Archive) LoadVerifier(ctx context.Context, genesis *ledger.Genesis) (*ledger.Verifier, error) {
-	verifier, err := ledger.NewVerifier(genesis)
-	for index := 0; err == nil; index++ {
+	chain, err := a.readHandovers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := ledger.NewVerifier(genesis, chain...)
+	if err != nil {
+		return nil, fmt.Errorf("read the archived handovers: %w", err)
+	}
+	return verifier, nil
+}
+
+// readHandovers verifies nothing.
+func (a *Archive) readHandovers(ctx context.Context) (chain []ledger.Handover, err error) {
+	for err == nil {
 		var stored handoverObject
-		if err = a.readJSON(ctx, a.getHandoverName(index), &stored); errors.Is(err, objectstore.ErrNotFound) {
-			return verifier, nil
+		if err = a.readJSON(ctx, a.getHandoverName(len(chain)), &stored); errors.Is(err, objectstore.ErrNotFound) {
+			return chain, nil
 		}
-		if err == nil {
-			verifier, err = verifier.AddMembershipRecord(stored.Record)
-		}
-		if err == nil {
-			verifier, _, err = verifier.AddCheckpointRecord([]byte(stored.Checkpoint))
-		}
+		chain = append(chain, ledger.Handover{Record: stored.Record, Checkpoint: stored.Checkpoint})
 	}
 	return nil, fmt.Errorf("read the archived handovers: %w", err)
 }

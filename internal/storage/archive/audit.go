@@ -30,6 +30,8 @@ type AuditSource struct {
 	RejectsForeignFiles bool
 	// AttestationTimeout is how long CompareAttestations waits for the voters to attest the newest chunks.
 	AttestationTimeout time.Duration
+	// LastComparedVersion, unless 0, is in the last chunk that CompareAttestations examines.
+	LastComparedVersion ledger.Version
 	// Genesis, unless nil, replaces the archive's copy of trust.json.
 	Genesis *ledger.Genesis
 
@@ -44,6 +46,11 @@ type AuditSource struct {
 // NewAuditSource returns the chunks of a for package audit. location names the bucket in messages.
 func (a *Archive) NewAuditSource(ctx context.Context, location string) *AuditSource {
 	return &AuditSource{ctx: ctx, archive: a, location: location}
+}
+
+// ReadHandovers implements audit.HandoverArchive.
+func (s *AuditSource) ReadHandovers() ([]ledger.Handover, error) {
+	return s.archive.readHandovers(s.ctx)
 }
 
 // GetLocation implements audit.Archive.

@@ -53,7 +53,9 @@ func (s *AuditSource) CompareAttestations(genesis *ledger.Genesis, from ledger.V
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
-	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() || name.LastVersion < from })
+	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool {
+		return !name.IsSealed() || name.LastVersion < from || name.FirstVersion > cmp.Or(s.LastComparedVersion, name.FirstVersion)
+	})
 	missing, err := comparison.waitForVoters(genesis, names)
 	if err != nil {
 		return nil, err
@@ -96,6 +98,7 @@ func (c *attestationComparison) compareChunks(from ledger.Version) error {
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(auditConcurrency)
 	var keys []attestationKey
+	var previousVersion ledger.Version
 	submitKeys := func() {
 		submitted := keys
 		keys = nil
@@ -105,7 +108,14 @@ func (c *attestationComparison) compareChunks(from ledger.Version) error {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		if key, isValid := c.archive.parseAttestationName(object.Name); isValid && !c.hasMatch(key) {
+		key, isValid := c.archive.parseAttestationName(object.Name)
+		if isValid && key.lastVersion != previousVersion {
+			if c.LastComparedVersion != 0 && previousVersion >= c.LastComparedVersion {
+				break
+			}
+			previousVersion = key.lastVersion
+		}
+		if isValid && !c.hasMatch(key) {
 			if len(keys) > 0 && keys[0].lastVersion != key.lastVersion {
 				submitKeys()
 			}

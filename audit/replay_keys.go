@@ -1,0 +1,163 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// checkedJob is a mergeJob whose writes before validCount follow their predecessors in it. The first has none there.
+type checkedJob struct {
+	*mergeJob
+	validCount int
+	// startsKey is indexed like writes.
+	startsKey []bool
+}
+
+// keyVisitor is the second pass. It sees the writes of one key at a time, in order.
+type keyVisitor struct {
+	*replayer
+	ctx   context.Context
+	visit func(*Entry) error
+	// saved is nil unless the state is saved.
+	saved    *runWriter
+	rules    ruleChecker
+	previous sortedWrite
+	entry    Entry
+	buffer   []byte
+	keyCount uint64
+}
+
+// visitKeys checks each write against its predecessor and the rules, and returns the number of live keys. baseKeys may be nil.
+func (r *replayer) visitKeys(ctx context.Context, baseKeys *runReader, visit func(*Entry) error) (keyCount uint64, err error) {
+	visitor := &keyVisitor{replayer: r, ctx: ctx, visit: visit}
+	if r.options.SaveState != nil {
+		if visitor.saved, err = startSavedState(r.options.SaveState, r.point); err != nil {
+			return 0, fmt.Errorf("save the state: %w", err)
+		}
+	}
+	progress := ReplayProgress{Version: r.point.LastID.Version, TotalBytes: r.sorter.countMergedBytes() + r.options.StateBytes}
+	reportBytes := func(sizeBytes int64) {
+		progress.MergedBytes = min(progress.MergedBytes+sizeBytes, progress.TotalBytes)
+		r.reportProgress(progress)
+	}
+	if err := r.sorter.reduceRuns(ctx, reportBytes); err != nil {
+		return 0, err
+	}
+	err = mergeRuns(ctx, r.sorter, r.sorter.runs, baseKeys, r.checkJob, func(job checkedJob) error {
+		reportBytes(job.inputBytes)
+		return visitor.addJob(job)
+	})
+	if err == nil {
+		err = visitor.finishKey()
+	}
+	if err == nil && visitor.saved != nil {
+		if err = visitor.saved.finishRun(); err != nil {
+			err = fmt.Errorf("save the state: %w", err)
+		}
+	}
+	return visitor.keyCount, err
+}
+
+func (r *replayer) checkJob(job *mergeJob) (checkedJob, error) {
+	checked := checkedJob{mergeJob: job, validCount: min(len(job.writes), 1), startsKey: make([]bool, len(job.writes))}
+	for ; checked.validCount < len(job.writes); checked.validCount++ {
+		var err error
+		if checked.startsKey[checked.validCount], err = r.checkWrite(job.writes[checked.validCount-1], job.writes[checked.validCount]); err != nil {
+			break // addJob repeats the check, after those of the earlier keys.
+		}
+	}
+	return checked, nil
+}
+
+// checkWrite compares write with the one before it in the sort, which is nil for the first.
+func (r *replayer) checkWrite(previous, write sortedWrite) (startsKey bool, err error) {
+	key, version, linkedVersion := write.getKey(), write.getVersion(), write.getPreviousVersion()
+	startsKey = previous == nil || !bytes.Equal(previous.getKey(), key)
+	if version <= r.base.LastID.Version || r.probes.isProbe(key) {
+		return startsKey, nil
+	}
+	var previousVersion ledger.Version
+	if !startsKey {
+		previousVersion = previous.getVersion()
+	}
+	exists := !startsKey && !previous.hasFlag(flagDelete)
+	// A write may omit the link to an expired delete, and a saved state omits that delete.
+	isLinkExpired := linkedVersion == 0 && !exists && previousVersion <= r.horizons.getHorizonBefore(version) || startsKey && linkedVersion <= r.base.Horizon
+	switch {
+	case previousVersion == version:
+		err = errors.New("record writes the key more than once")
+	case linkedVersion != previousVersion && !isLinkExpired:
+		err = fmt.Errorf("previous version is %d, replay computed %d", linkedVersion, previousVersion)
+	case write.hasFlag(flagReplaces) != exists:
+		err = fmt.Errorf("replaces flag is %t, replay computed %t", !exists, exists)
+	case exists:
+		if actual, expected := ledger.Hash(write[write.getKeyEnd():]), ledger.HashEntry(key, previousVersion, previous.getValue()); actual != expected {
+			err = fmt.Errorf("replaced hash is %s, replay computed %s", actual, expected)
+		}
+	}
+	return startsKey, err
+}
+
+func (v *keyVisitor) addJob(job checkedJob) error {
+	for index, write := range job.writes {
+		startsKey, linkErr := job.startsKey[index], error(nil)
+		if index == 0 || index == job.validCount {
+			startsKey, linkErr = v.checkWrite(v.previous, write)
+		}
+		if startsKey {
+			if err := v.finishKey(); err != nil {
+				return err
+			}
+		}
+		switch key := write.getKey(); {
+		case linkErr != nil:
+			return locateError(v.ctx, v.source, write.getVersion(), fmt.Errorf("write of key %.200q: %w", key, linkErr))
+		case v.probes.isProbe(key):
+			v.rules.addProbe(key, write.getVersion())
+		case startsKey || v.previous.hasFlag(flagDelete):
+			v.rules.createdAt = write.getVersion()
+		case write.hasFlag(flagDelete):
+			if err := v.checkRules(key, write.getVersion()); err != nil {
+				return err
+			}
+		}
+		v.previous = write
+	}
+	return nil
+}
+
+func (v *keyVisitor) checkRules(key []byte, lastVersion ledger.Version) error {
+	if version, err := v.rules.findViolation(key, lastVersion); err != nil {
+		return locateError(v.ctx, v.source, version, err)
+	}
+	return nil
+}
+
+// finishKey takes previous as the last write of its key.
+func (v *keyVisitor) finishKey() error {
+	last := v.previous
+	if last == nil || v.probes.isProbe(last.getKey()) {
+		return nil
+	}
+	isLive := !last.hasFlag(flagDelete)
+	if v.saved != nil && (isLive || last.getVersion() > v.point.Horizon) {
+		v.buffer = appendSortedWrite(v.buffer[:0], last.getID(), &ledger.Write{Key: last.getKey(), Value: last.getValue(), Delete: !isLive})
+		if err := v.saved.addWrite(v.buffer); err != nil {
+			return fmt.Errorf("save the state: %w", err)
+		}
+	}
+	if !isLive {
+		return nil
+	}
+	if err := v.checkRules(last.getKey(), v.point.LastID.Version); err != nil {
+		return err
+	}
+	v.keyCount++
+	// The writes are shared, so the caller gets copies that it may change.
+	v.entry = Entry{Key: append(v.entry.Key[:0], last.getKey()...), Value: append(v.entry.Value[:0], last.getValue()...), TransactionID: last.getID()}
+	return v.visit(&v.entry)
+}

@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// recordJob is consecutive records, whose writes one worker sorts. It retains what replayer needs to join the results.
+type recordJob struct {
+	batches   []*recordBatch
+	sizeBytes int
+	// rulesValue is the value of ledger.RulesKey before the first record, or nil.
+	rulesValue []byte
+
+	runs             []runFile
+	last             Location
+	lastID           ledger.TransactionID
+	copiedParent     *ledger.Parent
+	transactionCount uint64
+	digestChange     ledger.StateDigest
+	snapshots        []snapshotPoint
+	horizons         horizonList
+	probes           probeSource
+	// err follows the snapshots in ledger order.
+	err error
+}
+
+// sortRecords is the first pass. It adds the writes after r.point to the sorter, checks the snapshots, and advances r.point.
+func (r *replayer) sortRecords(ctx context.Context) (err error) {
+	var coverage Coverage
+	selector := recordSelector{versions: Range{From: r.base.LastID.Version + 1, To: r.options.To}, start: ledger.Checkpoint{Version: r.base.LastID.Version, Root: r.base.Root}, needsEndRoot: r.options.SaveState != nil}
+	rulesValue := r.base.Rules
+	err = runLimitedPipeline(ctx, r.sorter.workerCount, func(submit func(*recordJob) error) (err error) {
+		job := &recordJob{rulesValue: rulesValue}
+		coverage, err = r.source.readSignedBatches(ctx, selector, func(batch *recordBatch) (err error) {
+			job.batches, job.sizeBytes = append(job.batches, batch), job.sizeBytes+len(batch.frames)
+			if rulesValue, err = findRulesValue(batch, rulesValue); err == nil && job.sizeBytes >= r.sorter.jobBytes {
+				err = submit(job)
+				job = &recordJob{rulesValue: rulesValue}
+			}
+			return err
+		})
+		// A failure in the earlier records takes precedence.
+		if submitErr := submit(job); err == nil {
+			err = submitErr
+		}
+		return err
+	}, func(_ context.Context, job *recordJob) (*recordJob, error) {
+		job.err = job.sortWrites(r.sorter)
+		return job, nil
+	}, r.addRecordJob)
+	r.point.Rules, r.point.Horizon, r.point.HasProbeLikeKey = rulesValue, r.horizons.getHorizonBefore(r.point.LastID.Version+1), r.probes.hasProbeLikeKey
+	if coverage.end.Version != 0 {
+		r.point.Root, r.point.Checkpoint = coverage.end.Root, coverage.keptCheckpoint
+	}
+	switch to, last := r.options.To, r.point.LastID.Version; {
+	case err != nil:
+	case coverage.lastVersion < max(to, r.base.LastID.Version):
+		err = fmt.Errorf("cannot replay to version %d: ledger ends at version %d", max(to, r.base.LastID.Version), coverage.lastVersion)
+	case last < to && coverage.UnsignedCount > 0:
+		err = fmt.Errorf("%w: cannot replay to version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
+	case r.copiedParent != nil && r.transactionCount < r.copiedParent.KeyCount:
+		err = fmt.Errorf("%w: at version %d, the restore that created this ledger had copied %d of %d keys", ErrHistoryUnavailable, last, r.transactionCount, r.copiedParent.KeyCount)
+	case selector.needsEndRoot && (last == 0 || max(coverage.end.Version, r.base.LastID.Version) != last):
+		err = fmt.Errorf("cannot save the state at version %d: no checkpoint covers it", last)
+	}
+	return err
+}
+
+// findRulesValue returns the value of ledger.RulesKey after batch. Only a batch that has those bytes is decoded.
+func findRulesValue(batch *recordBatch, value []byte) ([]byte, error) {
+	if !bytes.Contains(batch.frames, []byte(ledger.RulesKey)) {
+		return value, nil
+	}
+	err := batch.visitRecords(func(record *ledger.Record, _ Location) error {
+		for index := range record.Writes {
+			if write := &record.Writes[index]; string(write.Key) == ledger.RulesKey {
+				value = append([]byte{}, write.Value...)
+			}
+		}
+		return nil
+	})
+	return value, err
+}
+
+func (j *recordJob) sortWrites(sorter *writeSorter) (err error) {
+	if j.rulesValue != nil {
+		if j.probes.rules, err = ledger.DecodeRules(j.rulesValue); err != nil {
+			return err
+		}
+	}
+	// Encoded writes are slightly larger than their records.
+	maxRunBytes := sorter.jobBytes + sorter.jobBytes/4
+	content := make([]byte, 0, min(maxRunBytes, 2*j.sizeBytes))
+	flushRun := func() error {
+		run, err := sorter.writeSortedRun(content)
+		j.runs, content = append(j.runs, run), content[:0]
+		return err
+	}
+	for index, batch := range j.batches {
+		j.batches[index] = nil
+		if err := batch.visitRecords(func(record *ledger.Record, location Location) (err error) {
+			if content, err = j.addRecord(content, record, location); err != nil {
+				return &CheckError{Location: location, Err: err}
+			} else if len(content) >= maxRunBytes {
+				return flushRun()
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	if len(content) == 0 {
+		return nil
+	}
+	return flushRun()
+}
+
+// addRecord appends the writes and the probes of record to content.
+func (j *recordJob) addRecord(content []byte, record *ledger.Record, location Location) (_ []byte, err error) {
+	if record.ID == ledger.GenesisID {
+		if j.copiedParent, err = parseCopiedParent(record); err != nil {
+			return nil, err
+		}
+	} else if record.Kind == ledger.KindTransaction {
+		j.transactionCount++
+	}
+	j.last, j.lastID = location, record.ID
+	j.digestChange.ApplyRecord(record)
+	if err := j.horizons.addRecord(record); err != nil {
+		return nil, err
+	}
+	if record.Kind == ledger.KindSnapshot {
+		recorded, err := parseStateDigest(record)
+		if err == nil {
+			j.snapshots = append(j.snapshots, snapshotPoint{location: location, recorded: recorded, digestChange: j.digestChange})
+		}
+		return content, err
+	}
+	for index := range record.Writes {
+		content = appendSortedWrite(content, record.ID, &record.Writes[index])
+	}
+	return j.probes.appendProbes(content, record)
+}
+
+// addRecordJob takes the jobs in ledger order.
+func (r *replayer) addRecordJob(job *recordJob) error {
+	for _, snapshot := range job.snapshots {
+		if err := snapshot.checkDigest(r.point.StateDigest); err != nil {
+			return &CheckError{Location: snapshot.location, Err: err}
+		}
+	}
+	if job.err != nil || job.lastID.Version == 0 {
+		return job.err
+	}
+	if err := r.probes.addKeyKinds(job.probes.hasProbes, job.probes.hasProbeLikeKey); err != nil {
+		return &CheckError{Location: job.last, Err: err}
+	}
+	for _, change := range job.horizons {
+		r.horizons.addChange(change)
+	}
+	if job.copiedParent != nil {
+		r.copiedParent = job.copiedParent
+	}
+	r.point.LastID, r.transactionCount, r.sorter.runs = job.lastID, r.transactionCount+job.transactionCount, append(r.sorter.runs, job.runs...)
+	r.point.StateDigest.AddHash(ledger.Hash(job.digestChange))
+	r.reportProgress(ReplayProgress{Version: job.lastID.Version})
+	return nil
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/audit"
+)
+
+// rangeFlags are --from and --to of an audit command. Each takes a version or a time.
+type rangeFlags struct {
+	versions *audit.Range
+	from, to *timeFlag
+}
+
+func addRangeFlags(command *cobra.Command, versions *audit.Range) *rangeFlags {
+	addVersionFlag(command, &versions.From, "from", "first `version` (default: 1)")
+	addVersionFlag(command, &versions.To, "to", "last `version` (default: the last signed one)")
+	f := &rangeFlags{versions: versions, from: acceptTime(command, "from"), to: acceptTime(command, "to")}
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if first := max(versions.From, 1); f.to.instant.IsZero() && command.Flags().Changed("to") && versions.To < first {
+			return newUsageError("--to is %d, expected at least the first version, %d", versions.To, first)
+		} else if !f.to.instant.IsZero() && f.to.instant.Before(f.from.instant) {
+			return newUsageError("--to is %s, expected at least --from, which is %s", f.to.instant.Format(time.RFC3339Nano), f.from.instant.Format(time.RFC3339Nano))
+		}
+		return nil
+	}
+	return f
+}
+
+// resolveTimes replaces each time with its version in source.
+func (f *rangeFlags) resolveTimes(ctx context.Context, source audit.Source) error {
+	if err := f.from.resolveVersion(ctx, source.FindFirstVersion, &f.versions.From); err != nil {
+		return err
+	}
+	return f.to.resolveVersion(ctx, source.FindLastVersion, &f.versions.To)
+}
+
+// resolveChunkRange is resolveTimes for a command that reads whole chunks, and so has nothing to do for an empty range.
+func (f *rangeFlags) resolveChunkRange(ctx context.Context, source audit.Source, signatures audit.SignatureOptions) error {
+	signatures.TailTimeout, source.Signatures = auditTailTimeout, &signatures
+	err := f.resolveTimes(ctx, source)
+	if err == nil && f.versions.To != 0 && f.versions.To < f.versions.From {
+		err = fmt.Errorf("the range has no record: --from is version %d, and --to version %d", f.versions.From, f.versions.To)
+	}
+	return err
+}

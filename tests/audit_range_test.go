@@ -1,0 +1,70 @@
+//go:build process
+
+package tests
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// None of the original voters signs the range, so its keys must come from the archive's handovers or from the saved state.
+func TestAuditOfARangeReadsNoOldChunk(t *testing.T) {
+	t.Parallel()
+	c := startPruningCluster(t, localcluster.Options{NodeCount: 3})
+	c.writeUntilDeclared(1000)
+	for range 2 {
+		replaced := c.Nodes[0]
+		c.measureCopy(c.replaceNode(replaced))
+	}
+	c.writer = connectToCluster(t, c.GetClientOptions())
+	runAudit := func(arguments ...string) string {
+		return runCommand(c.ctx, t, append(append([]string{"audit"}, arguments...), "--archive", c.location, "--trust", c.TrustPath)...)
+	}
+	// writeChunks returns a version in the last of several new chunks that the archive has sealed.
+	writeChunks := func() ledger.Version {
+		c.writeKeys(500)
+		version := getStatus(c.ctx, t, c.Nodes[0]).Committed.Version
+		c.writeKeys(300)
+		waitUntil(c.ctx, t, "the archive has a signature of the version", func() bool {
+			_, err := tryAudit(c, "snapshots", "--from", fmt.Sprint(version), "--to", fmt.Sprint(version))
+			return err == nil && c.getArchiveStatus(c.Nodes[0]).RestorableVersion > version && c.getArchiveStatus(c.Nodes[0]).ArchivedVersion > version
+		})
+		return version
+	}
+	savedVersion, statePath := writeChunks(), filepath.Join(t.TempDir(), "state")
+	require.Empty(t, runAudit("replay", "--to", fmt.Sprint(savedVersion), "--save-state", statePath, "--quiet"))
+	to := fmt.Sprint(writeChunks())
+	expectedState, expectedExport := runAudit("replay", "--to", to), runAudit("export", "--from", fmt.Sprint(savedVersion), "--to", to)
+
+	for _, path := range c.listArchivedChunks() {
+		if name, _ := ledger.ParseChunkName(filepath.Base(path)); name.LastVersion+2*storageSnapshotInterval < savedVersion {
+			flipMiddleByte(t, path)
+		}
+	}
+	require.Equal(t, expectedState, runAudit("replay", "--to", to, "--from-state", statePath, "--save-state", statePath))
+	require.Equal(t, expectedExport, runAudit("export", "--from", fmt.Sprint(savedVersion), "--to", to))
+	require.Contains(t, runAudit("verify", "--from", fmt.Sprint(savedVersion), "--to", to), "ok: versions")
+	require.Contains(t, runAudit("compare", "--from", fmt.Sprint(savedVersion), "--to", to, "--allow-missing-attestations"), "match the archive")
+	_, err := tryAudit(c, "verify", "--to", to)
+	require.Error(t, err, "the old chunks are damaged")
+
+	saved, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	_, err = tryAudit(c, "replay", "--save-state", statePath)
+	require.Error(t, err)
+	kept, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	require.Equal(t, saved, kept, "a failed replay changed the saved state")
+}
+
+func tryAudit(c *copyCluster, arguments ...string) ([]byte, error) {
+	return exec.CommandContext(c.ctx, binaryPath, append(append([]string{"audit"}, arguments...), "--archive", c.location, "--trust", c.TrustPath)...).Output()
+}
