@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,6 +44,8 @@ func TestBackupsScrubTheOlderHistoryInTurn(t *testing.T) {
 	damageFile(t, damageInvert, chunks[0], "", 0.5)
 	require.NoError(t, os.Chtimes(chunks[0], info.ModTime(), info.ModTime()))
 	damageFile(t, damageTruncate, chunks[3], "", 0.5)
+	// The kernel's coarse clock can give this change the same time as the end of the backup.
+	require.NoError(t, os.Chtimes(chunks[3], time.Now(), time.Now()))
 	damageFile(t, damageDelete, chunks[6], "", 0)
 	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location, "--accept-missing-history")...)
 	require.False(t, getLastID(load.getWrites()).IsAfter(restored.Parent.TransactionID), "the state needs no chunk before its snapshot")
