@@ -25,7 +25,8 @@ func (c *readCounter) countBytes(count int) { c.readBytes.Add(uint64(count)) }
 
 type counters struct {
 	lookups, scans, compactions readCounter
-	seekCount, compactionBytes  atomic.Uint64
+	seekCount, shortLivedBytes  atomic.Uint64
+	tierBytes                   [maxTierCount]atomic.Uint64
 	obsoleteBytes               atomic.Int64
 }
 
@@ -45,7 +46,9 @@ type Metrics struct {
 	SeekCount uint64
 	// The read bytes include those from the page cache.
 	LookupReadBytes, ScanReadBytes, CompactionReadBytes uint64
-	CompactionBytes                                     uint64
+	// CompactionBytes is the sum of what the steps of each tier have written, and those of the short-lived keys.
+	CompactionBytes, ShortLivedCompactionBytes uint64
+	TierCompactionBytes                        [maxTierCount]uint64
 }
 
 // GetMetrics never blocks.
@@ -53,9 +56,14 @@ func (e *Engine) GetMetrics() Metrics {
 	view := e.current.Load()
 	metrics := Metrics{
 		TableCount: len(view.tables), RunCount: len(view.runs), FirstTierRunCount: view.layout.countFirstTierRuns(),
-		SeekCount: e.counters.seekCount.Load(), CompactionBytes: e.counters.compactionBytes.Load(),
+		SeekCount: e.counters.seekCount.Load(), ShortLivedCompactionBytes: e.counters.shortLivedBytes.Load(),
 		LookupReadBytes: e.counters.lookups.readBytes.Load(), ScanReadBytes: e.counters.scans.readBytes.Load(),
 		CompactionReadBytes: e.counters.compactions.readBytes.Load(), ObsoleteBytes: uint64(e.counters.obsoleteBytes.Load()),
+	}
+	metrics.CompactionBytes = metrics.ShortLivedCompactionBytes
+	for tierIndex := range maxTierCount {
+		metrics.TierCompactionBytes[tierIndex] = e.counters.tierBytes[tierIndex].Load()
+		metrics.CompactionBytes += metrics.TierCompactionBytes[tierIndex]
 	}
 	bottomCount := len((&layout{bottom: view.layout.bottom}).listTables())
 	for index, listed := range view.tables {

@@ -203,7 +203,11 @@ func (s *step) mergeRows() (err error) {
 	whole, err := e.openNewTable(s.outputNumber)
 	if err == nil {
 		s.output = spanList{whole}
-		e.counters.compactionBytes.Add(uint64(whole.table.fileBytes))
+		counter := &e.counters.tierBytes[s.tierIndex]
+		if s.limitKey != nil {
+			counter = &e.counters.shortLivedBytes
+		}
+		counter.Add(uint64(whole.table.fileBytes))
 	}
 	return err
 }

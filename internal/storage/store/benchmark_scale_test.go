@@ -2,6 +2,7 @@ package store
 
 import (
 	"flag"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
@@ -23,11 +24,16 @@ var (
 	// The default stands for 7.1 hours at 30,000 per second, which is two sweeps of the bottom run.
 	modelHandoffCount   = flag.Uint64("model-handoffs", 6_000_000, "handoffs that BenchmarkScaleModel measures")
 	modelClusterVersion = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 writes the deltas as sstables")
+	modelDeletes        = flag.Bool("model-deletes", true, "half of the keys are events, of which each handoff deletes the oldest, as in the production profile")
+	modelStepFactor     = flag.Int64("model-step-factor", 1, "multiplies the size of a step; fewer tables make the model faster")
 	modelRunsPerTier    = flag.Int("model-runs-per-tier", engine.DefaultShape.RunsPerTier, "engine.Shape.RunsPerTier")
 	modelBottomRatio    = flag.Float64("model-bottom-ratio", engine.DefaultShape.BottomRatio, "engine.Shape.BottomRatio")
 )
 
-const modelSizeDivisor = 128
+const (
+	modelSizeDivisor    = 128
+	modelTombstoneLimit = 1_000_000 / modelSizeDivisor
+)
 
 // measureDiskBytes counts each file under directory once, however many links it has.
 func measureDiskBytes(directory string) (totalBytes int64) {
@@ -55,7 +61,8 @@ func BenchmarkScaleModel(b *testing.B) {
 	const valueBytes = 128
 	options := Options{
 		DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{FormatVersion: *modelClusterVersion, SnapshotInterval: ledger.DefaultSnapshotInterval / modelSizeDivisor},
-		Shape: engine.Shape{RunsPerTier: *modelRunsPerTier, StepBytes: engine.DefaultShape.StepBytes / modelSizeDivisor, BottomRatio: *modelBottomRatio},
+		Shape:         engine.Shape{RunsPerTier: *modelRunsPerTier, StepBytes: engine.DefaultShape.StepBytes * *modelStepFactor / modelSizeDivisor, BottomRatio: *modelBottomRatio},
+		Deterministic: true,
 	}
 	keyCount, loadedCount, liveBytes := *modelKeyCount/modelSizeDivisor, uint64(0), 0
 	load := &handoffLoad{store: openTestStore(b, options), source: rand.NewChaCha8([32]byte{}), clientCount: terminalCount / modelSizeDivisor}
@@ -68,15 +75,42 @@ func BenchmarkScaleModel(b *testing.B) {
 		}
 		return write
 	}
+	containerCount := keyCount
+	if *modelDeletes {
+		containerCount /= 2
+	}
+	var createdCount, deletedCount uint64
+	newEventWrite := func(number uint64, isDelete bool) ledger.Write {
+		write := ledger.Write{Key: formatContainerKey("event/", number), Delete: isDelete, Replaces: isDelete}
+		if isDelete {
+			liveBytes -= len(write.Key) + valueBytes
+		} else {
+			write.Value, liveBytes = make([]byte, valueBytes), liveBytes+len(write.Key)+valueBytes
+			_, _ = load.source.Read(write.Value)
+		}
+		return write
+	}
 	load.nextWrites = func() (writes []ledger.Write) {
 		for ; loadedCount < keyCount && len(writes) < 64; loadedCount++ {
-			writes = append(writes, newWrite(loadedCount, "", false))
+			if loadedCount < containerCount {
+				writes = append(writes, newWrite(loadedCount, "", false))
+			} else {
+				writes, createdCount = append(writes, newEventWrite(createdCount, false)), createdCount+1
+			}
 		}
 		if len(writes) > 0 {
 			return writes
 		}
-		eventSuffix := "/" + strconv.FormatUint(load.source.Uint64()>>24, 36)
-		return []ledger.Write{newWrite(load.source.Uint64()%keyCount, "", true), newWrite(load.source.Uint64()%keyCount, eventSuffix, false)}
+		writes = append(writes, newWrite(load.source.Uint64()%containerCount, "", true))
+		if !*modelDeletes {
+			return append(writes, newWrite(load.source.Uint64()%keyCount, "/"+strconv.FormatUint(load.source.Uint64()>>24, 36), false))
+		}
+		writes = append(writes, newEventWrite(createdCount, false), newEventWrite(deletedCount, true))
+		if createdCount, deletedCount = createdCount+1, deletedCount+1; deletedCount%modelTombstoneLimit == 0 {
+			horizon := fmt.Appendf(nil, `{"horizon":%d}`, load.store.GetPosition().LastID.Version)
+			writes = append(writes, ledger.Write{Key: []byte(ledger.DeletionIndexKey), Value: horizon, Replaces: deletedCount > modelTombstoneLimit})
+		}
+		return writes
 	}
 	for loadedCount < keyCount {
 		load.applyBatch(b, false)
@@ -107,7 +141,7 @@ func BenchmarkScaleModel(b *testing.B) {
 	measureRead := func(name string, read func(key []byte) error) {
 		startTime := time.Now()
 		for range readCount {
-			require.NoError(b, read(newWrite(load.source.Uint64()%keyCount, "", true).Key))
+			require.NoError(b, read(newWrite(load.source.Uint64()%containerCount, "", true).Key))
 		}
 		b.ReportMetric(float64(time.Since(startTime).Microseconds())/readCount, name)
 	}
@@ -125,6 +159,12 @@ func BenchmarkScaleModel(b *testing.B) {
 	b.ReportMetric(float64(after.TailBytes)*modelSizeDivisor/1e9, "index-GB")
 	b.ReportMetric(float64(after.FlushBytes-before.FlushBytes)/float64(*modelHandoffCount), "delta-B/handoff")
 	b.ReportMetric(float64(after.CompactionBytes-before.CompactionBytes)/float64(*modelHandoffCount), "compaction-B/handoff")
+	for tierIndex, tierBytes := range after.TierCompactionBytes {
+		if tierBytes -= before.TierCompactionBytes[tierIndex]; tierBytes > 0 {
+			b.ReportMetric(float64(tierBytes)/float64(*modelHandoffCount), fmt.Sprintf("from-tier-%d-B/handoff", tierIndex+1))
+		}
+	}
+	b.ReportMetric(float64(after.ShortLivedCompactionBytes-before.ShortLivedCompactionBytes)/float64(*modelHandoffCount), "request-pages-B/handoff")
 	b.ReportMetric(maxSpaceRatio, "max-disk/live")
 	reportMedian(b, baseDurations, "median-base-flush-us")
 	reportMedian(b, otherDurations, "median-flush-us")
