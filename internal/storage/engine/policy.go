@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -10,8 +11,10 @@ import (
 type Shape struct {
 	// RunsPerTier is the most runs that a step should merge. A key is in half of a tier's runs on average.
 	RunsPerTier int
-	// StepBytes is about the size of a step's input, and so of a table, in a store of up to maxStepCount steps.
+	// StepBytes is about the size of a step's input, and so of a table, in a store of up to MaxStepCount steps.
 	StepBytes int64
+	// MaxStepCount bounds the tables, each of which takes a descriptor and a link per checkpoint. 0 selects 2,048.
+	MaxStepCount int64
 	// BottomRatio is the size of the bottom run over what one sweep merges into it. A sweep writes
 	// that many bytes per merged byte, and superseded rows take 1/(2*BottomRatio) of the bottom run.
 	BottomRatio float64
@@ -21,8 +24,7 @@ type Shape struct {
 var DefaultShape = Shape{RunsPerTier: 32, StepBytes: 16 << 20, BottomRatio: 1}
 
 const (
-	// maxStepCount bounds the tables, each of which takes a descriptor and a link per checkpoint.
-	maxStepCount = 2048
+	defaultMaxStepCount = 2048
 	// Until a tier is behind, it is compacted at most this much faster than rows arrive, plus the spare rate.
 	maxCatchUpFactor = 1.15
 	// A tier with this many times its planned runs is behind. Each further run
@@ -68,7 +70,7 @@ func (l *layout) sumRowBytesFrom(tierIndex int) (rowBytes int64) {
 }
 
 func (l *layout) getStepBytes(shape Shape) int64 {
-	return max(shape.StepBytes, l.sumRowBytesFrom(0)/maxStepCount)
+	return max(shape.StepBytes, l.sumRowBytesFrom(0)/cmp.Or(shape.MaxStepCount, defaultMaxStepCount))
 }
 
 func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
@@ -123,6 +125,16 @@ func (e *Engine) grantCredit(tierIndex int, arrived size, completed *run) {
 	// Credit that a bulk load left unused must not become a burst afterwards.
 	state := &e.sweeps[tierIndex]
 	state.creditBytes = min(state.creditBytes, grantedBytes+float64(current.getStepBytes(e.options.Shape))) + grantedBytes
+}
+
+// computePacedBytes returns what a step should read until the next ingest: its tier's credit, and a default step more.
+//
+// The steps of a large store exceed a delta many times, and so does the credit that one of them grants to the next
+// tier. Spent by the next ingest, it would be a burst. The credit beyond one ingest's is therefore spread over as many ingests.
+func (l *layout) computePacedBytes(shape Shape, plan tierPlan, creditBytes float64) float64 {
+	stepScale := float64(l.getStepBytes(shape)) / float64(shape.StepBytes)
+	steadyBytes := min(creditBytes, plan.inputPerByte*l.planTier(shape, 0).meanRunBytes)
+	return steadyBytes + (creditBytes-steadyBytes)/stepScale + float64(DefaultShape.StepBytes)
 }
 
 // countExcessRuns returns how far the first tier is beyond factor times its runs. It never blocks.

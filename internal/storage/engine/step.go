@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A step is paced to spend its tier's credit, and one step more, by the next ingest. That time is assumed to lie within these bounds.
+	// The time until the next ingest is assumed to lie within these bounds.
 	minPacingWindow, maxPacingWindow = 50 * time.Millisecond, 2 * time.Second
 
 	pacingUnitBytes = 128 << 10
@@ -106,7 +106,7 @@ func (e *Engine) planStep() *step {
 			state.creditBytes, spareBytesPerSecond = max(state.creditBytes, 0), e.options.Governor.GetSpareRate()
 		}
 		if !e.options.Deterministic && !current.exceedsPlan(shape, tierIndex, urgentFactor) {
-			neededBytesPerSecond := (state.creditBytes + float64(DefaultShape.StepBytes)) / e.getPacingWindow().Seconds()
+			neededBytesPerSecond := current.computePacedBytes(shape, plan, state.creditBytes) / e.getPacingWindow().Seconds()
 			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacing.BurstBytes)
 			next.limiter.AllowN(time.Now(), pacing.BurstBytes)
 			next.mayYield = !current.exceedsPlan(shape, tierIndex, behindFactor)

@@ -25,7 +25,6 @@ var (
 	modelHandoffCount   = flag.Uint64("model-handoffs", 6_000_000, "handoffs that BenchmarkScaleModel measures")
 	modelClusterVersion = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 writes the deltas as sstables")
 	modelDeletes        = flag.Bool("model-deletes", true, "half of the keys are events, of which each handoff deletes the oldest, as in the production profile")
-	modelStepFactor     = flag.Int64("model-step-factor", 1, "multiplies the size of a step; fewer tables make the model faster")
 	modelRunsPerTier    = flag.Int("model-runs-per-tier", engine.DefaultShape.RunsPerTier, "engine.Shape.RunsPerTier")
 	modelBottomRatio    = flag.Float64("model-bottom-ratio", engine.DefaultShape.BottomRatio, "engine.Shape.BottomRatio")
 )
@@ -61,7 +60,7 @@ func BenchmarkScaleModel(b *testing.B) {
 	const valueBytes = 128
 	options := Options{
 		DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{FormatVersion: *modelClusterVersion, SnapshotInterval: ledger.DefaultSnapshotInterval / modelSizeDivisor},
-		Shape:         engine.Shape{RunsPerTier: *modelRunsPerTier, StepBytes: engine.DefaultShape.StepBytes * *modelStepFactor / modelSizeDivisor, BottomRatio: *modelBottomRatio},
+		Shape:         engine.Shape{RunsPerTier: *modelRunsPerTier, StepBytes: engine.DefaultShape.StepBytes / modelSizeDivisor, BottomRatio: *modelBottomRatio},
 		Deterministic: true,
 	}
 	keyCount, loadedCount, liveBytes := *modelKeyCount/modelSizeDivisor, uint64(0), 0
