@@ -24,6 +24,7 @@ type variant struct {
 
 const (
 	sequencerPath = "internal/replication/sequencer/sequencer.go"
+	stepPath      = "internal/storage/engine/step.go"
 	serverPath    = "internal/server/httpapi/server.go"
 	plainPath     = "internal/testkit/bench/plain.go"
 	applyPath     = "internal/replication/replica/apply.go"
@@ -108,6 +109,19 @@ var variants = []variant{
 		name: "timer-slack", description: "24 threads set a timer slack of 1 µs (Linux)",
 		addedPath:    "internal/base/host/slack_linux.go",
 		replacements: []overlay.Replacement{insertAfter(processPath, "go watchProcess()", "reduceTimerSlack()")},
+	},
+	newEditVariant("wide-tiers", "a compaction merges up to 128 runs", "internal/storage/engine/policy.go", "Shape{RunsPerTier: 32,", "Shape{RunsPerTier: 128,"),
+	{
+		name: "small-upper-steps", description: "the upper tiers of a large store keep small steps, and a step ends early for a waiting tier",
+		addedPath: "internal/storage/engine/small_upper_steps.go",
+		replacements: []overlay.Replacement{
+			insertAfter("internal/storage/engine/engine.go", "type Engine struct {", "hasWaitingStep atomic.Bool"),
+			insertAfter(stepPath, "planStep() *step {", "e.hasWaitingStep.Store(false)"),
+			insertAfter(stepPath, "would otherwise starve this one.", "e.hasWaitingStep.Store(true)"),
+			insertAfter(stepPath, "current.getStepBytes(shape), e.allocateNumber()", "if !next.mergesIntoBottom { next.limitBytes = current.getTierStepBytes(shape, tierIndex) }"),
+			{Path: stepPath, Old: "current.computePacedBytes(shape, plan, state.creditBytes)", New: "e.computeTierPacedBytes(tierIndex, plan)"},
+			{Path: stepPath, Old: "if inputBytes < s.limitBytes ||", New: "if inputBytes < s.limitBytes && bytes.Compare(key, s.keys.Start) > 0 { return inputBytes >= 2*s.engine.options.Shape.StepBytes && s.engine.hasWaitingStep.Load() } else if"},
+		},
 	},
 	newEditVariant("all-processors", "GOMAXPROCS is not limited", processPath, "LimitProcessors(serverProcessorCount)", ""),
 }

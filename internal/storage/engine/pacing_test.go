@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -29,6 +30,12 @@ var (
 func TestLargeStepsAreEvenlyPaced(t *testing.T) {
 	const rowBytes, rowsPerIngest, ingestInterval, stepBytes = 256 << 10, 70, 1700 * time.Millisecond, 140 << 20
 	keyCount, ingestCount := *pacingKeyCount, *pacingIngestCount
+	// A pooled coder has a channel, which no goroutine outside its bubble may use.
+	emptyPools := func() {
+		zstdEncoders, zstdDecoders = sync.Pool{New: zstdEncoders.New}, sync.Pool{New: zstdDecoders.New}
+	}
+	emptyPools()
+	defer emptyPools()
 	synctest.Test(t, func(t *testing.T) {
 		options, random, value := newTestOptions(vfs.NewMem()), rand.New(rand.NewPCG(1, 0)), make([]byte, rowBytes)
 		options.Deterministic, options.Shape, options.Governor = false, DefaultShape, pacing.NewGovernor(func() float64 { return 0 })
