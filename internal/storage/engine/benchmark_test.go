@@ -35,7 +35,7 @@ func buildBenchmarkRow(number uint64) Row {
 // openBenchmarkEngine returns an engine that never compacts, and whose tables have fingerprints.
 func openBenchmarkEngine(b *testing.B) *Engine {
 	directory := b.TempDir()
-	e, err := Open(Options{FS: vfs.Default, MemoryBytes: 1 << 30, Deterministic: true, Shape: Shape{1 << 20, 1 << 40, 1}}, filepath.Join(directory, "store"))
+	e, err := Open(Options{FS: vfs.Default, MemoryBytes: 1 << 30, Deterministic: true, Shape: Shape{RunsPerTier: 1 << 20, StepBytes: 1 << 40, BottomRatio: 1}}, filepath.Join(directory, "store"))
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, e.Close()) })
 	e.balanceTails()
