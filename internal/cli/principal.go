@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -259,7 +260,14 @@ func (p *resultPrinter) printPrincipals(principals ...client.Principal) error {
 		return nil
 	}
 	table := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tCHANGED\tCREDENTIALS\tGRANTS\tRATE LIMIT")
+	hasRateLimits := slices.ContainsFunc(principals, func(principal client.Principal) bool { return principal.RateLimit != client.RateLimit{} })
+	printRow := func(cells ...string) {
+		if !hasRateLimits {
+			cells = cells[:len(cells)-1]
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	printRow("NAME", "CHANGED", "CREDENTIALS", "GRANTS", "RATE LIMIT")
 	for _, principal := range principals {
 		var credentials []string
 		for _, credential := range principal.Credentials {
@@ -268,7 +276,7 @@ func (p *resultPrinter) printPrincipals(principals ...client.Principal) error {
 		if principal.Revoked {
 			credentials = []string{"revoked"}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", cmp.Or(quoteField(principal.Name), "-"), principal.TransactionID,
+		printRow(cmp.Or(quoteField(principal.Name), "-"), principal.TransactionID.String(),
 			cmp.Or(strings.Join(credentials, " "), "-"), cmp.Or((*grantsFlag)(&principal.Grants).String(), "-"), describeRateLimit(principal.RateLimit))
 	}
 	return table.Flush()

@@ -253,7 +253,7 @@ public final class ConformanceDriver {
     message.addProperty("code", failure.getCode());
     message.addProperty("outcome", failure.getOutcome() == null ? "" : failure.getOutcome().name().toLowerCase(Locale.ROOT));
     JsonObject details = failure.getDetails();
-    if (details.has("failures") && details.get("failures_complete").getAsBoolean()) {
+    if (message.has("done") && details.has("failures") && details.get("failures_complete").getAsBoolean()) {
       for (JsonElement element : details.getAsJsonArray("failures")) {
         JsonObject check = element.getAsJsonObject();
         if (check.has("value")) {
