@@ -28,6 +28,8 @@ The transport's own round trip has a sample every 200 ms, which is too slow to k
 | A fixed target delay | While the host's load average was 50 to 60, scheduling delays alone exceeded it, and a returning site gained 6 to 29 Mbit/s of 300 spare. The target now rises with the jitter, and a period has five samples instead of two |
 | Growing the window by half whenever the queue was short | In a model of the link, the queue peaked at twice the round trip. The step is now half of what would reach the target |
 | Trusting whatever was sent to a site peer | When both nodes of a site returned, each was sent its entries through the other, which had lost them. Both restarted every 25 ms and gained almost nothing. A peer now counts only with what it got directly |
+| Suspecting a relay whenever it had more of the log than its follower | After a stall, its orders waited behind 500 ms of entries. The leader sent a second copy, each restart repeated it, and 2 of 150 simulated returns did not converge. An order now counts as in transit until the relay has what preceded it, and no old entry joins a long queue. None of 1,200 fails |
+| Measuring the minimum round trip with the smallest window | One entry per round trip can exceed the spare bandwidth. The minimum was 14.4 ms instead of 10.4, and the queue twice its target. The window now closes for 150 ms in every 5 s |
 | Keeping a relay's unsynced entries as they arrive | A duplicate discarded the later ones, and their orders failed. The relay now keeps what it has submitted to its WAL |
 
 In one run, the other voters had dropped a delta before the slow copy reached it, so the node had to have its whole store confirmed afterwards. A lease protects files only on the source. That remains.

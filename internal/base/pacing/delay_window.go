@@ -36,10 +36,10 @@ type DelayWindow struct {
 	// Until hasMetQueue is set, the window of a new transfer grows at its highest rate.
 	hasMetQueue bool
 
-	epochStartAt              time.Time
-	remainingDrainCount       int
-	periodStartAt             time.Time
-	minLatency, periodLatency time.Duration
+	epochStartAt, drainStartAt time.Time
+	remainingDrainCount        int
+	periodStartAt              time.Time
+	minLatency, periodLatency  time.Duration
 	// jitter is the smoothed range of the latencies of a period, whose highest is periodPeak.
 	jitter, periodPeak time.Duration
 	hasPeriodSample    bool
@@ -53,6 +53,11 @@ func (w *DelayWindow) GetLimitBytes(floorBytes int) int {
 	return max(w.sizeBytes, floorBytes)
 }
 
+// IsDraining reports whether the sender should omit even the smallest window, which may exceed the spare bandwidth. That lasts only briefly, also if samples are rare.
+func (w *DelayWindow) IsDraining(now time.Time) bool {
+	return w.remainingDrainCount > 0 && now.Sub(w.drainStartAt) < (drainPeriodCount+1)*minDelayPeriod
+}
+
 // RecordWait notes that data waits for the window, which otherwise does not grow.
 func (w *DelayWindow) RecordWait() {
 	w.isLimiting = true
@@ -62,7 +67,7 @@ func (w *DelayWindow) RecordWait() {
 func (w *DelayWindow) RecordLatency(sentAt, now time.Time) {
 	latency := now.Sub(sentAt)
 	if epochStartAt := now.Truncate(epochDuration); epochStartAt.Sub(w.epochStartAt) > minEpochRoundTrips*w.minLatency {
-		w.epochStartAt, w.remainingDrainCount, w.minLatency = epochStartAt, drainPeriodCount, latency
+		w.epochStartAt, w.remainingDrainCount, w.minLatency, w.drainStartAt = epochStartAt, drainPeriodCount, latency, now
 	}
 	w.minLatency = min(w.minLatency, latency)
 	if sentAt.Before(w.periodStartAt) {

@@ -123,8 +123,7 @@ func (s *Sender) recordContact(follower *stream, receivedIndex cluster.LogIndex)
 	switch {
 	case hasProgressed || follower.receivedIndex >= follower.getSentIndex():
 		check.suspectedAt = time.Time{}
-	case check.suspectedAt.IsZero(), isRelayHeard && relay.receivedIndex <= follower.receivedIndex:
-		// In the second case, the relay too still waits for the entries.
+	case check.suspectedAt.IsZero(), isRelayHeard && follower.isOrderInTransit():
 		check.suspectedAt, check.suspectingCount = now, 1
 	default:
 		timeout := max(s.round.CommitLatency, minRelayTimeout)
@@ -135,6 +134,16 @@ func (s *Sender) recordContact(follower *stream, receivedIndex cluster.LogIndex)
 			s.failRelay(follower)
 		}
 	}
+}
+
+// isOrderInTransit reports whether the relay still waits for the entries that precede the order for the follower's next ones.
+func (s *stream) isOrderInTransit() bool {
+	for _, sent := range s.parts {
+		if sent.lastIndex > s.receivedIndex {
+			return s.relay.receivedIndex < max(sent.precedingIndex, sent.lastIndex)
+		}
+	}
+	return false
 }
 
 func (s *Sender) recordLostRun(follower *stream) {

@@ -31,6 +31,8 @@ const (
 	minRemoteWindowBytes = 4 << 10
 	// Inside a site, a smaller window would wait for the follower's syncs and spare no link.
 	minLocalWindowBytes = 256 << 10
+	// No old entry joins a queue in the transport that exceeds a round trip by maxQueueDelay.
+	maxQueueDelay = 50 * time.Millisecond
 )
 
 // Options configures a Sender.
@@ -128,7 +130,7 @@ func (s *Sender) RemoveFollower(followerID ledger.NodeID) {
 func (s *Sender) Enqueue(message *raftpb.Message) {
 	follower := s.getStream(ledger.NodeID(message.GetTo()))
 	if follower.lastAppend == nil || cluster.LogIndex(message.GetIndex()) != follower.getEndIndex() {
-		if follower.relay != nil && follower.hasRelayedParts() {
+		if follower.relay != nil && follower.hasRelayedParts() && !follower.isOrderInTransit() {
 			s.recordLostRun(follower)
 		}
 		follower.restartAt(cluster.LogPosition{Term: ledger.Term(message.GetLogTerm()), Index: cluster.LogIndex(message.GetIndex())})
@@ -224,12 +226,16 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 	}
 	limitBytes := follower.window.GetLimitBytes(floorBytes)
 	freeBytes, totalBytes, maxBytes := limitBytes-follower.windowBytes, 0, maxAppendBytes
+	if floorBytes == minRemoteWindowBytes && follower.window.IsDraining(s.round.Now) {
+		freeBytes = 0
+	}
 	if follower.isRemote && !follower.isRestarted {
 		// An append is acknowledged as a whole, so on a narrow link a long one delays the commit of its first entry.
 		maxBytes = min(maxBytes, limitBytes)
 	}
-	if pendingBytes := s.options.GetLinkEstimate(follower.id).MaxPendingBytes; pendingBytes > 0 {
-		maxBytes = min(maxBytes, pendingBytes)
+	link := s.options.GetLinkEstimate(follower.id)
+	if link.MaxPendingBytes > 0 {
+		maxBytes = min(maxBytes, link.MaxPendingBytes)
 	}
 	for _, entry := range follower.entries[follower.sentCount:] {
 		index, sizeBytes := cluster.LogIndex(entry.GetIndex()), len(entry.Data)
@@ -238,6 +244,10 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 		}
 		switch {
 		case index > s.round.AppliedIndex || s.round.IsBacklogUrgent:
+		case route.relay == nil && link.QueueDelay > maxQueueDelay+link.MinRoundTrip:
+			// A restart forgets the appends in flight, but the transport still has them.
+			follower.isPaced = true
+			return count, windowBytes
 		case follower.creditBytes > 0 && !route.isSecondCopy:
 			follower.creditBytes -= sizeBytes
 		case windowBytes < freeBytes:

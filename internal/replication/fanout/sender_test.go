@@ -71,6 +71,8 @@ func TestOnlyABacklogThatNoCommitNeedsIsPaced(t *testing.T) {
 	l.round.AppliedIndex = entryCount
 	l.RecordHeartbeatResponse(2, 0, l.round.Now)
 	l.enqueueEntries(2, 0, entryCount)
+	require.Zero(t, l.flushBytes(), "the bytes while the minimum round trip is measured")
+	l.round.Now = l.round.Now.Add(time.Second)
 	require.Equal(t, minRemoteWindowBytes, l.flushBytes())
 	require.Zero(t, l.flushBytes())
 

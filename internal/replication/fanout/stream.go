@@ -60,6 +60,8 @@ type part struct {
 	lastIndex   cluster.LogIndex
 	windowBytes int
 	sentAt      time.Time
+	// precedingIndex is the last entry that was sent to the relay before the order for this part.
+	precedingIndex cluster.LogIndex
 }
 
 func (s *stream) getSentIndex() cluster.LogIndex {
@@ -112,7 +114,7 @@ func (s *stream) recordPart(count, windowBytes int, now time.Time) {
 	s.sentCount, s.windowBytes = s.sentCount+count, s.windowBytes+windowBytes
 	s.parts = append(s.parts, part{lastIndex: s.getSentIndex(), windowBytes: windowBytes, sentAt: now})
 	if s.relay != nil {
-		s.relayedIndex = s.getSentIndex()
+		s.relayedIndex, s.parts[len(s.parts)-1].precedingIndex = s.getSentIndex(), s.relay.getSentIndex()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -37,8 +38,16 @@ func (r loadResult) getP99() time.Duration {
 	return r.waits[len(r.waits)*99/100]
 }
 
+// skipSiteLoadIfShort spares the race detector, which needs gigabytes for such a load and can find nothing on its one goroutine.
+func skipSiteLoadIfShort(reporter Reporter) {
+	if t, isTest := reporter.(*testing.T); isTest && testing.Short() {
+		t.Skip("a load across sites is too slow for -short")
+	}
+}
+
 // startSiteLoad gives each link the bandwidth of copyCount copies of the log, and runs the load until the round trips are known.
 func startSiteLoad(reporter Reporter, config Config, copyCount float64) *siteLoad {
+	skipSiteLoadIfShort(reporter)
 	config.Sites = sitenet.NewTopology([]int{2, 2, 1}, sitenet.Conditions{RoundTrip: siteRoundTrip, Jitter: time.Millisecond, Mbit: copyCount * siteLogMbit})
 	config.WALSegmentBytes, config.ChunkSizeBytes = cmp.Or(config.WALSegmentBytes, 4<<20), 4<<20
 	c := NewCluster(reporter, config)
