@@ -88,6 +88,8 @@ func (c *Client) executeRequest(ctx context.Context, r request) (result callResu
 		usage:      callUsage{},
 
 		unsuitableLedgerID: r.ledgerID,
+		awaitedLedgerID:    r.ledgerID,
+		nextLookupAt:       now.Add(silenceInterval),
 		completed:          make(chan *attempt, maxConcurrentAttempts),
 	}
 	return call.runAttempts(ctx, first, complete)
@@ -116,8 +118,11 @@ type hedgedCall struct {
 	unsuitable   unsuitableEndpoints
 	// unsuitableLedgerID is the ledger for which unsuitable was collected.
 	unsuitableLedgerID string
-	isSerial           bool
-	maybeSubmitted     bool
+	// awaitedLedgerID and nextLookupAt belong to checkSuccession.
+	awaitedLedgerID string
+	nextLookupAt    time.Time
+	isSerial        bool
+	maybeSubmitted  bool
 	// hasStreamResponse is set once an attempt has failed with errNoStreamResult.
 	hasStreamResponse bool
 }
@@ -189,6 +194,7 @@ func (h *hedgedCall) waitForFinalAttempt(ctx context.Context) *attempt {
 			return nil
 		case <-comparison.C:
 			h.compareCopies(time.Now())
+			h.checkSuccession(time.Now())
 		case <-h.timer.C:
 			h.startDueAttempt()
 		case a := <-h.completed:

@@ -19,6 +19,8 @@ const (
 	// lookupInterval is the mean time between two requests for a statement while the cluster fails.
 	lookupInterval = 300 * time.Millisecond
 	lookupTimeout  = 2 * time.Second
+	// silenceInterval separates the requests for a statement during a call that gets no answer, as from a site without power.
+	silenceInterval = 2 * time.Second
 )
 
 // Succession says that another ledger has taken the place of the client's.
@@ -57,7 +59,7 @@ func (d *memberDiscovery) hasLeftLocked(ledgerID string) bool {
 	return slices.Contains(d.known.PredecessorIDs, ledgerID)
 }
 
-// selectLookupSource returns the URL to ask after source has failed, or "" if the cluster probably still serves.
+// selectLookupSource returns the URL to ask after source has failed, or "" if the cluster probably still serves. A nil failure stands for a silent cluster.
 func (d *memberDiscovery) selectLookupSource(source *endpoint, failure *Error) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -73,9 +75,9 @@ func (d *memberDiscovery) selectLookupSource(source *endpoint, failure *Error) s
 	}
 	switch {
 	// A discovered address refuses the certificate of another ledger's node.
-	case isForeign(failure):
+	case failure != nil && isForeign(failure):
 		return source.url
-	case 2*failedCount <= len(endpoints) || len(announced.StandbyAddresses) == 0:
+	case failure != nil && 2*failedCount <= len(endpoints) || len(announced.StandbyAddresses) == 0:
 		return ""
 	}
 	return d.scheme + announced.StandbyAddresses[rand.N(len(announced.StandbyAddresses))]
@@ -101,6 +103,25 @@ func (c *Client) startLookup(source *endpoint, failure *Error) {
 		defer lookup.mutex.Unlock()
 		c.followStatements(c.lifetime, url)
 	}()
+}
+
+// checkSuccession asks for a statement while the call waits, and ends the attempts that wait for a ledger which the client has left.
+func (h *hedgedCall) checkSuccession(now time.Time) {
+	c := h.client
+	if c.discovery == nil {
+		return
+	}
+	if ledgerID := c.getLedgerID(); ledgerID != h.awaitedLedgerID {
+		if h.awaitedLedgerID != anyLedgerID {
+			for _, a := range h.inFlight {
+				a.cancel()
+			}
+		}
+		h.awaitedLedgerID = ledgerID
+	} else if now.After(h.nextLookupAt) {
+		h.nextLookupAt = now.Add(silenceInterval)
+		c.startLookup(nil, nil)
+	}
 }
 
 // hasLeftLedger is for a call that would end, because every endpoint is foreign to ledgerID. It first asks source for a statement.

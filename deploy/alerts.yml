@@ -115,6 +115,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The standby node is more than 2 s behind, or does not serve; ledgerkv standby status says why."}
+      - alert: LedgerkvStandbyOtherBase
+        expr: ledgerkv_standby_other_base == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The standby node was rebuilt from a later snapshot; create a new standby before a majority is."}
       - alert: LedgerkvArchiveScrubOverdue
         expr: min by (cluster) (ledgerkv_archive_scrub_age_seconds) > 21 * 86400
         for: 15m

@@ -298,6 +298,16 @@ tests:
             exp_annotations: {summary: "The standby node is more than 2 s behind, or does not serve; ledgerkv standby status says why."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_standby_other_base{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_standby_other_base{job="ledgerkv",cluster="good",instance="good1"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvStandbyOtherBase
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: ledgerkv, cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "The standby node was rebuilt from a later snapshot; create a new standby before a majority is."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="bad",instance="bad1"}', values: 2000000x30}
       - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="good",instance="good1"}', values: 2000000x30}
       - {series: 'ledgerkv_archive_scrub_age_seconds{job="ledgerkv",cluster="good",instance="good2"}', values: 1000000x30}

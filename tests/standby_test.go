@@ -215,6 +215,40 @@ func startCountingTerminals(ctx context.Context, t *testing.T, cluster *localclu
 	return terminals
 }
 
+// startCountingOutbox is one more counting terminal, which appends also while no cluster serves. stop returns the ID of each entry.
+func startCountingOutbox(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) (stop func() []ledger.TransactionID) {
+	options := cluster.GetClientOptions()
+	options.MembersFile = ""
+	outbox, err := connectToCluster(t, options).OpenOutbox(t.TempDir())
+	require.NoError(t, err)
+	var ids []ledger.TransactionID
+	var entryCount uint64
+	handleResult := func(result client.OutboxResult) error {
+		ids = append(ids, result.TransactionID)
+		if result.Failure != nil {
+			return result.Failure
+		}
+		return nil
+	}
+	runContext, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { assert.ErrorIs(t, outbox.Run(runContext, handleResult), context.Canceled) })
+	group.Go(func() {
+		increment := client.Write{Key: fmt.Sprint("count/", terminalCount), Add: &client.Addition{Delta: 1}}
+		for err := error(nil); assert.NoError(t, err) && runContext.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			entryCount, err = outbox.Append(client.OutboxEntry{Transaction: client.Transaction{Writes: []client.Write{increment}}})
+		}
+	})
+	t.Cleanup(func() { cancel(); group.Wait() })
+	return func() []ledger.TransactionID {
+		cancel()
+		group.Wait()
+		require.NoError(t, outbox.Flush(ctx, handleResult))
+		require.Len(t, ids, int(entryCount))
+		return ids
+	}
+}
+
 // waitForWrites returns once every terminal has had count more acknowledgements.
 func (c *countingTerminals) waitForWrites(ctx context.Context, t *testing.T, count int) {
 	t.Helper()
@@ -351,6 +385,7 @@ func TestDrillOfALostSite(t *testing.T) {
 	})
 	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 3, Environment: environment})
 	require.NotZero(t, getStatus(ctx, t, standby.Nodes[0]).Standby.BaseVersion)
+	stopOutbox := startCountingOutbox(ctx, t, cluster)
 	// One node is behind the others at the promotion, and one misses it.
 	terminals.waitForWrites(ctx, t, 20)
 	killNodes(t, standby.Nodes[1:]...)
@@ -372,12 +407,8 @@ func TestDrillOfALostSite(t *testing.T) {
 	waitUntilSuperseded(ctx, t, cluster.Nodes...)
 	terminals.waitForWrites(ctx, t, 20)
 	terminals.stop()
-	for _, failures := range terminals.failures {
-		require.LessOrEqual(t, len(failures), 1)
-		for _, err := range failures {
-			require.ErrorIs(t, err, client.ErrLedgerRestored)
-		}
-	}
+	require.Empty(t, slices.Concat(terminals.failures...))
+	terminals.ids, terminals.failures = append(terminals.ids, stopOutbox()), append(terminals.failures, nil)
 	lostIDs := terminals.requireCounts(ctx, t, standby, result.LastKeptID)
 	t.Logf("%d acknowledged transactions were lost", len(lostIDs))
 	reader := connectToCluster(t, standby.GetClientOptions())
@@ -440,7 +471,11 @@ func TestConformanceOfSuccession(t *testing.T) {
 			require.Equal(t, map[string]int64{"count": expected}, message.Sums, "%+v", message)
 		}
 		require.Equal(t, conformance.Message{Done: true}, d.readMessage())
-		require.Empty(t, d.runCommand(conformance.Command{Operation: conformance.Get, Key: lost.Key}))
+		for _, isSession := range []bool{true, false} {
+			require.Empty(t, d.runCommand(conformance.Command{Operation: conformance.Get, Key: lost.Key, Session: isSession}))
+		}
+		_, completion := d.tryCommand(conformance.Command{Operation: conformance.Watch, Position: lost.TransactionID, Number: 1})
+		require.Equal(t, "transaction_invalid", completion.Code, "a watch continued after a lost transaction")
 		require.Equal(t, standby.GetEndpoints(), d.getEndpoints())
 		d.stopProcess()
 
@@ -450,7 +485,7 @@ func TestConformanceOfSuccession(t *testing.T) {
 		require.NoError(t, cluster.WaitUntilReady(ctx))
 		configuration.TimeoutSeconds = 1
 		d = startDriver(ctx, t, program, configuration)
-		_, completion := d.tryCommand(newCommit(increment))
+		_, completion = d.tryCommand(newCommit(increment))
 		require.Equal(t, "not_submitted", completion.Outcome, "the client returned to the predecessor")
 		d.killProcess()
 
@@ -459,6 +494,34 @@ func TestConformanceOfSuccession(t *testing.T) {
 		configuration.TimeoutSeconds = 0
 		d = startDriver(ctx, t, program, configuration).restoreOutbox(directory, image)
 		require.Equal(t, kept, d.runCommand(flushCommand), "entries executed again")
+	})
+}
+
+// No attempt times out, so the client must suspect a succession while it waits.
+func TestConformanceOfSuccessionOfASilentCluster(t *testing.T) {
+	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, UseTLS: true})
+		standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+		var drivers []*driverProcess
+		for _, name := range []string{"caller", "scanner"} {
+			credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, name, "--grant", "read,write")
+			drivers = append(drivers, startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials, AttemptTimeoutSeconds: 3600, TimeoutSeconds: 30}))
+			id, err := ledger.ParseTransactionID(drivers[len(drivers)-1].putValue(name, []byte("0")).TransactionID)
+			require.NoError(t, err)
+			waitForStandby(ctx, t, id, standby.Nodes...)
+		}
+		for _, node := range cluster.Nodes {
+			require.NoError(t, node.Pause())
+		}
+		drivers[0].sendCommand(newCommit(formatEntry(`{"writes":[{"key":"caller","add":1}]}`)))
+		drivers[1].openOutbox(t.TempDir())
+		drivers[1].appendEntries(formatEntry(`{"writes":[{"key":"scanner","add":1}]}`))
+		drivers[1].sendCommand(flushCommand)
+		runCommand(ctx, t, listFailoverArguments(cluster, standby)...)
+		for index, key := range []string{"caller", "scanner"} {
+			message := drivers[index].readMessage()
+			require.Equal(t, map[string]int64{key: 1}, message.Sums, "the client did not leave a silent cluster: %s", message.Error)
+		}
 	})
 }
 

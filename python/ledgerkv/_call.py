@@ -30,6 +30,8 @@ COMPARISON_INTERVAL_DIVISOR = 20
 MIN_SPEED_RATIO = 2
 # One address can lead to several nodes, of which only some serve another ledger or run an old release.
 MIN_UNSUITABLE_COUNT = 5
+# Separates the requests for a succession statement during a call that gets no answer, as from a site without power.
+SILENCE_INTERVAL_SECONDS = 2.0
 
 
 def _compute_mean_gains(samples: deque[int]) -> list[int]:
@@ -90,6 +92,7 @@ class Call:
         self._min_hedge_delay = select_slow_link_hedge_delay(deadline - time.monotonic(), transport.attempt_timeout) if exceeds_link else 0.0
         self._is_serial = self._min_hedge_delay == math.inf
         self._has_stream_response = False
+        self._awaited_ledger_id, self._next_lookup_time = transport.ledger_id, time.monotonic() + SILENCE_INTERVAL_SECONDS
         # Set if a batch timed out although a node answered it, and no attempt was pending for half of the call.
         self.is_link_sufficient = False
 
@@ -143,11 +146,28 @@ class Call:
                 raise failure
             if now >= comparison_time:
                 self._compare_copies(now)
+                self._check_succession(now)
                 comparison_time = now + comparison_interval
             if now >= self._next_attempt_time:
                 self._start_due_attempt(now)
             if all(attempt.wait for attempt in self._in_flight):
                 advance_attempts(self._in_flight, min(self._next_attempt_time, comparison_time, self._deadline, now + CLOSE_POLL_SECONDS))
+
+    def _check_succession(self, now: float) -> None:
+        """Asks for a statement while the call waits, and ends the attempts that wait for a ledger which the client has left."""
+        if (ledger_id := self._transport.ledger_id) != self._awaited_ledger_id:
+            if self._awaited_ledger_id:
+                self._cancel_attempts()
+                self._check_pinned_ledger()
+                self._is_retry_due, self._next_attempt_time = True, now
+            self._awaited_ledger_id = ledger_id
+        elif now >= self._next_lookup_time and self._in_flight:
+            self._next_lookup_time = now + SILENCE_INTERVAL_SECONDS
+            self._transport.record_silence(self._in_flight[0].endpoint)
+
+    def _check_pinned_ledger(self) -> None:
+        if (pinned_id := self._request.pinned_ledger_id) and pinned_id != self._transport.ledger_id:
+            raise LedgerError("wrong_ledger", f"the request was meant for ledger {pinned_id}, whose successor is {self._transport.ledger_id}")
 
     def _compare_copies(self, now: float) -> None:
         """Cancels each copy of a large response that is behind another and is not much faster.
@@ -240,8 +260,7 @@ class Call:
         endpoints = self._transport.balancer.endpoints
         if self._unsuitable.record_failure(source, failure, is_unsuitable(failure)):
             raise failure
-        if (pinned_id := self._request.pinned_ledger_id) and pinned_id != self._transport.ledger_id:
-            raise LedgerError("wrong_ledger", f"the request was meant for ledger {pinned_id}, whose successor is {self._transport.ledger_id}")
+        self._check_pinned_ledger()
         self._last_failure = failure
         self._failure_count += 1
         is_overloaded = failure.code == "overloaded"

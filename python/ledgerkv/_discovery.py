@@ -105,12 +105,12 @@ class MemberDiscovery:
                 self._announcement = announced
                 self._start_save(ledger_id, self._revision, self._members)
 
-    def select_lookup_source(self, source: Endpoint, is_foreign: bool) -> Endpoint | None:
+    def select_lookup_source(self, source: Endpoint, is_foreign: bool, is_silent: bool = False) -> Endpoint | None:
         """Returns the endpoint to ask for a statement after source has failed, or None if the cluster probably still serves."""
         announced, endpoints = self._announcement, self._balancer.endpoints
         if announced and is_foreign:
             return Endpoint(source.url)  # A discovered endpoint refuses the certificate of another ledger's node.
-        if announced and announced.standby_addresses and 2 * sum(endpoint.has_failed for endpoint in endpoints) > len(endpoints):
+        if announced and announced.standby_addresses and (is_silent or 2 * sum(endpoint.has_failed for endpoint in endpoints) > len(endpoints)):
             return Endpoint(f"{source.scheme}://{random.choice(announced.standby_addresses)}")
         return None
 

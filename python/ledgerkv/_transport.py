@@ -197,6 +197,11 @@ class Transport:
             self.discovery.record_failure(source)
             self._start_lookup(self.discovery.select_lookup_source(source, is_unsuitable(failure)))
 
+    def record_silence(self, source: Endpoint) -> None:
+        """Asks the standby for a statement, because a call has had no answer from source."""
+        if self.discovery:
+            self._start_lookup(self.discovery.select_lookup_source(source, is_foreign=False, is_silent=True))
+
     def has_left_ledger(self, ledger_id: str | None, source: Endpoint) -> bool:
         """Is for a call that would end, because every endpoint is foreign to ledger_id. It first asks source for a statement."""
         if self.discovery and ledger_id == self.ledger_id and (target := self.discovery.select_lookup_source(source, is_foreign=True)):

@@ -90,6 +90,9 @@ func (s *standbyNode) newMetricsRegistry() *prometheus.Registry {
 	}
 	addGauge("ready", "1 if the standby node serves reads.", func(status cluster.Status) float64 { return convertBool(status.Ready) })
 	addGauge("lag_seconds", "Upper bound on the age of the oldest write that the standby node lacks.", func(status cluster.Status) float64 { return status.Standby.LagSeconds })
+	addGauge("other_base", "1 if the standby node started from another snapshot than its standby's, so that it does not count in a promotion.", func(status cluster.Status) float64 {
+		return convertBool(s.instance.Load() != nil && status.Standby.BaseVersion != s.settings.BaseVersion)
+	})
 	addGauge("applied_version", "Last version in the standby node's store.", func(status cluster.Status) float64 { return float64(status.Committed.Version) })
 	registry.MustRegister(s.fileMetrics...)
 	registry.MustRegister(s.security.listCollectors()...)

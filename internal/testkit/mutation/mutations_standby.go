@@ -18,6 +18,8 @@ func init() {
 			replaceText("replication/standby/commit.go", "prepared.RefusalsHash != (Hash{}) {", "prepared.RefusalsHash != prepared.RefusalsHash {")),
 		newMutation("standby/failover-beside-a-serving-cluster", processes, planned, "--accept-loss",
 			replaceText("admin/promotion/promote.go", "case report.HasCluster:", "case false:")),
+		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
+			replaceText("../client/call.go", "h.checkSuccession(time.Now())", "")),
 		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
 			replaceText("server/service/succession.go", "!s.promotion.VerifyProof(proof)", "false")),
 		newMutation("standby/successor-forgotten", processes, "TestSuccessionNeedsTheKey", "a restart forgot the successor",
