@@ -58,6 +58,7 @@ type benchFlags struct {
 	dataset        string
 	chunkSize      string
 	driver         string
+	sameNodeRetry  time.Duration
 	terminalDelay  time.Duration
 	attemptTimeout time.Duration
 	json           bool
@@ -149,6 +150,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the arrivals, key choices and values (default random)")
 	flags.StringVar(&f.driver, "driver", "plain", "plain (one connection, next node after a failure) or client (the Go client)")
 	flags.DurationVar(&f.terminalDelay, "terminal-delay", 0, "one-way delay that the plain driver adds between a terminal and its node")
+	flags.DurationVar(&f.sameNodeRetry, "same-node-retry", 0, "how long the plain driver repeats a refused request on its node, every 5 ms, before it moves on")
 	flags.DurationVar(&f.attemptTimeout, "attempt-timeout", bench.DefaultAttemptTimeout, "the plain driver's wait for one node")
 }
 
@@ -216,6 +218,9 @@ func (f *benchFlags) completeOptions(flags *pflag.FlagSet) (err error) {
 	if f.terminalDelay != 0 && (f.driver == "client" || f.options.Workload == bench.WorkloadHandoffStream) {
 		return errors.New("--terminal-delay applies only to --driver plain, and not to streams")
 	}
+	if f.sameNodeRetry < 0 || f.sameNodeRetry > 0 && f.driver == "client" {
+		return fmt.Errorf("--same-node-retry is %s, expected 0, or a positive duration with --driver plain", f.sameNodeRetry)
+	}
 	if f.driver == "client" && flags.Changed("attempt-timeout") {
 		return errors.New("--attempt-timeout applies only to --driver plain")
 	}
@@ -240,6 +245,7 @@ func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err
 	case "plain":
 		var driver *bench.PlainDriver
 		if driver, err = bench.NewPlainDriver(cluster, f.attemptTimeout); err == nil {
+			driver.SameNodeRetryDuration = f.sameNodeRetry
 			target.Driver, err = driver, driver.SetDelay(f.terminalDelay)
 		}
 		if f.terminalDelay > 0 {

@@ -18,6 +18,8 @@ type Estimate struct {
 	RoundTrip time.Duration
 	// MinRoundTrip is the recent round trip without any queue.
 	MinRoundTrip time.Duration
+	// IsDistant is set if the round trips of the last second show that the link leaves the site.
+	IsDistant bool
 	// BytesPerSecond is the highest recent delivery rate of data. Unless IsSaturated, the link may carry much more.
 	BytesPerSecond float64
 	// IsSaturated is set if data has waited for the link throughout the last two rate samples. BytesPerSecond is then this peer's share of it.
@@ -246,6 +248,7 @@ func (m *Meter) GetEstimate(now time.Time) Estimate {
 	estimate := Estimate{
 		RoundTrip:      m.roundTrip.getCurrent(),
 		MinRoundTrip:   m.roundTrip.getMinimum(),
+		IsDistant:      m.roundTrip.recentMinimum.getValue() >= minDistantRoundTrip,
 		BytesPerSecond: m.rate.bytesPerSecond,
 		IsSaturated:    m.rate.isSaturated() && len(data.requests) > 0,
 		DeliveredBytes: data.acknowledgedOffset - m.rate.discardedBytes,

@@ -2,22 +2,43 @@ package linkmeter
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
-// A minimum of the round trip expires after one to two periods, so that it follows a change of the path.
-// A period lasts for minimumPeriod and for roundTripsPerPeriod, in which a queue of the peers' data can drain.
 const (
+	// The minimum round trip has periods of minimumPeriod and of roundTripsPerPeriod, in which a queue of the peers' data can drain.
 	minimumPeriod       = 5 * time.Second
 	roundTripsPerPeriod = 4
+	// A link is distant if all round trips of the last one to two distancePeriod were minDistantRoundTrip or more.
+	distancePeriod      = 500 * time.Millisecond
+	minDistantRoundTrip = 2 * time.Millisecond
 )
 
-// roundTripFilter keeps the last two independent samples, and the minimum.
+// expiringMinimum is the lowest sample of the present and the previous period, so that it follows a change of the path.
+type expiringMinimum struct {
+	// values holds the newer value first, and 0 for none.
+	values        [2]time.Duration
+	periodStartAt time.Time
+}
+
+func (m *expiringMinimum) addSample(sample, period time.Duration, now time.Time) {
+	if now.Sub(m.periodStartAt) >= period {
+		m.values, m.periodStartAt = [2]time.Duration{sample, m.values[0]}, now
+	}
+	m.values[0] = min(cmp.Or(m.values[0], sample), sample)
+}
+
+func (m *expiringMinimum) getValue() time.Duration {
+	return min(m.values[0], cmp.Or(m.values[1], m.values[0]))
+}
+
+// roundTripFilter keeps the last two independent samples, and their minimums.
 type roundTripFilter struct {
-	// samples and minimums hold the newer value first, and 0 for none.
-	samples, minimums [2]time.Duration
-	sampledAt         time.Time
-	periodStartAt     time.Time
+	// samples holds the newer value first, and 0 for none.
+	samples                [2]time.Duration
+	sampledAt              time.Time
+	minimum, recentMinimum expiringMinimum
 }
 
 func (f *roundTripFilter) addSample(answered request, now time.Time) {
@@ -28,10 +49,12 @@ func (f *roundTripFilter) addSample(answered request, now time.Time) {
 	} else {
 		f.samples, f.sampledAt = [2]time.Duration{sample, cmp.Or(f.samples[0], sample)}, now
 	}
-	if !answered.mayHaveQueue && now.Sub(f.periodStartAt) >= max(minimumPeriod, roundTripsPerPeriod*sample) {
-		f.minimums, f.periodStartAt = [2]time.Duration{sample, f.minimums[0]}, now
+	period := max(minimumPeriod, roundTripsPerPeriod*sample)
+	if answered.mayHaveQueue && f.getMinimum() > 0 {
+		period = math.MaxInt64
 	}
-	f.minimums[0] = min(cmp.Or(f.minimums[0], sample), sample)
+	f.minimum.addSample(sample, period, now)
+	f.recentMinimum.addSample(sample, distancePeriod, now)
 }
 
 func (f *roundTripFilter) getCurrent() time.Duration {
@@ -39,7 +62,7 @@ func (f *roundTripFilter) getCurrent() time.Duration {
 }
 
 func (f *roundTripFilter) getMinimum() time.Duration {
-	return min(f.minimums[0], cmp.Or(f.minimums[1], f.minimums[0]))
+	return f.minimum.getValue()
 }
 
 // needsConfirmation reports whether the last sample was a large increase, which the next should confirm or refute at once.

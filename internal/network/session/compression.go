@@ -4,17 +4,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"hubbard.example/ledgerkv/internal/model/linkmeter"
 )
 
-// Compression costs CPU time and saves bandwidth, which is scarce only between sites. journal/206 has the figures.
+// Compression costs CPU time and saves bandwidth, which is scarce only between sites. journal/207 has the figures.
 const (
-	// A link is worth it if its round trip is minDistantRoundTrip or more, or if it is saturated below maxSlowBytesPerSecond.
-	minDistantRoundTrip   = 2 * time.Millisecond
+	// A link is worth it if it is distant, or if it is saturated below maxSlowBytesPerSecond.
 	maxSlowBytesPerSecond = 30 << 20
 	// A smaller fragment has too few repetitions.
 	minCompressedBytes = 512
@@ -27,7 +25,7 @@ const (
 )
 
 func isWorthCompressing(estimate linkmeter.Estimate) bool {
-	return estimate.MinRoundTrip >= minDistantRoundTrip || estimate.IsSaturated && estimate.BytesPerSecond < maxSlowBytesPerSecond
+	return estimate.IsDistant || estimate.IsSaturated && estimate.BytesPerSecond < maxSlowBytesPerSecond
 }
 
 // encoderState is pooled, since most links never compress and an encoder has large tables.
@@ -59,7 +57,8 @@ func (c *compressor) compressFrames(frames []frame, beforeLongWork func()) {
 	for index := range frames {
 		next := &frames[index]
 		sizeBytes := next.payload.GetSizeBytes()
-		if sizeBytes < minCompressedBytes {
+		// The request lane mixes the secrets of all clients, about which a compressed size would tell an observer.
+		if sizeBytes < minCompressedBytes || lane(next.descriptor>>laneShift&laneMask) == requestLane {
 			continue
 		}
 		if c.remainingSkipCount > 0 {

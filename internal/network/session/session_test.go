@@ -150,6 +150,13 @@ func TestOnlyTextOnADistantLinkIsCompressed(t *testing.T) {
 	}
 }
 
+func TestRequestsAreNeverCompressed(t *testing.T) {
+	s, message := newTestSession(time.Second, false), make([]byte, 100_000)
+	require.True(t, s.sender.Enqueue(cluster.RequestStream, Message{Tail: message}))
+	s.deliverAll(t)
+	require.Greater(t, s.receiver.GetReceivedBytes(), uint64(len(message)))
+}
+
 func TestLegacyFrameIsThatOfRelease020(t *testing.T) {
 	s, message := newTestSession(time.Second, true), bytes.Repeat([]byte("custody "), 100_000)
 	require.True(t, s.sender.Enqueue(cluster.BulkStream, Message{Tail: message}))

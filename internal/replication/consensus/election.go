@@ -32,9 +32,13 @@ type election struct {
 	leaderID ledger.NodeID
 	// successorID is the voter that leaderID named to campaign first, or 0.
 	successorID ledger.NodeID
+	// preferredID is successorID during the first campaigns after the suspicion.
+	preferredID ledger.NodeID
 
 	campaignTimeout  detector.Timeout
 	failedRoundCount int
+	// firstCampaignAt is the start of the first campaign since a leader was heard. It is zero once a late answer has been ignored.
+	firstCampaignAt time.Time
 	// hasWithdrawn is set if the current campaign must not start a term.
 	hasWithdrawn bool
 	// heldVoteRequests came from peers that suspected the leader before this node did.
@@ -53,8 +57,8 @@ func (e *election) startTimer() {
 }
 
 func (e *election) recordLeaderContact(leaderID, successorID ledger.NodeID) {
-	e.leaderID, e.successorID, e.failedRoundCount = leaderID, successorID, 0
-	e.node.rejoiner.logCopy = logCopyProgress{}
+	e.leaderID, e.successorID, e.preferredID, e.failedRoundCount = leaderID, successorID, 0, 0
+	e.firstCampaignAt, e.node.rejoiner.logCopy = time.Time{}, logCopyProgress{}
 	// If a later term removes the leader, its candidate gets a full timeout.
 	e.campaignTimeout = detector.NewTimeout(e.node.now, max(e.node.detector.GetLeaderTimeout(), minRoundTimeout))
 }
@@ -72,7 +76,11 @@ func (e *election) checkTimers() time.Time {
 	}
 	if n.detector.CheckExpiry(&e.campaignTimeout) {
 		e.deferCampaign()
-		e.failedRoundCount++
+		if e.failedRoundCount++; e.failedRoundCount > 1 {
+			e.preferredID = 0
+		} else if n.detector.IsMajorityDistant() {
+			e.firstCampaignAt = n.now
+		}
 		e.startCampaign()
 	}
 	return e.campaignTimeout.DueAt
@@ -99,7 +107,7 @@ func (e *election) mayCampaign() bool {
 func (e *election) suspectLeader() {
 	n := e.node
 	e.campaignTimeout = detector.Timeout{DueAt: n.now.Add(e.getRankDelay())}
-	e.leaderID, e.successorID = 0, 0
+	e.leaderID, e.successorID, e.preferredID = 0, 0, e.successorID
 	_ = n.raft.ForgetLeader()
 	n.refreshState()
 
@@ -121,7 +129,12 @@ func (e *election) getRankDelay() time.Duration {
 		firstIndex = slices.Index(members, e.leaderID) + 1
 	}
 	rank := (slices.Index(members, e.node.options.NodeID) - firstIndex + len(members)) % len(members)
-	return time.Duration(rank) * (minRankDelay + e.node.detector.GetCommitLatency()/2)
+	latencyCount := rank
+	if e.successorID != 0 && e.node.detector.IsMajorityDistant() {
+		// The successor may have failed with the leader's site. If not, its pre-vote arrives before the next voter's ends.
+		latencyCount = max(rank-1, 0)
+	}
+	return time.Duration(rank)*minRankDelay + time.Duration(latencyCount)*e.node.detector.GetCommitLatency()/2
 }
 
 // deferCampaign allows time for one election: two round trips and two syncs.
@@ -146,9 +159,9 @@ func (e *election) handleVoteRequest(message *raftpb.Message) {
 	// A granted vote defers this node's own campaign, which may be due in this round.
 	n.DrainReady()
 	// Two pre-votes that overlap would both succeed, and then split the vote.
-	// Only the candidate with the longer log, or else the lower node ID, continues.
+	// Only the candidate with the longer log, or else the named successor, or else the lower node ID, continues.
 	if message.GetType() == raftpb.MsgPreVote && ledger.Term(message.GetTerm()) == n.state.Term+1 &&
-		cmp.Or(candidateLog.Compare(n.disk.lastPosition), cmp.Compare(n.options.NodeID, ledger.NodeID(message.GetFrom()))) > 0 {
+		cmp.Or(candidateLog.Compare(n.disk.lastPosition), cmp.Compare(e.getTieBreaker(n.options.NodeID), e.getTieBreaker(ledger.NodeID(message.GetFrom())))) > 0 {
 		e.hasWithdrawn = true
 	}
 	if n.state.LeaderID == 0 || n.state.Role == cluster.RoleLeader {
@@ -160,12 +173,30 @@ func (e *election) handleVoteRequest(message *raftpb.Message) {
 	e.heldVoteRequests = append(slices.DeleteFunc(e.heldVoteRequests, isEarlierRequest), heldVoteRequest{message: message, receivedAt: n.now})
 }
 
+// getTieBreaker is lowest for the candidate that continues.
+func (e *election) getTieBreaker(id ledger.NodeID) ledger.NodeID {
+	if id == e.preferredID {
+		return 0
+	}
+	return id
+}
+
+// HasSyncedTerm reports whether this node has synced, and so acknowledged, an entry of its present term.
+func (n *Node) HasSyncedTerm() bool {
+	return n.disk.writer.syncedPosition.Term >= n.state.Term
+}
+
 // ignoresPreVoteResponse is also true of a rejection that announces no later term.
 // Raft counts only each voter's first response, and would take a rejection of the
 // previous campaign, which a dying leader's last entries ended, for one of this campaign.
 func (e *election) ignoresPreVoteResponse(response *raftpb.Message) bool {
 	if response.GetReject() {
 		return ledger.Term(response.GetTerm()) <= e.node.state.Term
+	}
+	// A late answer from another site may mark the end of a stall, behind which the leader's messages follow. They get one round trip.
+	n := e.node
+	if latency := n.detector.GetMajorityLatency(); !e.firstCampaignAt.IsZero() && n.now.Sub(e.firstCampaignAt) > 2*latency+minRankDelay && n.detector.IsDistant(ledger.NodeID(response.GetFrom())) {
+		e.firstCampaignAt, e.hasWithdrawn, e.campaignTimeout = time.Time{}, true, detector.NewTimeout(n.now, latency)
 	}
 	return e.hasWithdrawn
 }

@@ -46,7 +46,7 @@ func TestContactIntervalFollowsLoad(t *testing.T) {
 // A follower may hold the report from before a slowdown, because the streams are not ordered.
 func TestSilenceTimeoutCoversOneSlowdown(t *testing.T) {
 	for interval := minInterval; interval <= idleInterval; interval += time.Millisecond {
-		require.Greater(t, getSilenceTimeout(interval, 0), min(2*interval, idleInterval))
+		require.Greater(t, new(linkMonitor).getSilenceTimeout(interval, 0), min(2*interval, idleInterval))
 	}
 }
 

@@ -13,10 +13,8 @@ const (
 	// Periodic messages to a peer are at least its control delay over messagesPerRoundTrip apart, up to idleInterval.
 	// They would otherwise fill a slow link, and so sustain the delay that makes them look necessary.
 	messagesPerRoundTrip = 4
-	// A link with minDistantRoundTrip or more leaves the site. Such links stall together, for example while a route changes.
-	minDistantRoundTrip = 2 * time.Millisecond
-	// maxPathStall is how long a node that needs those links holds its requests and its leadership. Refusing
-	// them would not help, since the clients' paths to the other sites stall too. It is below a terminal's attempt timeout.
+	// Links between sites stall together, for example while a route changes. maxPathStall is how long a node that needs them holds its requests and
+	// its leadership. A refusal would not help, since the clients' paths to the other sites stall too. It is below a terminal's attempt timeout.
 	maxPathStall = 200 * time.Millisecond
 )
 
@@ -50,9 +48,8 @@ func (d *Detector) updateLinks() {
 	if leader := d.findPeer(d.leaderID); leader != nil {
 		d.leader.roundTrip = leader.estimate.RoundTrip
 	}
-	d.links = linkSummary{updatedAt: d.round.now, isMajorityDistant: !d.isMajority(true, func(member *peer) bool {
-		return member.estimate.MinRoundTrip < minDistantRoundTrip
-	})}
+	d.links = linkSummary{updatedAt: d.round.now, isMajorityDistant: !d.isMajority(true, func(member *peer) bool { return !member.estimate.IsDistant })}
+	d.leader.link.isMajorityDistant = d.links.isMajorityDistant
 	if slices.Sort(roundTrips); d.majority > 0 && len(roundTrips) >= d.majority {
 		d.links.majorityRoundTrip = roundTrips[d.majority-1]
 	}
@@ -93,6 +90,17 @@ func (d *Detector) getAnswerLatency() time.Duration {
 		return max(d.commitLatency, leader.estimate.RoundTrip)
 	}
 	return d.GetMajorityLatency()
+}
+
+// IsDistant reports whether the link to a peer leaves this node's site.
+func (d *Detector) IsDistant(peerID ledger.NodeID) bool {
+	member := d.findPeer(peerID)
+	return member != nil && member.estimate.IsDistant
+}
+
+// IsMajorityDistant reports whether every majority with this node needs a link that leaves its site.
+func (d *Detector) IsMajorityDistant() bool {
+	return d.links.isMajorityDistant
 }
 
 // getPathStallAllowance returns how much longer a silent majority may only have stalled.

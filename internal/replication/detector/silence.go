@@ -11,6 +11,8 @@ const (
 	// A peer is silent after missedIntervalCount contact intervals, or once a message is maxMessageDelay late.
 	missedIntervalCount = 5
 	maxMessageDelay     = 750 * time.Millisecond
+	// Across sites, a pre-vote takes a round trip, in which a leader that was only late is heard again. So it may start earlier.
+	distantMissedIntervalCount = 3
 
 	// The jitter is the most that a recent message was late. The timeout covers jitterFactor times that.
 	jitterFactor = 3
@@ -44,10 +46,16 @@ type linkMonitor struct {
 	timeout              Timeout
 	// omitsMargin is set for a follower. When a leader loses its majority, the followers add their own margin.
 	omitsMargin bool
+	// isMajorityDistant is set only for a leader.
+	isMajorityDistant bool
 }
 
-func getSilenceTimeout(interval, jitter time.Duration) time.Duration {
-	return max(min(missedIntervalCount*interval, interval+maxMessageDelay), interval+jitterFactor*jitter)
+func (m *linkMonitor) getSilenceTimeout(interval, jitter time.Duration) time.Duration {
+	missedDuration := missedIntervalCount * interval
+	if m.isMajorityDistant {
+		missedDuration = distantMissedIntervalCount * interval
+	}
+	return max(min(missedDuration, interval+maxMessageDelay), interval+jitterFactor*jitter)
 }
 
 func (m *linkMonitor) recordContact(interval, minTimeout time.Duration, current round) {
@@ -60,7 +68,7 @@ func (m *linkMonitor) recordContact(interval, minTimeout time.Duration, current 
 	if m.omitsMargin {
 		jitter /= jitterFactor
 	}
-	m.timeout = NewTimeout(current.now, max(getSilenceTimeout(interval, jitter), minTimeout))
+	m.timeout = NewTimeout(current.now, max(m.getSilenceTimeout(interval, jitter), minTimeout))
 }
 
 func (m *linkMonitor) recordStallNotice(minTimeout time.Duration, current round) {
@@ -142,7 +150,7 @@ func (m *leaderMonitor) getMinTimeout(now time.Time) time.Duration {
 // shareSuspicion halves the margin for jitter in the current silence, which a peer has found too long. Most
 // jitter arises on one link or at its receiver, and the follower with the most would otherwise delay each election.
 func (m *leaderMonitor) shareSuspicion(now time.Time) {
-	m.link.shortenTimeout(max(getSilenceTimeout(m.link.interval, m.link.jitter.getValue(now)/2), m.getMinTimeout(now)))
+	m.link.shortenTimeout(max(m.link.getSilenceTimeout(m.link.interval, m.link.jitter.getValue(now)/2), m.getMinTimeout(now)))
 }
 
 // reviewSuspicion runs on the node that has replaced a suspected leader. That was a false alarm
@@ -180,7 +188,7 @@ func (d *Detector) GetLeaderSilence() time.Duration {
 
 // GetLeaderTimeout returns the silence after which this node suspects a leader.
 func (d *Detector) GetLeaderTimeout() time.Duration {
-	return max(getSilenceTimeout(d.pacer.interval, d.leader.link.jitter.getValue(d.round.now)), d.leader.getMinTimeout(d.round.now))
+	return max(d.leader.link.getSilenceTimeout(d.pacer.interval, d.leader.link.jitter.getValue(d.round.now)), d.leader.getMinTimeout(d.round.now))
 }
 
 // quorumMonitor is a leader's view of its majority.

@@ -78,6 +78,10 @@ func (r *Replica) advanceForwarder() {
 	default:
 		r.sendToLeader(forward.EncodeCancellation(abandoned))
 	}
+	if r.now.Before(r.routing.heldUntil) && !r.consensus.HasSyncedTerm() {
+		r.wakeBy(r.routing.heldUntil)
+		return
+	}
 	budgetBytes := math.MaxInt
 	if r.forwarder.GetHeldCount() > 0 {
 		budgetBytes = r.getLinkBudget(r.getNextHop(r.routing.route.RelayID, leaderID))

@@ -25,6 +25,9 @@ type routing struct {
 	isShedding      bool
 	// usedRoute is the one that the held requests were last sent on.
 	usedRoute detector.Route
+	// A new leader evaluates nothing before its first commit. On a narrow link, the held requests would delay
+	// the acknowledgement that it needs for that, so they wait for it, but at most until heldUntil.
+	heldUntil time.Time
 	// returnRelayIDs holds the relay of each entry node whose last requests came through one.
 	returnRelayIDs map[ledger.NodeID]ledger.NodeID
 }
@@ -42,6 +45,9 @@ func (r *Replica) advanceRoute() {
 		}
 	}
 	if route.LeaderID != 0 && route != state.usedRoute {
+		if route.Term != state.usedRoute.Term && r.detector.IsMajorityDistant() && route.LeaderID != r.nodeID {
+			state.heldUntil = r.now.Add(r.detector.GetLinkEstimate(route.LeaderID).RoundTrip / 2)
+		}
 		state.usedRoute = route
 		r.resubmitHeldRequests()
 	}

@@ -43,6 +43,7 @@ func (c *Controller) GetBudgets() Budgets {
 func (c *Client) RecordSmallCommit(submittedAt time.Time) {
 	if c != nil {
 		now := time.Now()
+		c.hasCommitted = true
 		c.controller.governor.RecordLatency(now, now.Sub(submittedAt))
 	}
 }

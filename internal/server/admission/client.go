@@ -40,6 +40,9 @@ type Client struct {
 	// isSmallWrite describes the current or last request, and hasWritten any.
 	isSmallWrite atomic.Bool
 	hasWritten   bool
+	// hasCommitted and lastRefused describe the earlier small writes.
+	hasCommitted bool
+	lastRefused  refusedRequest
 
 	mutex    sync.Mutex
 	canceler Canceler

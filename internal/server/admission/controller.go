@@ -41,6 +41,8 @@ type Controller struct {
 	reclaimedAt time.Time
 	// writers has the clients that have sent a small write.
 	writers map[*Client]struct{}
+	// lastShedAt lets the last writers follow the many that have left.
+	lastShedAt time.Time
 	// Each open client is in owners or, until it has authenticated, in unowned, oldest first.
 	owners  shareTable[*Client]
 	unowned list.List

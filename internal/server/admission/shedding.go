@@ -46,6 +46,38 @@ func (c *Controller) ShedWriters() {
 	if len(shed) < minShedWriterCount {
 		return
 	}
+	shedClients(shed)
+}
+
+// RecordSmallRefusal takes a small write that this node has refused because it reaches no leader. Most clients then move to another node.
+// One that sends the same request here again would wait for the end of the fault, so its connection ends without an answer, as in a crash.
+// That happens once, and only after a commit, so a client that has no other node connects again and gets the refusals.
+func (c *Client) RecordSmallRefusal(clientID []byte, requestNumber uint64) {
+	if c == nil || !c.hasCommitted || len(clientID) == 0 {
+		return
+	}
+	refused := refusedRequest{string(clientID), requestNumber}
+	if c.lastRefused != refused {
+		c.lastRefused = refused
+		return
+	}
+	c.controller.mutex.Lock()
+	hasManyWriters := len(c.controller.writers) >= minShedWriterCount || time.Since(c.controller.lastShedAt) < shedCloseDelay
+	if hasManyWriters {
+		c.controller.lastShedAt = time.Now()
+	}
+	c.controller.mutex.Unlock()
+	if hasManyWriters {
+		shedClients([]*Client{c})
+	}
+}
+
+type refusedRequest struct {
+	clientID string
+	number   uint64
+}
+
+func shedClients(shed []*Client) {
 	for _, client := range shed {
 		client.isSmallWrite.Store(false)
 		if socket, canHalfClose := client.connection.(interface{ CloseWrite() error }); canHalfClose {

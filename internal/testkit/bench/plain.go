@@ -42,6 +42,8 @@ type PlainDriver struct {
 	addresses      []string
 	attemptTimeout time.Duration
 	delay          time.Duration
+	// SameNodeRetryDuration is how long a terminal repeats a request on a node that answers it with a retryable status.
+	SameNodeRetryDuration time.Duration
 }
 
 // NewPlainDriver returns a driver for the Endpoints, TLSConfig, LedgerID and Token of cluster.
@@ -137,7 +139,7 @@ func (c *plainConnection) readPage(ctx context.Context, attemptTimeout time.Dura
 }
 
 func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout time.Duration, decodeResponse func() error) (retryCount int, err error) {
-	for c.route.failureCount = 0; ; {
+	for c.route.failureCount, c.route.firstAnswerAt = 0, (time.Time{}); ; {
 		if err = c.sendAttempt(ctx, c.startAttempt(attemptTimeout)); err != nil {
 			c.Close() // A late response must not be taken for the next request's.
 			err = retryableError{error: err}

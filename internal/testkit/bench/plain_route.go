@@ -19,6 +19,9 @@ type route struct {
 	addresses    []string
 	position     int
 	failureCount int // since the last answer
+	// firstAnswerAt is the time of the present node's first retryable answer to this request, or zero.
+	firstAnswerAt         time.Time
+	sameNodeRetryDuration time.Duration
 	// tlsConfigs is parallel to addresses, or nil. Each caches the terminal's session with one node.
 	tlsConfigs []*tls.Config
 	// headers holds the names and values that every request carries.
@@ -32,7 +35,7 @@ func (d *PlainDriver) newRoute(terminalIndex int) route {
 	first := terminalIndex % nodeCount
 	others := slices.Concat(d.addresses[first+1:], d.addresses[:first])
 	rotation := terminalIndex / nodeCount % max(len(others), 1)
-	result := route{addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
+	result := route{sameNodeRetryDuration: d.SameNodeRetryDuration, addresses: slices.Concat(d.addresses[first:first+1], others[rotation:], others[:rotation])}
 	if d.cluster.Token != "" {
 		result.headers = append(result.headers, [2]string{"Authorization", "Bearer " + d.cluster.Token})
 	}
@@ -84,7 +87,14 @@ func (r *route) prepareRetry(ctx context.Context, err error, isConnected bool) (
 	if !isRetryable {
 		return false, err
 	}
-	r.failureCount++
+	if isConnected && r.firstAnswerAt.IsZero() {
+		r.firstAnswerAt = time.Now()
+	}
+	if isConnected && time.Since(r.firstAnswerAt) < r.sameNodeRetryDuration {
+		sleepUntil(ctx, time.Now().Add(meanBackoff/2))
+		return false, ctx.Err()
+	}
+	r.failureCount, r.firstAnswerAt = r.failureCount+1, time.Time{}
 	if failure.isOverload || r.failureCount >= len(r.addresses) {
 		backoff := timing.ComputeBackoff(meanBackoff, meanBackoff<<maxBackoffDoublingCount, r.failureCount-len(r.addresses))
 		sleepUntil(ctx, time.Now().Add(backoff/2+rand.N(backoff)))

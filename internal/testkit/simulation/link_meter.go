@@ -56,14 +56,20 @@ func (p *process) meterMessage(message *Message) {
 	link.meter.RecordQueued(channel, sizeBytes, c.GetTime())
 	requestsAcknowledgement := link.meter.RecordSent(channel, sizeBytes, c.GetTime())
 	link.sentBytes[streamType] += uint64(sizeBytes)
-	if channel == linkmeter.Control && !requestsAcknowledgement {
-		message.acknowledge = func(int) {}
-		return
-	}
 	endOffset := link.sentBytes[streamType]
 	message.acknowledge = func(missingBytes int) {
-		if recipient := c.GetNode(message.To); recipient.IsRunning() && !recipient.process.paused && c.network.isReachable(recipient, p.node) {
-			c.timeline.scheduleStep(c.network.getBaseDelay(message.To, message.From), func() { link.recordDelivery(streamType, endOffset-uint64(missingBytes), c.GetTime()) })
+		recipient := c.GetNode(message.To)
+		if !recipient.IsRunning() {
+			return
+		}
+		link.deliveredBytes[streamType] = max(link.deliveredBytes[streamType], endOffset-uint64(missingBytes))
+		if (channel == linkmeter.Data || requestsAcknowledgement) && !recipient.process.paused && c.network.isReachable(recipient, p.node) {
+			offsets := link.getDeliveredOffsets()
+			c.timeline.scheduleStep(c.network.getBaseDelay(message.To, message.From), func() {
+				// This also replaces an acknowledgement of data that a pause or a cut has withheld.
+				link.meter.RecordAcknowledgement(linkmeter.Data, offsets[linkmeter.Data], true, c.GetTime())
+				link.meter.RecordAcknowledgement(channel, offsets[channel], true, c.GetTime())
+			})
 		}
 	}
 }
@@ -84,15 +90,11 @@ func (n *network) acknowledgeFragments(message *Message, endAt time.Duration) {
 	}
 }
 
-func (l *meteredLink) recordDelivery(streamType cluster.StreamType, endOffset uint64, now time.Time) {
-	l.deliveredBytes[streamType] = max(l.deliveredBytes[streamType], endOffset)
-	channel, channelOffset := linkmeter.SelectChannel(streamType), uint64(0)
-	for other, deliveredBytes := range l.deliveredBytes {
-		if linkmeter.SelectChannel(cluster.StreamType(other)) == channel {
-			channelOffset += deliveredBytes
-		}
+func (l *meteredLink) getDeliveredOffsets() (offsets [linkmeter.ChannelCount]uint64) {
+	for streamType, deliveredBytes := range l.deliveredBytes {
+		offsets[linkmeter.SelectChannel(cluster.StreamType(streamType))] += deliveredBytes
 	}
-	l.meter.RecordAcknowledgement(channel, channelOffset, true, now)
+	return offsets
 }
 
 // restartSession forgets the messages to peerID that have not been acknowledged.

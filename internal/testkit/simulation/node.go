@@ -121,6 +121,9 @@ func (n *Node) StartProcess() {
 	n.clock = ledgerclock.New(n.ID, ledgerclock.RoundNumber(n.processCount<<20))
 	n.createProcess().openReplica()
 	for _, peer := range n.cluster.GetOtherNodes(n) {
+		if peer.IsRunning() {
+			peer.process.restartSession(n.ID)
+		}
 		n.cluster.network.reportConnect(n, peer)
 	}
 }

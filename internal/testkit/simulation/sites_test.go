@@ -16,7 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 )
 
-var checksSiteLiveness = flag.Bool("site-liveness", false, "run TestSiteLiveness, which fails with the present transport")
+var checksSiteLiveness = flag.Bool("site-liveness", false, "run TestSiteLiveness, of which a few seeds fail")
 
 func TestRandomSites(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunSiteSeed)

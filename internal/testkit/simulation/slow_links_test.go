@@ -83,3 +83,29 @@ func TestStallsBetweenSitesCauseNoRefusalAndNoElection(t *testing.T) {
 	require.Equal(t, electionCount, c.Coverage["election"], "the number of elections")
 	c.CheckInvariants()
 }
+
+func TestLossOfTheLeadersSiteCostsOneElectionAndTenRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 10 * time.Millisecond
+	for seed := range uint64(8) {
+		topology := sitenet.NewTopology([]int{2, 2, 1}, sitenet.Conditions{RoundTrip: roundTrip, Jitter: time.Millisecond, Mbit: 150})
+		c := startLedCluster(t, Config{Seed: seed, Sites: topology, MaxContactInterval: 2 * time.Millisecond})
+		electionCount, committedAt := c.Coverage["election"], c.GetTime()
+		for index := range 250 {
+			if index == 150 {
+				for _, node := range c.Nodes[:1+seed%2] {
+					node.CutPower()
+				}
+			}
+			c.Nodes[2+index%3].SubmitWithOptions(SubmitOptions{OnDone: func(submission *Submission) {
+				require.Equal(t, transaction.Committed, submission.Results[0].Code)
+				committedAt = c.GetTime()
+			}}, NewRequest(fmt.Sprint("terminal-", index), 1, Put("container", "value")))
+			c.RunFor(2 * time.Millisecond)
+			require.LessOrEqual(t, c.GetTime().Sub(committedAt), 10*roundTrip, "the commit gap of seed %d", seed)
+		}
+		require.Equal(t, electionCount+1, c.Coverage["election"], "the number of elections of seed %d", seed)
+		c.RunFor(time.Second)
+		c.CheckInvariants()
+	}
+}
