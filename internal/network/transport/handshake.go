@@ -43,11 +43,9 @@ func getStreamPath(channel linkmeter.Channel) string {
 	return "/stream/" + channelProperties[channel].name
 }
 
-// dialPeer opens every outbound connection. The net package sets TCP_NODELAY.
+// dialPeer opens every outbound connection, until ctx ends. The net package sets TCP_NODELAY.
 // The first write performs the TLS handshake, so a paused peer stalls there.
 func (t *Transport) dialPeer(ctx context.Context, peer *peerState) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, peer.getTimeouts().handshake)
-	defer cancel()
 	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}}
 	socket, wasPathDown, err := connectRepeatedly(ctx, peer.getConnectInterval, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", peer.address) })
 	if err != nil {

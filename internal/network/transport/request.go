@@ -72,6 +72,8 @@ func (t *Transport) newRequest(ctx context.Context, peer *peerState, path string
 func (t *Transport) newHTTPClient(peer *peerState) *http.Transport {
 	return &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, peer.getTimeouts().request)
+			defer cancel()
 			connection, err := t.dialPeer(ctx, peer)
 			if err != nil {
 				return nil, err

@@ -26,6 +26,8 @@ type timeouts struct {
 	resume time.Duration
 	// handshake bounds each of the dialer's two steps.
 	handshake time.Duration
+	// request bounds the dial of a Get. It does not double, because its caller should soon try another peer than one that is down.
+	request time.Duration
 	// session is how long a session keeps its messages without an acknowledgement or a connection.
 	session time.Duration
 }
@@ -39,6 +41,7 @@ func (p *peerState) getTimeouts() timeouts {
 		stall:     minStallTimeout + margin,
 		resume:    minResumeTimeout + roundTrip,
 		handshake: minHandshakeTimeout<<p.handshakeTimeoutCount.Load() + margin,
+		request:   minHandshakeTimeout + margin,
 		session:   minSessionTimeout + 2*margin,
 	}
 }

@@ -122,6 +122,6 @@ func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request,
 	if isSmallWrite && results[0].Code == transaction.Committed {
 		call.client.RecordSmallCommit(submittedAt)
 	} else if isSmallWrite && (results[0].Code == transaction.Unavailable || results[0].Code == transaction.QuorumLost) {
-		call.client.RecordSmallRefusal(call.clientID, uint64(call.requestNumber))
+		call.client.RecordSmallRefusal(call.clientID, call.requestNumber)
 	}
 }
