@@ -32,6 +32,8 @@ const (
 	// Inside a site, a smaller window would wait for the follower's syncs and spare no link.
 	minLocalWindowBytes = 256 << 10
 	// No old entry joins a queue in the transport that exceeds a round trip by maxQueueDelay.
+	// Below minQueueBytes, that delay may only show a long round trip or a link that was idle.
+	minQueueBytes = 64 << 10
 	maxQueueDelay = 50 * time.Millisecond
 )
 
@@ -244,7 +246,7 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 		}
 		switch {
 		case index > s.round.AppliedIndex || s.round.IsBacklogUrgent:
-		case route.relay == nil && link.QueueDelay > maxQueueDelay+link.MinRoundTrip:
+		case route.relay == nil && link.PendingBytes >= minQueueBytes && link.QueueDelay > maxQueueDelay+link.MinRoundTrip:
 			// A restart forgets the appends in flight, but the transport still has them.
 			follower.isPaced = true
 			return count, windowBytes
