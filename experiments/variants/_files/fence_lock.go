@@ -60,3 +60,8 @@ func (r fencedReader) StartLookups(lookups []transaction.Lookup, _ func()) bool 
 	}
 	return true
 }
+
+// GetActiveOutcome leaves every lookup to the Prefetch stage.
+func (fencedReader) GetActiveOutcome([]byte, uint64) (transaction.RequestState, transaction.Outcome, bool) {
+	return 0, transaction.Outcome{}, false
+}

@@ -150,7 +150,8 @@ func (p *Preparer) startGroup() {
 	started := p.collecting
 	p.collecting, p.collectingCost, p.running = nil, 0, append(p.running, started)
 	started.startedAt, started.timerStartedAt = p.now, p.options.Timer.StartStep()
-	started.reader.ScheduleTask(p.options.Scheduler, p.options.Store, started, true, started.startReads)
+	started.reader.Reset(p.options.Store, started)
+	started.reader.ScheduleTask(p.options.Scheduler, true, started.startReads)
 }
 
 func (p *Preparer) abandonGroup(abandoned *group) {

@@ -61,10 +61,14 @@ func needsBlockingRead(lookup transaction.Lookup) bool {
 	return lookup.Err != nil && errors.Is(lookup.Err, host.ErrNotCached)
 }
 
-// ScheduleTask resets r and queues start, which announces keys and returns the result of StartReads.
-// A task that isSmall has few keys, and waits for the disk without a thread if scheduler supports that.
-func (r *Reader) ScheduleTask(scheduler stage.Scheduler, store Store, job Job, isSmall bool, start stage.Task) {
+// Reset starts a task, and keeps the buffers of the previous one.
+func (r *Reader) Reset(store Store, job Job) {
 	*r = Reader{store: store, job: job, announced: r.announced[:0], window: r.window[:0]}
+}
+
+// ScheduleTask follows Reset, and queues start, which announces keys and returns the result of StartReads.
+// A task that isSmall has few keys, and waits for the disk without a thread if scheduler supports that.
+func (r *Reader) ScheduleTask(scheduler stage.Scheduler, isSmall bool, start stage.Task) {
 	if lookups, hasLookupPool := scheduler.(stage.LookupScheduler); hasLookupPool && isSmall {
 		r.scheduler = lookups
 		lookups.ScheduleLookup(start)
@@ -76,6 +80,11 @@ func (r *Reader) ScheduleTask(scheduler stage.Scheduler, store Store, job Job, i
 // AnnounceKey adds the next key that the task will read. likelyValue is that of Store.GetSmallEntry.
 func (r *Reader) AnnounceKey(key, likelyValue []byte) {
 	r.announced = append(r.announced, announcedRead{key, likelyValue})
+}
+
+// HasAnnouncedKeys reports whether the task has called AnnounceKey.
+func (r *Reader) HasAnnouncedKeys() bool {
+	return len(r.announced) > 0
 }
 
 // StartReads runs finish, which reads the announced keys, once it would not block or where it may.

@@ -120,6 +120,10 @@ func (s *Sequencer) startPrefetch(job *job) {
 		s.completePrefetchTask(attempt)
 		return nil
 	}
+	mayInline := job.priority == prioritySmall && attempt.remainingTaskCount == 1 && len(job.requests[0].Findings) > 0 && state.inlineCount < maxInlineRequests
+	if mayInline {
+		state.inlineCount += len(job.requests)
+	}
 	for index := range attempt.buffers.tasks {
 		task, start, end := &attempt.buffers.tasks[index], index*taskRequests, min((index+1)*taskRequests, len(job.requests))
 		*task = prefetchTask{
@@ -128,7 +132,13 @@ func (s *Sequencer) startPrefetch(job *job) {
 			reader:     entryReader{Reader: task.reader.Reader, committed: s.options.Committed, job: job, largeValueSlots: s.largeValueSlots, isFirstRequest: index == 0},
 			completion: completion, arrays: task.arrays,
 		}
-		task.reader.ScheduleTask(s.options.Scheduler, task.reader.committed, &task.reader, job.priority == prioritySmall, task.startReads)
+		task.reader.Reset(task.reader.committed, &task.reader)
+		if mayInline && task.prepareInline() {
+			// Nothing is left to read, so nothing can fail.
+			_ = task.loadEntries()()
+		} else {
+			task.reader.ScheduleTask(s.options.Scheduler, job.priority == prioritySmall, task.startReads)
+		}
 	}
 }
 
@@ -174,12 +184,9 @@ func (p *preparedRequest) getClientKey() []byte {
 	return p.key.bytes[:len(p.key.bytes)-requestNumberBytes]
 }
 
-// loadOutcome also decodes a new request.
-func (p *preparedRequest) loadOutcome(request *forward.Request, genesis *ledger.Genesis, reader *entryReader) (err error) {
+// decodeRequest follows the lookup of the outcome, and decodes a new request.
+func (p *preparedRequest) decodeRequest(request *forward.Request, genesis *ledger.Genesis, reader *entryReader) error {
 	p.fingerprint = transaction.Fingerprint(xxhash.Sum64(request.Content))
-	if p.state, p.outcome, err = reader.getOutcome(p.getClientKey(), request.Number); err != nil {
-		return err
-	}
 	if p.state = applyRestoreRule(p.state, request, genesis); p.state == transaction.RequestRetired {
 		return p.loadLastNumber(request, reader)
 	} else if p.state != transaction.RequestNew {

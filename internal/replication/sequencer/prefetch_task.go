@@ -20,19 +20,42 @@ type prefetchTask struct {
 	genesis        *ledger.Genesis
 	clusterVersion ledger.ClusterVersion
 	completion     stage.Event
+	hasReset       bool
+	// loadedCount requests have their outcome, and have announced their keys.
+	loadedCount int
 	// arrays and the buffers of reader are reused from an earlier task.
 	arrays requestArrays
 }
 
+func (t *prefetchTask) resetRequests() {
+	if !t.hasReset {
+		t.hasReset = true
+		t.arrays.resetRequests(t.requests, t.prepared, t.clusterVersion)
+	}
+}
+
+// startReads continues where prepareInline has stopped, if that has run.
 func (t *prefetchTask) startReads() stage.Event {
-	t.arrays.resetRequests(t.requests, t.prepared, t.clusterVersion)
-	for index := range t.requests {
-		if err := t.prepared[index].loadOutcome(&t.requests[index], t.genesis, &t.reader); err != nil {
-			return t.reportError(index, err)
+	for t.resetRequests(); t.loadedCount < len(t.requests); t.loadedCount++ {
+		prepared := &t.prepared[t.loadedCount]
+		var err error
+		if prepared.state, prepared.outcome, err = t.reader.getOutcome(prepared.getClientKey(), t.requests[t.loadedCount].Number); err == nil {
+			err = t.decodeRequest(t.loadedCount)
 		}
-		t.prepared[index].announceKeys(t.requests[index].Findings, t.validator, &t.reader)
+		if err != nil {
+			return t.reportError(t.loadedCount, err)
+		}
 	}
 	return t.reader.StartReads(t.loadEntries)
+}
+
+// decodeRequest follows the lookup of the request's outcome, and announces the keys that it needs.
+func (t *prefetchTask) decodeRequest(index int) error {
+	err := t.prepared[index].decodeRequest(&t.requests[index], t.genesis, &t.reader)
+	if err == nil {
+		t.prepared[index].announceKeys(t.requests[index].Findings, t.validator, &t.reader)
+	}
+	return err
 }
 
 func (t *prefetchTask) loadEntries() stage.Event {

@@ -111,6 +111,11 @@ func (r *referenceStore) GetOutcome(client []byte, number uint64) (transaction.R
 	return transaction.RequestNew, transaction.Outcome{}, nil
 }
 
+func (r *referenceStore) GetActiveOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, bool) {
+	state, outcome, err := r.GetOutcome(client, number)
+	return state, outcome, err == nil
+}
+
 func (r *referenceStore) GetLastNumber(client []byte) (number uint64, _ error) {
 	for key := range r.outcomes {
 		if key.client == string(client) {

@@ -87,6 +87,8 @@ type CommittedState interface {
 	lookup.Store
 	GetEntry(key []byte) (transaction.Entry, error)
 	GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error)
+	// GetActiveOutcome is GetOutcome, but reports false where that could wait for a lock or for the disk.
+	GetActiveOutcome(client []byte, number uint64) (_ transaction.RequestState, _ transaction.Outcome, found bool)
 	// GetLastNumber returns the highest decided request number of client. Only ordered requests need it.
 	GetLastNumber(client []byte) (uint64, error)
 }
@@ -258,7 +260,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	defer s.startPrefetches()
 	defer s.startRangeLoads()
 
-	state.advanceCost = 0
+	state.advanceCost, state.inlineCount = 0, 0
 	if state.isBulkPaced = false; len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 {
 		if rate := s.options.BulkBudget.GetRate(now); !math.IsInf(rate, 1) {
 			state.isBulkPaced, state.pacedBatchCost = true, max(minPacedBatchCost, transaction.Cost(rate*pacedBatchDuration.Seconds()))

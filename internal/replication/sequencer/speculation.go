@@ -68,7 +68,9 @@ type speculation struct {
 	readyRequestCounts [priorityCount]int
 	// advanceCost was evaluated in this call of Advance, and overtakingCost ahead of ready bulk requests.
 	advanceCost, overtakingCost transaction.Cost
-	isStoreBehind               bool
+	// inlineCount requests were prepared on the loop in this call of Advance.
+	inlineCount   int
+	isStoreBehind bool
 	// batchBulkCost is that of the bulk requests in the batch that is being built.
 	batchBulkCost transaction.Cost
 	// pacedBatchCost limits batchBulkCost while isBulkPaced.

@@ -1,6 +1,9 @@
 package store
 
-import "hubbard.example/ledgerkv/ledger"
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
 
 // CheckKeyUnchanged reports whether key has no applied write after version. It reads
 // only the memtables, so isKnown is false if some of the writes after version have left them.
@@ -23,6 +26,15 @@ func (s *Store) CheckKeyUnchanged(key []byte, version ledger.Version) (isUnchang
 		}
 	}
 	return true, true
+}
+
+// GetActiveOutcome is GetOutcome for a client that is in memory. It never waits, and reports false while an entry is being applied.
+func (s *Store) GetActiveOutcome(client []byte, number uint64) (_ transaction.RequestState, _ transaction.Outcome, found bool) {
+	if s.checkUsable() != nil || !s.mutex.TryRLock() {
+		return 0, transaction.Outcome{}, false
+	}
+	defer s.mutex.RUnlock()
+	return s.requests.GetOutcome(client, number)
 }
 
 // IsAuthenticated reports whether a hash tree covers every stored row, which is false while a table from before release 0.2.0 remains.
