@@ -8,7 +8,7 @@ const maxInlineRequests = 32
 func (t *prefetchTask) prepareInline() (isComplete bool) {
 	for t.resetRequests(); t.loadedCount < len(t.requests); t.loadedCount++ {
 		request, prepared := &t.requests[t.loadedCount], &t.prepared[t.loadedCount]
-		if len(request.Findings) == 0 || request.Order.IsOrdered || mayBeOutdated(request, t.systemVersion) {
+		if len(request.Findings) == 0 || request.Order.IsOrdered {
 			return false
 		}
 		var found bool

@@ -54,6 +54,7 @@ func (t *prefetchTask) decodeRequest(index int) error {
 	err := t.prepared[index].decodeRequest(&t.requests[index], t.genesis, &t.reader)
 	if err == nil {
 		t.prepared[index].announceKeys(t.requests[index].Findings, t.validator, &t.reader)
+		announcePrincipal(&t.requests[index], t.systemVersion, t.clusterVersion, &t.reader)
 	}
 	return err
 }

@@ -34,6 +34,15 @@ func listAuthorizationKeys(request *forward.Request, clusterVersion ledger.Clust
 	return keys
 }
 
+// announcePrincipal precedes loadPrincipal, so that its reads join those of the request's keys.
+func announcePrincipal(request *forward.Request, systemVersion ledger.Version, clusterVersion ledger.ClusterVersion, reader *entryReader) {
+	if mayBeOutdated(request, systemVersion) {
+		for _, key := range listAuthorizationKeys(request, clusterVersion) {
+			reader.AnnounceKey(key, nil)
+		}
+	}
+}
+
 // loadPrincipal runs on the Prefetch stage. systemVersion is that of the start of the prefetch.
 func (p *preparedRequest) loadPrincipal(request *forward.Request, systemVersion ledger.Version, clusterVersion ledger.ClusterVersion, reader *entryReader) error {
 	if !mayBeOutdated(request, systemVersion) {

@@ -122,10 +122,13 @@ type Options struct {
 
 // Base is the committed state that speculation starts from.
 type Base struct {
-	Index          cluster.LogIndex
-	LastVersion    ledger.Version
-	Time           ledger.Timestamp
-	Digest         ledger.StateDigest
+	Index       cluster.LogIndex
+	LastVersion ledger.Version
+	Time        ledger.Timestamp
+	Digest      ledger.StateDigest
+	// No system key was written after SystemVersion. Zero stands for LastVersion, with which
+	// every request that waited for this leader would need a lookup of its principal.
+	SystemVersion  ledger.Version
 	ClusterVersion ledger.ClusterVersion
 	// IsFenced is set if succession.FenceKey is in force.
 	IsFenced bool

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -141,7 +142,7 @@ func newSpeculation(base Base) *speculation {
 
 		clusterVersion:  base.ClusterVersion,
 		isFenced:        base.IsFenced,
-		lastSystemWrite: systemWrite{version: base.LastVersion},
+		lastSystemWrite: systemWrite{version: cmp.Or(base.SystemVersion, base.LastVersion)},
 	}
 }
 

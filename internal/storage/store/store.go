@@ -165,12 +165,13 @@ type Store struct {
 
 	// mutex is never held during I/O. Only the apply goroutine modifies applied,
 	// active and requests, so it reads them without the lock.
-	mutex    sync.RWMutex
-	applied  progress
-	active   *memtable
-	frozen   []*memtable // oldest first
-	requests *requesttable.Table
-	durable  metadata
+	mutex         sync.RWMutex
+	applied       progress
+	active        *memtable
+	frozen        []*memtable // oldest first
+	requests      *requesttable.Table
+	durable       metadata
+	systemVersion atomic.Uint64
 	// visible is replaced under mutex, and read without it.
 	visible atomic.Pointer[visibleState]
 
@@ -288,6 +289,7 @@ func (s *Store) loadDurableState() error {
 	s.applied, s.active, s.requests = s.durable.progress, newMemtable(s.durable.LastID.Version), requests
 	s.publishStateLocked()
 	s.lastFlush, s.unflushedBytes = s.durable, 0
+	s.systemVersion.Store(uint64(s.durable.LastID.Version))
 	return nil
 }
 

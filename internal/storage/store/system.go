@@ -20,6 +20,11 @@ func (s *Store) GetRules() []byte {
 	return nil
 }
 
+// GetSystemVersion returns a version after which no system key was written. It is exact once the store has applied such a write.
+func (s *Store) GetSystemVersion() ledger.Version {
+	return ledger.Version(s.systemVersion.Load())
+}
+
 // reportStoredSystemKeys loads the rules, and gives the observer the state that the store opened with.
 func (s *Store) reportStoredSystemKeys() error {
 	rules, err := s.GetItems([][]byte{[]byte(ledger.RulesKey)}, math.MaxInt)
@@ -42,6 +47,7 @@ func (s *Store) reportStagedSystemKeys(staged *stagedBatch) {
 	for index := range staged.writes {
 		if write := &staged.writes[index]; transaction.IsSystemKey(write.key) {
 			items = append(items, transaction.Item{Key: []byte(write.key), Value: write.entry.Value, ID: write.entry.ID})
+			s.systemVersion.Store(uint64(write.entry.ID.Version))
 			if write.key == ledger.RulesKey {
 				s.rules.Store(new(bytes.Clone(write.entry.Value)))
 			}

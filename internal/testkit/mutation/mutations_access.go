@@ -14,7 +14,7 @@ func init() {
 		newMutation("revocation/stored-change-ignored", "replication/sequencer", testChange+"/change_is_stored", "Not equal",
 			replaceText("replication/sequencer/principal.go", "p.principalVersion = max(p.principalVersion, entry.ID.Version)", "_ = entry")),
 		newMutation("revocation/forgotten-by-new-leader", "replication/sequencer", testChange+"/leader_is_new", "Not equal",
-			replaceText("replication/sequencer/speculation.go", "systemWrite{version: base.LastVersion}", "systemWrite{}")),
+			replaceText("replication/sequencer/speculation.go", "cmp.Or(base.SystemVersion, base.LastVersion)", "cmp.Or[ledger.Version](0)")),
 		newMutation("revocation/refusal-before-its-commit", "replication/sequencer", testChange+"/change_is_speculative", "must wait for the commit",
 			replaceText("replication/sequencer/principal.go", "batch != nil && !batch.committed", "false")),
 		newMutation("revocation/read-not-rechecked", "server/httpapi", "TestChangeDuringARequestIsChecked", "Not equal",

@@ -17,6 +17,10 @@ func init() {
 		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/sequencer", test: "TestDeferredHashesMatchSerialExecution", expectedFailure: "Not equal"}
 	}
 	registerMutations(
+		newSimulationMutation("system-version/not-advanced", "TestNewLeaderRefusesARequestOfAChangedPrincipal/applied", "submitted",
+			replaceText("storage/store/system.go", "s.systemVersion.Store(uint64(write.entry.ID.Version))", "")),
+		newSimulationMutation("system-version/lost-at-open", "TestNewLeaderRefusesARequestOfAChangedPrincipal/flushed", "submitted",
+			replaceText("storage/store/store.go", "s.systemVersion.Store(uint64(s.durable.LastID.Version))", "s.systemVersion.Store(1)")),
 		newHashMutation("deferred-hash/missing-from-snapshot-record", replaceText("replication/sequencer/batch.go", "state.completeDigest()", "state.partialDigest")),
 		newHashMutation("deferred-hash/missing-from-link", replaceText("replication/sequencer/evaluate.go", "previous.getHash()", "previous.hash")),
 		newSimulationMutation("findings/condition-not-validated", superseded+"/condition_held/memtable", "P1: condition 0 of",

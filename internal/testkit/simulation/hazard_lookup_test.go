@@ -286,3 +286,31 @@ func TestSeedsAcceptSkipAndRejectFindings(t *testing.T) {
 		}
 	}
 }
+
+// A new leader knows the last write of a system key from its own apply, or bounds it by the flush point at which it opened.
+func TestNewLeaderRefusesARequestOfAChangedPrincipal(t *testing.T) {
+	t.Parallel()
+	for name, isRestarted := range map[string]bool{"applied": false, "flushed": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startLookupScript(t, Config{SnapshotInterval: 20})
+			changeID := s.leader.CommitRequests(NewRequest("admin", 1, Put(string(transaction.GetPrincipalKey("clerk")), "revoked")))
+			s.waitUntilFlushed(s.successor)
+			if isRestarted {
+				s.successor.KillProcess()
+				s.successor.StartProcess()
+				s.WaitUntilReady()
+			} else {
+				require.LessOrEqual(t, s.successor.GetReplica().GetStore().GetSystemVersion(), changeID.Version)
+			}
+			s.moveLeadership(s.successor)
+
+			request, results := newCounterSwap("0"), make([]transaction.Result, 1)
+			request.Principal, request.AuthorizedAt = []byte("clerk"), changeID.Version-1
+			// The checker knows no principals, and takes the record of this request for one that nobody submitted.
+			submission := forward.NewSubmission([]transaction.Request{request}, results, false, s.GetTime().Add(time.Second), func() {})
+			s.entry.postAction(func(open *replica.Replica) { open.Submit(submission) })
+			s.RunUntil("the request is answered", func() bool { return results[0].Code != 0 })
+			require.Equal(t, transaction.PrincipalChanged, results[0].Code)
+		})
+	}
+}
