@@ -19,7 +19,9 @@ const (
 	// A table without fingerprints is read after one lookup per this many pages. One with
 	// some is read again only when lookups have read as many pages as it has.
 	pagesPerFirstMiss = 64
-	// That read gets the disk's spare bandwidth, within these bounds.
+	// That read relieves the disk, so it may take as long there as the lookups that it will save, whatever
+	// else waits: loadedBytesPerMiss for each. It also gets the spare bandwidth, all within these bounds.
+	loadedBytesPerMiss                                         = 4 * pageBytes
 	minFingerprintBytesPerSecond, maxFingerprintBytesPerSecond = 16 << 20, 128 << 20
 
 	fingerprintRequestInterval = 100 * time.Millisecond
@@ -30,6 +32,9 @@ type fingerprintState struct {
 	demand fingerprint.Demand
 	// budgetBytes is the memory that the tails leave.
 	budgetBytes atomic.Int64
+	// missCount counts the lookups that no fingerprints covered since missCountResetAt, which the loader owns.
+	missCount        atomic.Int64
+	missCountResetAt time.Time
 	// requests has an element if a table may have reached its getMissLimit.
 	requests chan struct{}
 	// loader runs serveFingerprintRequests.
@@ -59,14 +64,24 @@ func (s *fingerprintState) confirmRow(listed *table, key, payload []byte) []byte
 	s.demand.RecordKey(key)
 	set := listed.fingerprints.Load()
 	value := set.ConfirmRow(key, payload)
-	if value == nil && !set.GetPrefixes().CoversKey(key) && listed.missCount.Add(1) >= listed.getMissLimit() {
+	if value != nil || set.GetPrefixes().CoversKey(key) {
+		return value
+	}
+	if s.missCount.Add(1); listed.missCount.Add(1) >= listed.getMissLimit() {
 		listed.missedKey.Store(new(string(key)))
 		select {
 		case s.requests <- struct{}{}:
 		default:
 		}
 	}
-	return value
+	return nil
+}
+
+// chooseLoadRate returns bytes per second, and starts a new interval of missCount.
+func (s *fingerprintState) chooseLoadRate(spareBytesPerSecond float64) float64 {
+	missesPerSecond := float64(s.missCount.Swap(0)) / max(time.Since(s.missCountResetAt), time.Millisecond).Seconds()
+	s.missCountResetAt = time.Now()
+	return min(max(spareBytesPerSecond+missesPerSecond*loadedBytesPerMiss, minFingerprintBytesPerSecond), maxFingerprintBytesPerSecond)
 }
 
 // balanceFingerprints keeps those of the newest tables, up to budgetBytes. The caller holds e.tailMutex.
@@ -121,7 +136,7 @@ func (e *Engine) loadNextFingerprints() bool {
 }
 
 func (e *Engine) readFingerprints(listed *table, prefixes fingerprint.Prefixes) (*fingerprint.Set, error) {
-	bytesPerSecond := min(max(e.options.Governor.GetSpareRate(), minFingerprintBytesPerSecond), maxFingerprintBytesPerSecond)
+	bytesPerSecond := e.fingerprints.chooseLoadRate(e.options.Governor.GetSpareRate())
 	limiter, builder := rate.NewLimiter(rate.Limit(bytesPerSecond), pacing.BurstBytes), fingerprint.NewBuilder(prefixes)
 	bounds, err := listed.readBounds()
 	if err != nil {
