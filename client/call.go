@@ -231,9 +231,8 @@ func (h *hedgedCall) recordLinkTimeout(failed *attempt) bool {
 func (h *hedgedCall) recordUnsuitable(ctx context.Context, failed *attempt) bool {
 	c, r := h.client, &h.request
 	isEnded := h.unsuitable.recordFailure(failed.endpoint, failed.failure, isForeign(failed.failure) || errors.Is(failed.failure, errOldNode), c.balancer.listEndpoints())
-	if isEnded && c.hasLeftLedger(ctx, h.unsuitableLedgerID, failed.endpoint, failed.failure) && r.followsLedger {
-		h.unsuitable, h.unsuitableLedgerID = unsuitableEndpoints{}, c.getLedgerID()
-		return false
+	if isEnded && c.mayHaveSuccessor(ctx, h.unsuitableLedgerID, failed.endpoint, failed.failure) {
+		h.unsuitable, h.unsuitableLedgerID, isEnded = unsuitableEndpoints{}, c.getLedgerID(), false
 	}
 	if !r.followsLedger && r.ledgerID != anyLedgerID && r.ledgerID != c.getLedgerID() {
 		failed.failure = newError(ErrWrongLedger, "the request was meant for ledger %s, whose successor is %s", r.ledgerID, c.getLedgerID())

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// lookupInterval is the mean time between two requests for a statement while the cluster fails.
-	lookupInterval = 300 * time.Millisecond
+	// lookupInterval is the mean time between two requests for a statement while the cluster fails. Each costs a handshake, from every terminal.
+	lookupInterval = 1500 * time.Millisecond
 	lookupTimeout  = 2 * time.Second
 	// silenceInterval separates the requests for a statement during a call that gets no answer, as from a site without power.
 	silenceInterval = 2 * time.Second
@@ -124,33 +124,35 @@ func (h *hedgedCall) checkSuccession(now time.Time) {
 	}
 }
 
-// hasLeftLedger is for a call that would end, because every endpoint is foreign to ledgerID. It first asks source for a statement.
-func (c *Client) hasLeftLedger(ctx context.Context, ledgerID string, source *endpoint, failure *Error) bool {
+// mayHaveSuccessor is for a call that would end, because every endpoint is foreign to ledgerID. It first asks source for a statement.
+func (c *Client) mayHaveSuccessor(ctx context.Context, ledgerID string, source *endpoint, failure *Error) bool {
 	if c.discovery == nil || ledgerID == anyLedgerID {
 		return false
 	}
-	if url := c.discovery.selectLookupSource(source, failure); url != "" && c.getLedgerID() == ledgerID {
-		c.followStatements(ctx, url)
-	}
-	return c.getLedgerID() != ledgerID
+	url := c.discovery.selectLookupSource(source, failure)
+	isBusy := url != "" && c.getLedgerID() == ledgerID && c.followStatements(ctx, url)
+	return isBusy && isForeign(failure) || c.getLedgerID() != ledgerID
 }
 
-// followStatements sends no credential, and trusts only the signatures in the answer.
-func (c *Client) followStatements(ctx context.Context, url string) {
+// followStatements sends no credential, and trusts only the signatures in the answer. It reports whether the node was too busy to give one.
+func (c *Client) followStatements(ctx context.Context, url string) (isBusy bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+succession.StatementsPath, nil)
 	if err != nil {
-		return
+		return false
 	}
 	response, err := Options{TLSConfig: c.options.TLSConfig, authority: c.options.authority}.NewHTTPClient(0).Do(request)
 	if err != nil {
-		return
+		return ctx.Err() != nil
 	}
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable
+	}
 	var list succession.StatementList
 	if json.UnmarshalRead(io.LimitReader(response.Body, succession.MaxListBytes), &list) != nil {
-		return
+		return ctx.Err() != nil
 	}
 	for _, signed := range list.Statements {
 		if adopted, isAdopted := c.adoptSuccessor(signed, url); isAdopted {
@@ -160,6 +162,7 @@ func (c *Client) followStatements(ctx context.Context, url string) {
 			}
 		}
 	}
+	return false
 }
 
 // adoptSuccessor does nothing unless the announced key has signed a successor of the client's ledger. The file is saved before any request goes there.

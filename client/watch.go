@@ -153,7 +153,7 @@ func (w *watchCall) runConnections(ctx context.Context) *Error {
 		}
 		endpoints := c.balancer.listEndpoints()
 		if foreign.recordFailure(target, failure, isForeign(failure) && (w.eventCount == 0 || failure.Code == ErrWrongLedger), endpoints) {
-			if !c.hasLeftLedger(ctx, foreignLedgerID, target, failure) {
+			if !c.mayHaveSuccessor(ctx, foreignLedgerID, target, failure) {
 				return failure // The client trusts the wrong CA, or the ledger was replaced without a statement.
 			}
 			foreign, foreignLedgerID = unsuitableEndpoints{}, c.getLedgerID()

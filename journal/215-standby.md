@@ -35,3 +35,23 @@ from the fenced request table. The genesis says `complete`, and the old clients 
 | A key that is named in advance signs one line of text | Kept. A client needs one header, one GET and Ed25519, which the Python client does in pure Python |
 
 An old cluster that learns of its successor stops its client port but keeps its replica, so that the writes that it confirmed are signed and can be exported.
+
+Two faults appeared only outside the first tests. A site without power closes no connection, so a client waited for its attempt timeouts; it now asks after 2 s of silence. With 4,000 clients on an overloaded machine,
+a request for the statement timed out, and the call ended with `wrong_ledger`; such a call now continues, and a client asks every 1.5 s instead of every 0.3 s.
+
+## Measurements
+
+Five members and three standby nodes ran with TLS and a directory archive on tmpfs, beside `ledgerkv bench`. The lag is that of `standby status`, sampled five times a second. The pause runs from the fence until the
+successor served, under a second benchmark with the Go client. All of it shared one 32-core machine with other work, at load averages of 20 to 120, so these single runs mostly show that load.
+
+| Handoffs/s | Cluster's write p99 | Lag, median and maximum | Planned switch |
+|---|---|---|---|
+| 3,000 | 38 ms | 0.38 s, 0.88 s | 1.2 s |
+| 3,000 | 70 ms | 0.39 s, 0.75 s | 1.3 s; the longest write waited 2.3 s, and the benchmark's checks passed |
+| 30,000 | 346 ms | 0.61 s, 1.48 s | 6.0 s, with the `wrong_ledger` above |
+| 30,000 | 465 ms | 0.69 s, 1.41 s | Refused before the fence: the standby was over 2 s behind |
+| 30,000 | 532 ms | 0.68 s, 1.77 s | Refused likewise |
+| 30,000 | 1,614 ms | 1.24 s, 2.92 s | Refused likewise |
+
+A standby node used about 40% of a follower's CPU time. A promotion beside five paused members took 2.3 s with a small state, of which 2 s confirm that the cluster is gone.
+No promotion of a large state has been measured.

@@ -4,11 +4,13 @@ package tests
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -522,6 +524,47 @@ func TestConformanceOfSuccessionOfASilentCluster(t *testing.T) {
 			message := drivers[index].readMessage()
 			require.Equal(t, map[string]int64{key: 1}, message.Sums, "the client did not leave a silent cluster: %s", message.Error)
 		}
+	})
+}
+
+// After a planned switch, every terminal asks the old nodes for the statement at once.
+func TestConformanceOfSuccessionOfABusyCluster(t *testing.T) {
+	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
+		key, successorID := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), strings.Repeat("b", 32)
+		commitWrite := func(writer http.ResponseWriter, request *http.Request, ledgerID, id string) {
+			writer.Header().Set("Ledger-Id", ledgerID)
+			writer.Header().Set("Ledger-Members", "1.0 "+request.Host)
+			writer.Header().Set(succession.AnnouncementHeader, succession.Announcement{Version: 1, PublicKey: succession.GetPublicKey(key)}.Format())
+			fmt.Fprintf(writer, `{"status":"committed","transaction_id":%q}`, id)
+		}
+		next := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			commitWrite(writer, request, successorID, "9.9")
+		}))
+		t.Cleanup(next.Close)
+		statement := succession.Statement{
+			PredecessorID: mockLedgerID, SuccessorID: successorID, LastKeptID: ledger.GenesisID, GenesisHash: strings.Repeat("c", 64), Addresses: []string{next.Listener.Addr().String()},
+		}
+		var isSuperseded atomic.Bool
+		var lookupCount atomic.Int64
+		old := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case !isSuperseded.Load():
+				commitWrite(writer, request, mockLedgerID, "2.2")
+			case request.URL.Path != succession.StatementsPath:
+				http.Error(writer, `{"error":{"code":"wrong_ledger","message":"mock"},"outcome":"not_submitted"}`, http.StatusMisdirectedRequest)
+			case lookupCount.Add(1) <= 2:
+				<-request.Context().Done()
+			case lookupCount.Load() <= 4:
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			default:
+				fmt.Fprintf(writer, `{"statements":[%q]}`, statement.Sign(key))
+			}
+		}))
+		t.Cleanup(old.Close)
+		d := startDriver(ctx, t, program, conformance.Configuration{Endpoints: []string{old.URL}})
+		require.Equal(t, "2.2", d.putValue("key", nil).TransactionID)
+		isSuperseded.Store(true)
+		require.Equal(t, "9.9", d.putValue("key", nil).TransactionID)
 	})
 }
 

@@ -57,7 +57,7 @@ class UnsuitableEndpoints:
         self._consecutive_count += 1
         if not self._endpoints.issuperset(self._transport.balancer.endpoints) or failure.code != "untrusted_certificate" and self._consecutive_count < MIN_UNSUITABLE_COUNT:
             return False
-        if not self._transport.has_left_ledger(self._ledger_id, source):
+        if not self._transport.may_have_successor(self._ledger_id, source):
             return True
         self._ledger_id, self._endpoints, self._consecutive_count = self._transport.ledger_id, set(), 0
         return False

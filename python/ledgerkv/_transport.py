@@ -50,7 +50,7 @@ class Request:
 
 
 # The mean time between two requests for a statement while the cluster fails.
-LOOKUP_INTERVAL_SECONDS = 0.3
+LOOKUP_INTERVAL_SECONDS = 1.5
 LOOKUP_TIMEOUT_SECONDS = 2.0
 MAX_STATEMENT_LIST_BYTES = 1 << 20
 
@@ -202,10 +202,11 @@ class Transport:
         if self.discovery:
             self._start_lookup(self.discovery.select_lookup_source(source, is_foreign=False, is_silent=True))
 
-    def has_left_ledger(self, ledger_id: str | None, source: Endpoint) -> bool:
+    def may_have_successor(self, ledger_id: str | None, source: Endpoint) -> bool:
         """Is for a call that would end, because every endpoint is foreign to ledger_id. It first asks source for a statement."""
         if self.discovery and ledger_id == self.ledger_id and (target := self.discovery.select_lookup_source(source, is_foreign=True)):
-            self._follow_statements(target)
+            if self._follow_statements(target):
+                return True
         return ledger_id is not None and ledger_id != self.ledger_id
 
     def _start_lookup(self, target: Endpoint | None) -> None:
@@ -219,20 +220,23 @@ class Transport:
             self._next_lookup_time = time.monotonic() + LOOKUP_INTERVAL_SECONDS * random.uniform(0.5, 1.5)
             threading.Thread(target=look_up, args=(target,), name="ledgerkv-succession", daemon=True).start()
 
-    def _follow_statements(self, target: Endpoint) -> None:
-        """Sends no credential, and trusts only the signatures in the answer."""
+    def _follow_statements(self, target: Endpoint) -> bool:
+        """Sends no credential, and trusts only the signatures in the answer. Reports whether the node was too busy to give one."""
         try:
             connection = run_steps(dial_endpoint(target, self.get_tls_context()), LOOKUP_TIMEOUT_SECONDS)
             with connection.socket:
-                run_steps(connection.send_request(f"GET /v1/succession HTTP/1.1\r\nHost: {target.address}\r\n\r\n".encode()), LOOKUP_TIMEOUT_SECONDS)
+                head = run_steps(connection.send_request(f"GET /v1/succession HTTP/1.1\r\nHost: {target.address}\r\n\r\n".encode()), LOOKUP_TIMEOUT_SECONDS)
+                if head.status != 200:
+                    return head.status in (429, 503)
                 statements = list(json.loads(run_steps(connection.read_body(MAX_STATEMENT_LIST_BYTES), LOOKUP_TIMEOUT_SECONDS))["statements"])
-        except (OSError, LedgerError, *DECODING_ERRORS):
-            return
+        except (OSError, LedgerError, *DECODING_ERRORS) as error:
+            return isinstance(error, TimeoutError)
         for signed in statements:
             if self.discovery and self.ledger_id and (adopted := self.discovery.adopt_successor(signed, target.url, self.ledger_id, self._set_ledger_id)):
                 _logger.warning("following ledger %s, which keeps its predecessor through %s", adopted.successor_id, adopted.last_kept_transaction_id)
                 if self.on_succession:
                     self.on_succession(adopted)
+        return False
 
     def _set_ledger_id(self, ledger_id: str) -> None:
         self.ledger_id = ledger_id
