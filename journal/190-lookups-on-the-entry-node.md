@@ -83,7 +83,7 @@ Five nodes on one disk therefore gain nothing, and read more.
 ## Bulk work
 
 The archive's uploader was the voter with the lowest ID, even as the leader. It is now node 2 in both builds above, which took 14 to 20 µs more per handoff than the other followers in the two earlier runs that kept up.
-The leader now swaps turns with its neighbour at either end of the order, which also spares it the archive's scrub and the deletion index. That change was not timed alone; a model reviewer had measured 204 against 181 to 189 µs.
+The leader now swaps turns with its neighbour at either end of the order, which also spares it the deletion index. The archive's scrub stays with the highest ID, since a second member would start a pass of its own. That change was not timed alone; a model reviewer had measured 204 against 181 to 189 µs.
 A displaced uploader must give up its role explicitly. It would otherwise never notice its successor, since under load both upload the same chunks.
 
 ## Not built

@@ -52,7 +52,8 @@ func (s *scrubber) scrubNextObject(ctx context.Context) (hasMore bool, err error
 	if err := s.recheckScrubAlarms(ctx); err != nil {
 		return false, err
 	}
-	if s.getRank() != len(s.ListLiveMembers())-1 && !s.getProgress().HasDamagedSnapshot || len(s.listAlarms(alarmLocation)) > 0 {
+	// The highest ID scrubs even as the leader: a pass takes days at a low rate, and each member has its own position.
+	if s.computeRank(0) != len(s.ListLiveMembers())-1 && !s.getProgress().HasDamagedSnapshot || len(s.listAlarms(alarmLocation)) > 0 {
 		return false, nil
 	}
 	status, position := s.GetStatus(), s.getProgress().Scrub
