@@ -165,7 +165,8 @@ func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, 
 	known := d.known
 	known.LedgerID, known.Revision, known.Addresses, known.RemovedIDs = ledgerID, advertisement.Revision, addresses, advertisement.RemovedIDs
 	d.setMembersLocked(known, !isFirst)
-	if len(d.members) != len(previousEndpoints) || !containsAll(previousEndpoints, d.members) || !slices.Equal(previousRemovedIDs, d.known.RemovedIDs) {
+	// With an announcement, the file must show that the endpoints are members, and no proxy.
+	if isFirst && known.Succession != "" || len(d.members) != len(previousEndpoints) || !containsAll(previousEndpoints, d.members) || !slices.Equal(previousRemovedIDs, d.known.RemovedIDs) {
 		d.startSaveLocked()
 	}
 }

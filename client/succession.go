@@ -142,6 +142,7 @@ func (c *Client) followStatements(ctx context.Context, url string) (isBusy bool)
 	if err != nil {
 		return false
 	}
+	request.Header.Set(headerLedgerID, anyLedgerID)
 	response, err := Options{TLSConfig: c.options.TLSConfig, authority: c.options.authority}.NewHTTPClient(0).Do(request)
 	if err != nil {
 		return ctx.Err() != nil
@@ -155,7 +156,7 @@ func (c *Client) followStatements(ctx context.Context, url string) (isBusy bool)
 		return ctx.Err() != nil
 	}
 	for _, signed := range list.Statements {
-		if adopted, isAdopted := c.adoptSuccessor(signed, url); isAdopted {
+		if adopted, isAdopted := c.adoptSuccessor(signed, url, response.Header.Get(headerLedgerID)); isAdopted {
 			slog.Warn("ledgerkv: following the ledger's successor", "ledger_id", adopted.SuccessorID, "last_kept_transaction_id", adopted.LastKeptID)
 			if c.options.OnSuccession != nil {
 				c.options.OnSuccession(adopted)
@@ -166,7 +167,7 @@ func (c *Client) followStatements(ctx context.Context, url string) (isBusy bool)
 }
 
 // adoptSuccessor does nothing unless the announced key has signed a successor of the client's ledger. The file is saved before any request goes there.
-func (c *Client) adoptSuccessor(signed succession.SignedStatement, sourceURL string) (adopted Succession, isAdopted bool) {
+func (c *Client) adoptSuccessor(signed succession.SignedStatement, sourceURL, sourceLedgerID string) (adopted Succession, isAdopted bool) {
 	d := c.discovery
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -180,7 +181,7 @@ func (c *Client) adoptSuccessor(signed succession.SignedStatement, sourceURL str
 		Succession: succession.Announcement{PublicKey: announced.PublicKey}.Format(), Addresses: statement.Addresses,
 	}
 	// A client that reaches no member directly may not reach the successor's either. It keeps a proxy that has answered for them.
-	if d.members == nil && slices.ContainsFunc(d.configured, func(target *endpoint) bool { return target.url == sourceURL }) {
+	if d.members == nil && sourceLedgerID != statement.PredecessorID && slices.ContainsFunc(d.configured, func(target *endpoint) bool { return target.url == sourceURL }) {
 		next.Addresses = nil
 	}
 	// The discovered endpoints require the predecessor's certificates.

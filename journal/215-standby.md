@@ -54,4 +54,14 @@ successor served, under a second benchmark with the Go client. All of it shared 
 | 30,000 | 1,614 ms | 1.24 s, 2.92 s | Refused likewise |
 
 A standby node used about 40% of a follower's CPU time. A promotion beside five paused members took 2.3 s with a small state, of which 2 s confirm that the cluster is gone.
-No promotion of a large state has been measured.
+No promotion of a state of many gigabytes has been measured.
+With one member and one standby node on disk, a promotion of 4 million keys (a store of 762 MB, and 2,670 chunks) took 0.27 s.
+
+## What a model tester found
+
+| Fault | Correction |
+|---|---|
+| A cancellation between the preparation and the decision left every node to discard its state, and the cluster superseded | A node accepts a promotion only while it is held with that state, until a majority has. Only then does the cluster get the statement |
+| A terminal whose endpoints equal the members took an old node for a proxy, and kept it for good | The saved file has the members, and an endpoint that still serves the predecessor is never kept |
+| A second standby could be promoted although it knew the successor | The command refuses that |
+| A damaged open chunk passed the preparation, and was cut at the promotion | The preparation verifies it |

@@ -3,6 +3,7 @@
 package tests
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -742,4 +743,73 @@ func TestInterruptedSwitchCompletes(t *testing.T) {
 	require.Empty(t, slices.Concat(terminals.failures...))
 	require.Empty(t, terminals.requireCounts(ctx, t, standby, result.LastKeptID))
 	stopAndAudit(ctx, t, standby)
+}
+
+// The terminal sends no request between the creation of the standby and the end of the switch.
+func TestConformanceOfSuccessionOfAnIdleTerminal(t *testing.T) {
+	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
+		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+		standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+		configuration := conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write")}
+		runTerminal := func() {
+			d := startDriver(ctx, t, program, configuration)
+			d.putValue("key", nil)
+			d.stopProcess()
+		}
+		runTerminal()
+		saved, err := os.ReadFile(filepath.Join(configuration.Credentials, "discovered.json"))
+		require.NoError(t, err)
+		require.Regexp(t, `"addresses": ?\["`, string(saved))
+		switchToStandby(ctx, t, cluster, standby)
+		waitUntilSuperseded(ctx, t, cluster.Nodes...)
+		runTerminal()
+		require.NoError(t, cluster.Stop(ctx))
+		runTerminal()
+	})
+}
+
+func TestUnsafePromotionsAreRefused(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	first, second := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1}), startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	writer := newClient(t, cluster.GetEndpoints()...)
+	written, err := writer.Put(ctx, "key", []byte("value to damage"))
+	require.NoError(t, err)
+	waitForStandby(ctx, t, written.TransactionID, first.Nodes[0], second.Nodes[0])
+
+	// A signed promotion whose node is not held, as after a cancellation.
+	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
+	require.NoError(t, err)
+	key, err := provision.LoadSuccessionKey(getSuccessionKeyPath(cluster))
+	require.NoError(t, err)
+	nodeConfig, err := config.Load(config.GetConfigPath(first.GetConfigDirectory(), 1))
+	require.NoError(t, err)
+	successor := *nodeConfig.Standby.Successor
+	successor.Parent = &ledger.Parent{
+		LedgerID: genesis.LedgerID, TransactionID: written.TransactionID, TreeRoot: strings.Repeat("a", 64), StateDigest: strings.Repeat("a", 64), FirstTerm: 1 << 30, Genesis: genesis,
+	}
+	decision, err := json.Marshal(map[string]any{"promotion": map[string]any{
+		"genesis": successor, "state_id": "canceled", "statement": succession.NewStatement(genesis.LedgerID, &successor, []string{"127.0.0.1:1"}).Sign(key),
+	}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(first.GetConfigDirectory(), "promotion.json"), decision, 0o600))
+	require.Contains(t, runFailingCommand(ctx, t, 1, listSwitchArguments(cluster, first)...), "canceled meanwhile")
+
+	paths, err := filepath.Glob(filepath.Join(second.Nodes[0].GetLedgerDirectory(), "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		editFile(t, path, func(content []byte) []byte {
+			return bytes.Replace(content, []byte("to damage"), []byte("is broken"), 1)
+		})
+	}
+	waitUntil(ctx, t, "the damaged node is refused", func() bool {
+		return strings.Contains(runFailingCommand(ctx, t, 1, listSwitchArguments(cluster, second)...), "verify the open chunk")
+	})
+	_, err = writer.Put(ctx, "key", nil)
+	require.NoError(t, err)
+
+	switchToStandby(ctx, t, cluster, first)
+	waitUntilSuperseded(ctx, t, second.Nodes...)
+	require.Contains(t, runFailingCommand(ctx, t, 1, listFailoverArguments(cluster, second)...), "already has the successor")
 }

@@ -93,7 +93,8 @@ class MemberDiscovery:
                 members = list(dict.fromkeys(members + self._members))[:MAX_ADDRESS_COUNT]
             is_changed = set(members) != set(self._members or self._configured) or removed_ids != self._removed_ids
             self._refuse_nodes(ledger_id, removed_ids, members)
-            if is_changed:
+            # With an announcement, the file must show that the endpoints are members, and no proxy.
+            if is_changed or self._announcement and not self._members:
                 self._start_save(ledger_id, revision, members)
             # The first list moves no client from the endpoint that it was given.
             self._set_members(revision, members, shuffles_added=bool(self._members))
@@ -114,14 +115,14 @@ class MemberDiscovery:
             return Endpoint(f"{source.scheme}://{random.choice(announced.standby_addresses)}")
         return None
 
-    def adopt_successor(self, signed: object, source_url: str, ledger_id: str, set_ledger_id: Callable[[str], None]) -> Succession | None:
+    def adopt_successor(self, signed: object, source_url: str, source_ledger_id: str, ledger_id: str, set_ledger_id: Callable[[str], None]) -> Succession | None:
         """Does nothing unless the announced key has signed a successor of ledger_id. The file is saved before any request goes there."""
         with self._lock:
             adopted = open_statement(signed, self._announcement.public_key, ledger_id) if self._announcement else None
             if not self._announcement or not adopted or ledger_id in self._predecessor_ids or adopted.successor_id in self._predecessor_ids:
                 return None
             # A client that reaches no member directly may not reach the successor's either. It keeps a proxy that has answered for them.
-            keeps_proxy = not self._members and any(endpoint.url == source_url for endpoint in self._configured)
+            keeps_proxy = not self._members and source_ledger_id != ledger_id and any(endpoint.url == source_url for endpoint in self._configured)
             # The discovered endpoints require the predecessor's certificates.
             self._revision, self._members, self._fallback = 0, [], None
             members = [] if keeps_proxy else self._find_endpoints(list(adopted.addresses), adopted.successor_id)

@@ -225,14 +225,14 @@ class Transport:
         try:
             connection = run_steps(dial_endpoint(target, self.get_tls_context()), LOOKUP_TIMEOUT_SECONDS)
             with connection.socket:
-                head = run_steps(connection.send_request(f"GET /v1/succession HTTP/1.1\r\nHost: {target.address}\r\n\r\n".encode()), LOOKUP_TIMEOUT_SECONDS)
+                head = run_steps(connection.send_request(f"GET /v1/succession HTTP/1.1\r\nHost: {target.address}\r\nLedger-Id: *\r\n\r\n".encode()), LOOKUP_TIMEOUT_SECONDS)
                 if head.status != 200:
                     return head.status in (429, 503)
                 statements = list(json.loads(run_steps(connection.read_body(MAX_STATEMENT_LIST_BYTES), LOOKUP_TIMEOUT_SECONDS))["statements"])
         except (OSError, LedgerError, *DECODING_ERRORS) as error:
             return isinstance(error, TimeoutError)
         for signed in statements:
-            if self.discovery and self.ledger_id and (adopted := self.discovery.adopt_successor(signed, target.url, self.ledger_id, self._set_ledger_id)):
+            if self.discovery and self.ledger_id and (adopted := self.discovery.adopt_successor(signed, target.url, head.headers.get("ledger-id", ""), self.ledger_id, self._set_ledger_id)):
                 _logger.warning("following ledger %s, which keeps its predecessor through %s", adopted.successor_id, adopted.last_kept_transaction_id)
                 if self.on_succession:
                     self.on_succession(adopted)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -108,6 +109,9 @@ func (s *Standby) Promote(ctx context.Context, options Options) (*Result, error)
 	} else if decided, err = p.decidePromotion(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.commitPreparedNodes(ctx, &decided); err != nil {
+		return nil, err
+	}
 	if err := p.deliverPromotion(ctx, &decided); err != nil {
 		return nil, fmt.Errorf("the promotion is decided, and cannot be undone; repeat this command to complete it: %w", err)
 	}
@@ -191,6 +195,9 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 	for _, status := range p.ListStatuses(ctx) {
 		if status.Err == nil && status.Value.Standby == nil {
 			return fmt.Errorf("node %d is already promoted; repeat the command in the copy of the standby's directory that has %s", status.ID, decisionFileName)
+		}
+		if status.Err == nil && status.Value.Successor != nil {
+			return fmt.Errorf("ledger %s already has the successor %.64q, as node %d knows; a second one would split the clients", p.result.PredecessorID, status.Value.Successor.SuccessorID, status.ID)
 		}
 		results = append(results, NodeResult[standby.Report]{Member: status.Member, Err: status.Err})
 	}
@@ -338,6 +345,29 @@ func (s *Standby) Cancel(ctx context.Context, options Options) error {
 	return err
 }
 
+// commitPreparedNodes returns nil once a majority has accepted the promotion. Until then, no node discards its state, and the cluster sees no statement.
+func (p *promoter) commitPreparedNodes(ctx context.Context, decided *decision) (failures error) {
+	members := p.listParticipants()
+	if len(members) == 0 {
+		members = p.members
+	}
+	acceptedCount, refusedCount := 0, 0
+	for _, result := range p.executeStep(ctx, p.Key, members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion}, queryTimeout) {
+		// A member has no route for promotions.
+		if status := getStatusCode(result.Err); result.Err == nil || status == http.StatusNotFound {
+			acceptedCount++
+		} else if failures = errors.Join(failures, result.Err); status == http.StatusConflict && strings.Contains(result.Err.Error(), standby.ErrNotHeld.Error()) {
+			refusedCount++
+		}
+	}
+	if majority := cluster.GetMajority(len(p.members)); refusedCount == len(p.members) {
+		return errors.Join(errors.New("the promotion was canceled meanwhile, and nothing was promoted"), os.Remove(p.getDecisionPath()))
+	} else if acceptedCount < majority {
+		return fmt.Errorf("%d standby nodes have accepted the promotion, expected at least %d; repeat this command: %w", acceptedCount, majority, failures)
+	}
+	return nil
+}
+
 // deliverPromotion returns once a node of the new cluster serves.
 func (p *promoter) deliverPromotion(ctx context.Context, decided *decision) error {
 	var requests sync.WaitGroup
@@ -348,7 +378,7 @@ func (p *promoter) deliverPromotion(ctx context.Context, decided *decision) erro
 	// A node that is down must not delay the wait for the others.
 	var results []NodeResult[standby.Report]
 	requests.Go(func() {
-		results = p.executeStep(ctx, p.Key, p.members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion}, queryTimeout)
+		results = p.executeStep(ctx, p.Key, p.members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion, HasMajority: true}, queryTimeout)
 	})
 	err := p.waitUntilServing(ctx)
 	if !p.fencedAt.IsZero() {

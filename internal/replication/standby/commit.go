@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -58,11 +59,17 @@ func (d Directory) ReadPromotion() (*Promotion, error) {
 }
 
 // AcceptPromotion makes a verified Promotion durable. A node accepts only one, so at most one ledger can gain a majority.
-func (d Directory) AcceptPromotion(promotion *Promotion) error {
+func (d Directory) AcceptPromotion(promotion *Promotion, hasMajority bool) error {
 	switch accepted, err := d.ReadPromotion(); {
 	case err != nil:
 		return err
 	case accepted == nil:
+		var prepared Report
+		if _, err := d.readFile(holdFileName, &prepared); err != nil {
+			return err
+		} else if !hasMajority && prepared.StateID != promotion.StateID {
+			return ErrNotHeld
+		}
 		return d.writeFile(promotionFileName, promotion)
 	case accepted.Statement != promotion.Statement:
 		return fmt.Errorf("%w: the node has accepted another promotion, through %s", ErrRefused, accepted.Genesis.Parent.TransactionID)
@@ -91,6 +98,9 @@ func CompletePromotion(ctx context.Context, options Options, promotion *Promotio
 		err = f.openFiles(ctx, genesis, genesis.Parent.TransactionID.Version)
 	} else if err = f.writer.Chunks.Close(); err == nil {
 		f.writer.Chunks, err = chunkstore.Open(options.Store.FS, f.files.getPath(datadir.LedgerDirectoryName), genesis)
+	}
+	if err == nil && f.writer.Chunks.GetLastID().Version < genesis.Parent.TransactionID.Version {
+		err = fmt.Errorf("%w: the ledger ends at %s, expected %s", store.ErrDamaged, f.writer.Chunks.GetLastID(), genesis.Parent.TransactionID)
 	}
 	if err == nil {
 		err = f.writeFirstTerm(promotion, &prepared)

@@ -27,7 +27,7 @@ import (
 //  2. StepPrepare brings it to the version of the most advanced node, and reports the state that it would start with.
 //  3. StepCommit gives it the new ledger, once a majority has reported one state.
 //
-// StepResume undoes the first two. The first node that accepts the third decides the outcome.
+// StepResume undoes the first two. A node that has resumed refuses the third, so the first one that accepts it decides the outcome.
 
 // Step names one request of a promotion.
 type Step string
@@ -59,6 +59,9 @@ const (
 // ErrRefused reports a step that the node's state does not allow.
 var ErrRefused = errors.New("promotion refused")
 
+// ErrNotHeld is the answer to StepCommit after StepResume.
+var ErrNotHeld = fmt.Errorf("%w: the node is not held with the state of this promotion", ErrRefused)
+
 // StepRequest is the body of a step.
 type StepRequest struct {
 	// IsPlanned is set if the cluster is fenced. StepHold then waits for Version, and StepPrepare reads the refusals.
@@ -71,6 +74,8 @@ type StepRequest struct {
 	DiscardedWrites []SystemWrite `json:"discarded_writes,omitempty"`
 	// Promotion is that of StepCommit.
 	Promotion *Promotion `json:"promotion,omitempty"`
+	// HasMajority is set once a majority has accepted Promotion. Until then, only a node that is held with its state does.
+	HasMajority bool `json:"has_majority,omitempty"`
 }
 
 // SystemWrite is the put of one system key.
@@ -283,6 +288,10 @@ func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof
 	report.StateID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, f.baseVersion, f.writer.Store.GetPosition().Log, report.Root, report.Parent.StateDigest, report.RefusalsHash)))
 	if f.failure = f.writer.Chunks.Sync(); f.failure != nil {
 		return nil, f.failure
+	}
+	// The promotion reopens that chunk, which would cut it at any damage.
+	if err := f.writer.Chunks.VerifyOpenChunk(func(int) error { return ctx.Err() }); err != nil {
+		return nil, fmt.Errorf("verify the open chunk; if it is damaged, restart the node with an empty data directory: %w", err)
 	}
 	return report, f.files.writeFile(holdFileName, report)
 }

@@ -119,7 +119,7 @@ func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, reques
 	defer s.stepMutex.Unlock()
 	if step == standby.StepCommit && request.Promotion != nil {
 		if err = request.Promotion.Verify(s.getSuccessionKey(), s.settings.Followed, s.settings.Successor); err == nil {
-			err = s.files.AcceptPromotion(request.Promotion)
+			err = s.files.AcceptPromotion(request.Promotion, request.HasMajority)
 		}
 		if err == nil {
 			s.markPromoted()
