@@ -57,7 +57,9 @@ func parseCopiedParent(record *ledger.Record) (*ledger.Parent, error) {
 // checkParent requires that the verified records, which start in the file first, reach the genesis record and hold every restored record.
 func (v *ledgerVerifier) checkParent(genesis *ledger.Genesis, first chunkFile) error {
 	result, genesisVersion := &v.result, genesis.GetID().Version
-	if result.LastVersion < genesisVersion {
+	if result.LastVersion < genesisVersion && result.HasLaterChunks {
+		return nil // The range is an ancestor's, whose keys the genesis record names.
+	} else if result.LastVersion < genesisVersion {
 		return newCheckError(v.lastScan.frameLocation, "%w: ledger ends at version %d, and its genesis record has version %d", ledger.ErrTruncated, result.LastVersion, genesisVersion)
 	}
 	if copied := genesis.GetCopiedParent(); copied != nil && result.FirstVersion == ledger.GenesisID.Version {

@@ -65,6 +65,27 @@ func TestAuditOfARangeReadsNoOldChunk(t *testing.T) {
 	require.Equal(t, saved, kept, "a failed replay changed the saved state")
 }
 
+func TestVerifyOfARangeBeforeARestore(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	writer := newClient(t, parent.GetEndpoints()...)
+	var ids []ledger.TransactionID
+	// Each write fills most of a chunk, and its receipt waits for a checkpoint.
+	for range 5 {
+		result, err := writer.Put(ctx, "key", make([]byte, 12<<10))
+		require.NoError(t, err)
+		_, err = writer.GetReceipt(ctx, result.TransactionID)
+		require.NoError(t, err)
+		ids = append(ids, result.TransactionID)
+	}
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location)
+	output := runCommand(ctx, t, "audit", "verify", child.Nodes[0].GetLedgerDirectory(), "--trust", child.TrustPath, "--from", fmt.Sprint(ids[0].Version), "--to", fmt.Sprint(ids[1].Version))
+	require.Contains(t, output, "ok: versions")
+	require.NotContains(t, output, "continues ledger", "the genesis record was not read")
+}
+
 func tryAudit(c *copyCluster, arguments ...string) ([]byte, error) {
 	return exec.CommandContext(c.ctx, binaryPath, append(append([]string{"audit"}, arguments...), "--archive", c.location, "--trust", c.TrustPath)...).Output()
 }
