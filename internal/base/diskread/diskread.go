@@ -1,8 +1,8 @@
 // Package diskread reads small parts of immutable files without a thread that waits for the disk.
 //
 // File.IsCached tells whether an ordinary read would wait. If so, a Batch reads around the page cache, with
-// O_DIRECT and the kernel's native asynchronous I/O, and an eventfd wakes the reactor. That takes a third
-// of the CPU time of a read into the page cache, and evicts nothing. journal/196 has the options.
+// O_DIRECT and the kernel's native asynchronous I/O, and an eventfd wakes the reactor. Such a
+// read evicts no page, and behaves alike on every kernel. journal/196 has the options.
 //
 // Invariants:
 //  1. A Batch reports no error. Where it cannot supply bytes, for any reason, its caller makes an ordinary blocking read.
