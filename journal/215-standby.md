@@ -65,3 +65,5 @@ With one member and one standby node on disk, a promotion of 4 million keys (a s
 | A terminal whose endpoints equal the members took an old node for a proxy, and kept it for good | The saved file has the members, and an endpoint that still serves the predecessor is never kept |
 | A second standby could be promoted although it knew the successor | The command refuses that |
 | A damaged open chunk passed the preparation, and was cut at the promotion | The preparation verifies it |
+| A run that another had overtaken replaced `trust.json`, and gave its own genesis to a late node | The command never replaces a decision, and requires its statement on each node that is already a member |
+| With a node down, a canceled decision could be neither completed nor canceled | It is dropped once too many nodes have refused it for a majority to accept |

@@ -436,7 +436,8 @@ func TestDrillOfALostSite(t *testing.T) {
 			status := getStatus(ctx, t, node)
 			return assert.NoError(t, err) && status.Archive.PrunedVersion > result.LastKeptID.Version
 		})
-		require.Empty(t, getStatus(ctx, t, node).Alarms)
+		// The node that missed the promotion has one until it has copied the ledger.
+		waitUntil(ctx, t, "the node has no alarm", func() bool { return len(getStatus(ctx, t, node).Alarms) == 0 })
 	}
 	history, err := reader.GetHistory(ctx, "count/0", client.HistoryOptions{Before: result.LastKeptID, Limit: 1000})
 	require.NoError(t, err)
@@ -810,6 +811,9 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 
 	switchToStandby(ctx, t, cluster, first)
+	// The decision of a run that was overtaken must not replace trust.json.
+	require.NoError(t, os.WriteFile(filepath.Join(first.GetConfigDirectory(), "promotion.json"), decision, 0o600))
+	require.Contains(t, runFailingCommand(ctx, t, 1, listSwitchArguments(cluster, first)...), "another run has promoted")
 	waitUntilSuperseded(ctx, t, second.Nodes...)
 	require.Contains(t, runFailingCommand(ctx, t, 1, listFailoverArguments(cluster, second)...), "already has the successor")
 }

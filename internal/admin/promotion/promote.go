@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -153,6 +152,9 @@ func (p *promoter) decidePromotion(ctx context.Context) (decided decision, err e
 	content, err := json.MarshalIndent(decided, "", "  ")
 	if err != nil {
 		return decided, err
+	}
+	if p.hasDecision() {
+		return decided, fmt.Errorf("another run has written %s meanwhile; repeat this command to complete that promotion", p.getDecisionPath())
 	}
 	return decided, durable.ReplaceFile(vfs.Default, p.getDecisionPath(), content)
 }
@@ -354,18 +356,44 @@ func (p *promoter) commitPreparedNodes(ctx context.Context, decided *decision) (
 	acceptedCount, refusedCount := 0, 0
 	for _, result := range p.executeStep(ctx, p.Key, members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion}, queryTimeout) {
 		// A member has no route for promotions.
-		if status := getStatusCode(result.Err); result.Err == nil || status == http.StatusNotFound {
+		if getStatusCode(result.Err) == http.StatusNotFound {
+			if result.Err = p.checkMemberStatement(ctx, result.Member, decided.Promotion.Statement); errors.Is(result.Err, errOtherPromotion) {
+				return errors.Join(result.Err, os.Remove(p.getDecisionPath()))
+			}
+		}
+		switch {
+		case result.Err != nil:
+			failures = errors.Join(failures, result.Err)
+		case result.Value != nil && result.Value.IsNotHeld:
+			failures, refusedCount = errors.Join(failures, fmt.Errorf("node %d: %w", result.ID, standby.ErrNotHeld)), refusedCount+1
+		default:
 			acceptedCount++
-		} else if failures = errors.Join(failures, result.Err); status == http.StatusConflict && strings.Contains(result.Err.Error(), standby.ErrNotHeld.Error()) {
-			refusedCount++
 		}
 	}
-	if majority := cluster.GetMajority(len(p.members)); refusedCount == len(p.members) {
-		return errors.Join(errors.New("the promotion was canceled meanwhile, and nothing was promoted"), os.Remove(p.getDecisionPath()))
+	if majority := cluster.GetMajority(len(p.members)); acceptedCount == 0 && len(p.members)-refusedCount < majority {
+		return errors.Join(errors.New("the promotion was canceled meanwhile; if the cluster is still fenced, repeat this command or `ledgerkv standby cancel`"), os.Remove(p.getDecisionPath()))
 	} else if acceptedCount < majority {
 		return fmt.Errorf("%d standby nodes have accepted the promotion, expected at least %d; repeat this command: %w", acceptedCount, majority, failures)
 	}
 	return nil
+}
+
+var errOtherPromotion = errors.New("another run has promoted the standby; use the copy of its directory that has " + decisionFileName)
+
+// checkMemberStatement fails unless expected has promoted member.
+func (p *promoter) checkMemberStatement(ctx context.Context, member config.Member, expected succession.SignedStatement) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var list succession.StatementList
+	if err := exchangeJSON(ctx, p.nodes, p.scheme+member.ClientAddress+succession.StatementsPath, nil, nil, &list); err != nil || slices.Contains(list.Statements, expected) {
+		return err
+	}
+	for _, signed := range list.Statements {
+		if statement, err := signed.Open(succession.GetPublicKey(p.Key), p.GetFollowedLedgerID()); err == nil && statement.SuccessorID == p.settings.Successor.LedgerID {
+			return fmt.Errorf("node %d: %w", member.ID, errOtherPromotion)
+		}
+	}
+	return fmt.Errorf("node %d is still starting as a member", member.ID)
 }
 
 // deliverPromotion returns once a node of the new cluster serves.

@@ -105,6 +105,9 @@ type Report struct {
 	// ArchiveFailure is why StepHold did not read the archive to its end, or empty.
 	ArchiveFailure string `json:"archive_failure,omitempty"`
 
+	// IsNotHeld is the answer to a StepCommit that the node has refused with ErrNotHeld.
+	IsNotHeld bool `json:"not_held,omitempty"`
+
 	// StateID is set by StepPrepare. Nodes with equal ones write equal files for one Promotion.
 	StateID string `json:"state_id,omitempty"`
 	// RefusalsHash is zero unless the state includes the cluster's refusals.

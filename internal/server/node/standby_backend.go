@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -121,7 +122,9 @@ func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, reques
 		if err = request.Promotion.Verify(s.getSuccessionKey(), s.settings.Followed, s.settings.Successor); err == nil {
 			err = s.files.AcceptPromotion(request.Promotion, request.HasMajority)
 		}
-		if err == nil {
+		if errors.Is(err, standby.ErrNotHeld) {
+			return &standby.Report{IsNotHeld: true}, nil
+		} else if err == nil {
 			s.markPromoted()
 		}
 		return &standby.Report{}, err
