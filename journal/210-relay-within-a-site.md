@@ -35,3 +35,15 @@ The transport's delivery rate was not used for the window. It shows what a link 
 | Resending the unacknowledged entries as one append after a fallback | On a link of 1.4 copies, the commit gap was 130 to 160 ms, since an append is acknowledged as a whole. With appends of at most one window it is below 100 |
 | A smallest window of 16 KiB, with a target delay of 3 ms | On an uplink of 18.5 Mbit/s, the p99 rose from 17.5 to 56 ms. With 4 KiB it was 22 to 29, and with 2 ms as well 21 to 26 |
 | Counting every restart of a relayed stream as a failure of the relay | Raft's repeated probes after a restart reached the limit, and the follower got a second copy for a second. Only restarts without progress count now |
+
+## Results
+
+With the relay alone, on a loaded host, `lagging_site_stops_commits` had no second without a commit instead of 15, and the link into the second site carried 105 Mbit/s instead of needing 208.
+The later figures include the peer sessions and their compression, which lower that to 75. They are single runs on an idle 32-core machine, and the steps were not timed alternately.
+
+| Script of the review | Before | After |
+|---|---|---|
+| `lagging_site_stops_commits` | 15 s without commits | None; p99 wait 70 ms before and after the failure |
+| `site_return_delays_commits` | p99 of 265 ms | 100 ms. Two earlier builds failed with 747 and 494 ms while the host's load average was about 60 |
+| `file_catch_up_does_not_converge` | Never ready | Ready about 55 s after its start. Two earlier builds, on a loaded host, were still 3 s behind at the end |
+| `leader_stays_in_remote_site` | p99 of 644 ms | 165 ms, against 161 before the restart |

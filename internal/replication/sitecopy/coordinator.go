@@ -27,6 +27,9 @@ const (
 	statePath     = "/sites/v1/state"
 	maxStateBytes = 4 << 10
 	queryTimeout  = time.Second
+	// maxQueryCount allows for a first query that includes a handshake, and for late threads.
+	maxQueryCount         = 5
+	shortestQueryLifetime = time.Minute
 
 	waitInterval = 500 * time.Millisecond
 	// A copy counts for progressTimeout after its last progress, which covers the opening of its replica.
@@ -55,6 +58,11 @@ type state struct {
 	// IsWaiting is set during WaitForTurn, and IsCopying after it while the copy from another site progresses.
 	IsWaiting bool `json:"waiting,omitempty"`
 	IsCopying bool `json:"copying,omitempty"`
+
+	// shortestQuery is the fastest answer of the peer since shortestQueryAt. On a busy host, the transport's
+	// few samples after a start can make a peer of this site look remote.
+	shortestQuery   time.Duration
+	shortestQueryAt time.Time
 }
 
 // Coordinator is one node's part. It is safe for concurrent use.
@@ -95,8 +103,9 @@ func (c *Coordinator) queryPeer(ctx context.Context, peerID ledger.NodeID) error
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout+4*c.options.GetMinRoundTrip(peerID))
 	defer cancel()
 	known := c.getPeerState(peerID)
-	answer := state{Site: known.Site, LocalIDs: known.LocalIDs}
+	answer, sentAt := state{Site: known.Site, LocalIDs: known.LocalIDs}, time.Now()
 	defer func() {
+		answer.shortestQuery, answer.shortestQueryAt = known.shortestQuery, known.shortestQueryAt
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.peers[peerID] = answer
@@ -109,6 +118,9 @@ func (c *Coordinator) queryPeer(ctx context.Context, peerID ledger.NodeID) error
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxStateBytes))
 	if err != nil {
 		return fmt.Errorf("read the site of node %d: %w", peerID, err)
+	}
+	if elapsed := time.Since(sentAt); elapsed < known.shortestQuery || time.Since(known.shortestQueryAt) > shortestQueryLifetime {
+		known.shortestQuery, known.shortestQueryAt = elapsed, sentAt
 	}
 	if decoded := (state{}); response.StatusCode == http.StatusOK && json.Unmarshal(body, &decoded) == nil {
 		answer = decoded
@@ -124,7 +136,11 @@ func (c *Coordinator) getPeerState(peerID ledger.NodeID) state {
 
 // IsRemote reports whether a peer is known to be in another site.
 func (c *Coordinator) IsRemote(peerID ledger.NodeID) bool {
-	return cluster.IsRemote(c.options.Site, c.getPeerState(peerID).Site, c.options.GetMinRoundTrip(peerID))
+	peer, roundTrip := c.getPeerState(peerID), c.options.GetMinRoundTrip(peerID)
+	if time.Since(peer.shortestQueryAt) <= shortestQueryLifetime {
+		roundTrip = min(roundTrip, peer.shortestQuery)
+	}
+	return cluster.IsRemote(c.options.Site, peer.Site, roundTrip)
 }
 
 // HasSeparateLinks reports whether two peers are in different sites, and this node in a third.
@@ -152,7 +168,14 @@ func (c *Coordinator) WaitForTurn(ctx context.Context, hasSource func(ledger.Nod
 		}
 		var queries sync.WaitGroup
 		for _, peerID := range peerIDs {
-			queries.Go(func() { _ = c.queryPeer(ctx, peerID) }) // Nobody waits for a silent peer.
+			queries.Go(func() {
+				// Nobody waits for a silent peer. Without labels, further queries may show that a peer is near.
+				for range maxQueryCount {
+					if c.queryPeer(ctx, peerID) != nil || !c.IsRemote(peerID) || c.options.Site != "" {
+						return
+					}
+				}
+			})
 		}
 		queries.Wait()
 		localIDs := slices.DeleteFunc(slices.Clone(peerIDs), c.IsRemote)

@@ -92,6 +92,17 @@ func TestOneNodeOfASiteCopiesAcrossTheLinks(t *testing.T) {
 	}
 }
 
+func TestQueriesCorrectALongRoundTripToASitePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNetwork(false, 0).nodes[3]
+		node.options.GetMinRoundTrip = func(ledger.NodeID) time.Duration { return testRoundTrip }
+		require.True(t, node.IsRemote(4))
+		require.NoError(t, node.WaitForTurn(t.Context(), func(ledger.NodeID) bool { return true }, func(ledger.NodeID) {}))
+		require.False(t, node.IsRemote(4))
+		require.True(t, node.IsRemote(5))
+	})
+}
+
 // linkWriter is a FIFO link with an unlimited queue.
 type linkWriter struct {
 	http.ResponseWriter
