@@ -31,6 +31,7 @@ The transport's own round trip has a sample every 200 ms, which is too slow to k
 | Suspecting a relay whenever it had more of the log than its follower | After a stall, its orders waited behind 500 ms of entries. The leader sent a second copy, each restart repeated it, and 2 of 150 simulated returns did not converge. An order now counts as in transit until the relay has what preceded it, and no old entry joins a long queue. None of 1,200 fails |
 | Measuring the minimum round trip with the smallest window | One entry per round trip can exceed the spare bandwidth. The minimum was 14.4 ms instead of 10.4, and the queue twice its target. The window now closes for 150 ms in every 5 s |
 | Trusting the transport's round trip just after a start | A model tester, on a host with a load average above 140, saw a node without labels copy at 1 to 4 MiB/s although its site peer was current. The likely cause is that one slow handshake made that peer remote. The fastest of several queries now counts too |
+| Following the probes however noisy they are | On that host, a node alone in its site copied at under 3 MiB/s for two minutes, and did not become ready. Above 10 ms of jitter, a copy now gets at least four times the ledger's growth, and 8 MiB/s. That was tested in a model only |
 | Keeping a relay's unsynced entries as they arrive | A duplicate discarded the later ones, and their orders failed. The relay now keeps what it has submitted to its WAL |
 
 In one run, the other voters had dropped a delta before the slow copy reached it, so the node had to have its whole store confirmed afterwards. A lease protects files only on the source. That remains.

@@ -28,6 +28,11 @@ const (
 	idleTimeout      = time.Second
 	// Below minGrowth, there are too few commits for a queue to matter.
 	minGrowth = 4 << 10
+	// If consecutive probes differ by over maxUsableJitter on average, as on a host without spare CPU time, they cannot show
+	// a queue, and a queue hardly matters. The copy then gets noisyGrowthFactor times the growth, so that it ends.
+	maxUsableJitter        = 10 * time.Millisecond
+	noisyGrowthFactor      = 4
+	minNoisyBytesPerSecond = 8 << 20
 )
 
 // linkPacer limits all responses to one peer.
@@ -37,9 +42,10 @@ type linkPacer struct {
 	hasWaited atomic.Bool
 	writtenAt atomic.Int64
 
-	// probeMutex is held by the one response that runs the probes, and guards window.
-	probeMutex sync.Mutex
-	window     pacing.DelayWindow
+	// probeMutex is held by the one response that runs the probes, and guards the fields below.
+	probeMutex            sync.Mutex
+	lastRoundTrip, jitter time.Duration
+	window                pacing.DelayWindow
 }
 
 // PaceResponses limits what handler sends to the peers in other sites.
@@ -105,6 +111,21 @@ func (w *pacedWriter) Write(data []byte) (count int, err error) {
 	return count, err
 }
 
+// recordJitter limits each difference, so that one stall does not count as lasting jitter.
+func (p *linkPacer) recordJitter(roundTrip time.Duration) {
+	const smoothingDivisor = 16
+	p.jitter += (min((roundTrip-p.lastRoundTrip).Abs(), 4*maxUsableJitter) - p.jitter) / smoothingDivisor
+	p.lastRoundTrip = roundTrip
+}
+
+// getTimerDelay assumes that timers are as late as probes if those are unusable.
+func (p *linkPacer) getTimerDelay() time.Duration {
+	if p.jitter > maxUsableJitter {
+		return p.jitter
+	}
+	return 0
+}
+
 // runProbes adjusts the rate until its response ends. The next write of any other response then continues.
 func (c *Coordinator) runProbes(ctx context.Context, peerID ledger.NodeID, pacer *linkPacer) {
 	for time.Since(time.Unix(0, pacer.writtenAt.Load())) < idleTimeout && ctx.Err() == nil {
@@ -117,9 +138,12 @@ func (c *Coordinator) runProbes(ctx context.Context, peerID ledger.NodeID, pacer
 			now := time.Now()
 			pacer.window.RecordLatency(sentAt, now)
 			bytesPerSecond := c.options.GetGrowth() + float64(pacer.window.GetLimitBytes(minWindowBytes))/now.Sub(sentAt).Seconds()
+			if pacer.recordJitter(now.Sub(sentAt)); pacer.jitter > maxUsableJitter {
+				bytesPerSecond = max(bytesPerSecond, noisyGrowthFactor*c.options.GetGrowth(), minNoisyBytesPerSecond)
+			}
 			pacer.limiter.SetLimit(rate.Limit(max(bytesPerSecond, minBytesPerSecond)))
-			// The burst covers a timer that is a millisecond late.
-			pacer.limiter.SetBurst(max(int(bytesPerSecond*time.Millisecond.Seconds()), 2*partBytes))
+			// The burst covers a late timer.
+			pacer.limiter.SetBurst(max(int(bytesPerSecond*max(time.Millisecond, pacer.getTimerDelay()).Seconds()), 2*partBytes))
 		}
 		timing.SleepContext(ctx, minProbeInterval-time.Since(sentAt))
 	}

@@ -2,6 +2,7 @@ package sitecopy
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -125,6 +126,20 @@ func (w *linkWriter) getQueueDelay() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return max(time.Until(w.idleAt), 0)
+}
+
+func TestCopyOutpacesTheLedgerWhileProbesAreNoisy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const growth, sizeBytes = 1e6, 100 << 20
+		network, random, start := newTestNetwork(false, growth), rand.New(rand.NewPCG(1, 1)), time.Now()
+		network.getQueueDelay = func() time.Duration { return time.Duration(random.ExpFloat64() * float64(80*time.Millisecond)) }
+		handler := network.nodes[1].PaceResponses(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, err := writer.Write(make([]byte, sizeBytes))
+			require.NoError(t, err)
+		}), func(*http.Request) ledger.NodeID { return 5 })
+		handler.ServeHTTP(&linkWriter{}, httptest.NewRequest(http.MethodGet, "/file", nil))
+		require.Greater(t, sizeBytes/time.Since(start).Seconds(), 3*growth, "the rate of the copy")
+	})
 }
 
 func TestOnlyABusySourcePacesAResponseToAnotherSite(t *testing.T) {
