@@ -117,14 +117,15 @@ func (c *storageCluster) auditWithArchive(location string) {
 	runAudit := func(arguments ...string) string {
 		return runCommand(c.ctx, t, append([]string{"audit", "--archive", location}, arguments...)...)
 	}
-	verified := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", directory, "--archive", location, "--trust", c.TrustPath, "--require-signed")
+	verified := runJSONCommand[audit.VerifyResult](c.ctx, t, "audit", "verify", directory, "--archive", location, "--trust", c.TrustPath)
 	require.EqualValues(t, 1, verified.FirstVersion)
 	require.GreaterOrEqual(t, verified.LastVersion, committed.Version, "a stopping cluster adds only its last checkpoint")
 	runAudit("verify", "--trust", c.TrustPath)
 	// A member may commit a declaration at any time, also just before it stops.
-	countClientLines := func(output string) int {
-		return strings.Count(output, "\n") - strings.Count(output, `"system_key":"held-versions"`)
-	}
+	countDeclarations := func(output string) int { return strings.Count(output, `"system_key":"held-versions"`) }
+	countClientLines := func(output string) int { return strings.Count(output, "\n") - countDeclarations(output) }
+	unsignedDeclarationCount := countDeclarations(runAudit("export", directory, "--include-unsigned")) - countDeclarations(runAudit("export", directory))
+	require.EqualValues(t, unsignedDeclarationCount, verified.UnsignedTransactionCount, "only a late declaration may be unsigned")
 	require.Equal(t, c.writeCount+1, countClientLines(runAudit("export", "--trust", c.TrustPath, "--include-unsigned")), "the archive alone has every transaction")
 	require.Equal(t, c.writeCount+1, countClientLines(runAudit("export", directory)))
 	require.Contains(t, runAudit("export", "--prefix", "first"), `"value":"value"`)
