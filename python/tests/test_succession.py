@@ -24,7 +24,8 @@ class SuccessionTest(unittest.TestCase):
             for index, argument in enumerate(arguments):
                 altered = bytearray(argument)
                 altered[generator.randrange(len(altered))] ^= 1 << generator.randrange(8)
-                self.assertFalse(verify_signature(*arguments[:index], bytes(altered), *arguments[index + 1 :]))
+                altered_arguments = [*arguments[:index], bytes(altered), *arguments[index + 1 :]]
+                self.assertFalse(verify_signature(*altered_arguments))
 
     def test_statement_opens_for_its_predecessor_only(self) -> None:
         key = Ed25519PrivateKey.from_private_bytes(bytes(32))
