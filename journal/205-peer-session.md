@@ -45,3 +45,22 @@ The longest time without a commit in `shared_link_queue_interrupts_commits`, who
 ## Not done
 
 The simulator feeds the same estimator, but its streams have no window, resumption or compression. Writes still wait in the order of arrival, so goodput under a lasting overload of the links can be zero.
+
+## Cost and effect at the full rate
+
+Five nodes with TLS and 30,000 handoffs a second on an otherwise idle 32-core machine, three alternating runs of 7 to 12 s. The new build is the old one with only the changes of this entry, 206 and 207.
+A star marks a run in which the host withheld much CPU time. The old build had more of those, so no small gain is established.
+
+| Figure | Old | New |
+|---|---|---|
+| Leader kills: node CPU per handoff, µs | 351\*, 333\*, 329\* | 331, 326\*, 315 |
+| Leader kills: median commit gap, ms | 26\*, 4.1\*, 11.7\* | 4.7, 4.3\*, 4.7 |
+| Leader cuts: median commit gap, ms | 75\*, 15.0\*, 17.6\* | 15.5, 22.6\*, 18.5 |
+| Leader cuts with `--same-node-retry 300ms`: p99, ms | 3,736\*, 309\*, 309\* | 13.6, 153\*, 17.7 |
+| `--stall 100ms` at 10 ms and 150 Mbit/s: refusals | 2,411\*, 3,458\*, 1,464\* | 0, 0\*, 0 |
+| The same: p99 wait, ms | 2,458\*, 647\*, 1,491\* | 590, 705\*, 549 |
+| Stalls of 100 ms without a limit of the bandwidth, with a model tester's generator: p99, ms | 1,064\*, 317\*, 555\* | 106, 113\*, 106 |
+| `--outage a --outage-start 3s`: commit gap, ms. Every run was invalid, because the proxies lagged | 546, 2,760, 3,376 | 1,966, 1,861, 1,905 |
+
+The last row misses the target of 100 ms. Before the outage, about 630 bytes per commit crossed to site b against 381 to site c, so site b got a second copy and was behind when it was needed.
+The probable cause is that the benchmark adds its delays only 6 s before the outage, while sites are inferred from a minimum round trip that takes 5 to 10 s to rise. That was not confirmed. At 3,000 handoffs a second, the same case had a gap of 97 ms in one run.
