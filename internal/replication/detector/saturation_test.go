@@ -46,7 +46,7 @@ func (l queuedLeader) getRequestTimes(t *testing.T) (requestTimes []time.Duratio
 }
 
 func TestSaturatedLeaderLeavesTimeForSyncsAndDelaysItsSecondRequest(t *testing.T) {
-	for _, leader := range []queuedLeader{{20_000, 20_000, 0, 100 * time.Millisecond}, {2_000_000, 200_000, 0, 100 * time.Millisecond}} {
+	for _, leader := range []queuedLeader{{20_000, 20_000, 0, 500 * time.Millisecond}, {2_000_000, 200_000, 0, 100 * time.Millisecond}} {
 		requestTimes := leader.getRequestTimes(t)
 		require.Len(t, requestTimes, 2, "the requests for an election of %+v", leader)
 		require.GreaterOrEqual(t, requestTimes[1]-requestTimes[0], sharedSaturationTimeout)

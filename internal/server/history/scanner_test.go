@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -35,7 +36,7 @@ func (s *modelState) ScanItems(scan transaction.ScanRange) (transaction.Page, er
 	}
 	for _, key := range keys {
 		entry := s.entries[key]
-		if !entry.HasValue() || !scan.ContainsKey([]byte(key)) {
+		if !entry.HasValue() || !isKeyInRange(key, scan) {
 			continue
 		}
 		if page.HasMore = len(page.Items) == scan.Limit || pageBytes >= scan.MaxBytes; page.HasMore {
@@ -450,4 +451,14 @@ func TestScanContinuesAfterItsSnapshotWasEnded(t *testing.T) {
 		}
 		require.Zero(t, scanner.snapshotCount)
 	}
+}
+
+// isKeyInRange is independent of ScanRange.ContainsKey, which the scanner under test calls.
+func isKeyInRange(key string, scan transaction.ScanRange) bool {
+	lowerBound, upperBound := string(scan.StartAfter), string(scan.EndBefore)
+	if scan.IsReverse {
+		lowerBound, upperBound = upperBound, lowerBound
+	}
+	isHidden := len(scan.Prefix) == 0 && transaction.IsSystemKey(key)
+	return !isHidden && strings.HasPrefix(key, string(scan.Prefix)) && key > lowerBound && (upperBound == "" || key < upperBound)
 }
