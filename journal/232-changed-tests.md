@@ -25,7 +25,7 @@ The verdicts are those of [the previous reading](186-changed-tests.md), with two
 | The model of `TestScansAndMultiGetsMatchTheEarlierState` called `ContainsKey`, as the scanner does | A predicate of its own | None | Restored |
 | Three tests that a lagging follower catches up when commits need it or the leader is idle | The same three. Their network delivers at once, so they show the catch-up and not the window | None | Restored |
 | A saturated leader whose follower sends every 500 ms, which had become 100 ms | 500 ms | None | Restored |
-| The row "pauses" of the saturation test: a follower that sends once a second causes no election | Once in 1.3 s | With 1 s the leader requests an election after 15 s. The monitor samples once a second, and misses the silence between samples. This costs a needless election | Regression |
+| The row "pauses" of the saturation test: a follower that sends once a second causes no election | Once in 1.3 s | With 1 s the leader requests an election after 15 s. The monitor samples once a second, and misses the silence between samples. This cost a needless election | A regression, since fixed: the monitor checks in every round, and the row has 1 s again |
 | The mutation `congestion/answer-waits-behind-entries` | None | Its code remains for peers of 0.2.0, and the mutation now survives, so its test no longer checks that code | Weaker |
 | Four cases with stalled reads | Three make `io_submit` fail, and one evicts pages; all stall only the blocking read | `strace` cannot delay a completion. The reader found no test of a direct read that is submitted and never completes | Weaker |
 | `TestResumedLookupReturnsAnEntrySinceItsStart` required over 100 resumed lookups | `TestLookupsReturnTheEntriesAtTheirStart` expects the exact entry, and has no minimum count | Without direct reads in the temporary directory, it skips the lookups that need the disk | Weaker |

@@ -42,6 +42,11 @@ func (d *Detector) NewSaturationMonitor() SaturationMonitor {
 // CheckProgress runs in each round of the leader. After SaturatedLinks, the leader's messages ask its followers for an election.
 func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
 	d, now := m.detector, m.detector.round.now
+	isResponsive := func(member *peer) bool { return d.IsResponsive(member.id) && member.flags&FlagDelayed == 0 }
+	// A follower that pauses between two samples also fills its link's queue, and a new leader would not help.
+	if !m.saturatedSince.IsZero() && !d.isMajority(false, isResponsive) {
+		m.saturatedSince = time.Time{}
+	}
 	elapsed := now.Sub(m.sampledAt)
 	if elapsed < throughputPeriod {
 		return NotSlow
@@ -54,7 +59,6 @@ func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
 			queuedRate = max(queuedRate, rate)
 		}
 	}
-	isResponsive := func(member *peer) bool { return d.IsResponsive(member.id) && member.flags&FlagDelayed == 0 }
 	isLimited := progress.CommitIndex < progress.LastIndex &&
 		!d.isMajority(true, func(member *peer) bool { return isResponsive(member) && member.estimate.QueueDelay < minQueueDelay })
 	if !isLimited {

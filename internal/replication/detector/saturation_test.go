@@ -57,7 +57,7 @@ func TestSaturationNeedsSlowLinksAndAMajorityOfHealthyFollowers(t *testing.T) {
 	for name, leader := range map[string]queuedLeader{
 		"overload of links that are as fast as before": {300_000, 200_000, 0, 100 * time.Millisecond},
 		"lack of CPU time": {20_000, 20_000, FlagDelayed, 100 * time.Millisecond},
-		"pauses":           {20_000, 20_000, 0, 1300 * time.Millisecond},
+		"pauses":           {20_000, 20_000, 0, time.Second},
 		"stopped":          {20_000, 20_000, 0, time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -102,7 +102,7 @@ func init() {
 		newSimulationMutation("elections/shared-saturation-repeats-elections", "TestOnlyALeaderWithSaturatedLinksIsReplaced", "the number of elections",
 			replaceText("replication/detector/saturation.go", "timeout = sharedSaturationTimeout", "")),
 		newElectionUnitMutation("elections/paused-follower-counts-as-saturation", "./internal/replication/detector", "TestSaturationNeedsSlowLinksAndAMajorityOfHealthyFollowers", "the requests for an election",
-			replaceText("replication/detector/saturation.go", " && d.isMajority(false, isResponsive)", "")),
+			replaceText("replication/detector/saturation.go", "!m.saturatedSince.IsZero() && !d.isMajority(false, isResponsive)", "false")),
 		newElectionUnitMutation("elections/saturated-leader-repeats-its-request", "./internal/replication/detector", "TestSaturatedLeaderLeavesTimeForSyncsAndDelaysItsSecondRequest", "the requests for an election",
 			replaceText("replication/detector/saturation.go", "m.mayShareCause = time.Time{}, true", "m.mayShareCause = time.Time{}, false")),
 		newElectionUnitMutation("elections/saturation-shortens-election-limits", "./internal/replication/detector", "TestSaturatedLeaderLeavesTimeForSyncsAndDelaysItsSecondRequest", "the commit latency for the election",
