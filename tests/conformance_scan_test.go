@@ -52,6 +52,11 @@ func TestConformanceOfScanOptions(t *testing.T) {
 		require.EqualValues(t, keyCount, d.runCommand(newScan(conformance.CountKeys, earlierID, conformance.ScanOptions{}))[0].Sequence)
 		require.EqualValues(t, keyCount-2, d.runCommand(newScan(conformance.CountKeys, "", conformance.ScanOptions{}))[0].Sequence)
 		require.EqualValues(t, 7, d.runCommand(newScan(conformance.CountKeys, "", conformance.ScanOptions{StartAfter: items[1].Key, EndBefore: items[9].Key}))[0].Sequence)
+		// The count_keys of the Python client has no parameter reverse, and the protocol does not require it of an external client.
+		if language := strings.Split(t.Name(), "/")[1]; language != "python" && language != "external" {
+			twoPages := conformance.ScanOptions{Reverse: true, StartAfter: items[keyCount-10].Key, EndBefore: items[9].Key}
+			require.EqualValues(t, keyCount-20, d.runCommand(newScan(conformance.CountKeys, earlierID, twoPages))[0].Sequence)
+		}
 
 		runScan := func(flags ...string) string {
 			return runCommand(ctx, t, append([]string{"scan", "yard/", "--credentials", cluster.AdminDirectory}, flags...)...)

@@ -103,9 +103,9 @@ export class Client {
     }
   }
 
-  async countKeys(prefix: string, options: RangeOptions = {}): Promise<number> {
+  async countKeys(prefix: string, options: ScanOptions = {}): Promise<number> {
     let keyCount = 0;
-    for await (const page of this.#scanPages({ prefix, count_only: true }, options)) {
+    for await (const page of this.#scanPages({ prefix, reverse: options.reverse, count_only: true }, options)) {
       keyCount += Number(page.count);
     }
     return keyCount;

@@ -101,7 +101,7 @@ async function executeCommand({ operation, key, session, position, number, entri
       }
       return;
     case "count_keys":
-      return printMessage({ sequence: await client.countKeys(key, range) });
+      return printMessage({ sequence: await client.countKeys(key, { ...range, reverse: scan.reverse }) });
     case "history":
       return printEvents(client.iterateHistory(key, { before: asOf }));
     case "watch": {

@@ -54,7 +54,7 @@ public final class Client implements Closeable {
     Deadline deadline = createDeadline();
     for (int conflictCount = 0; ; deadline.sleepForBackoff(conflictCount++, "a conflict")) {
       Map<String, Item> items = getItems(keys, new ReadOptions());
-      Transaction transaction = compute.apply(Collections.unmodifiableMap(items));
+      Transaction transaction = compute.apply(Collections.unmodifiableMap(items)).copyTransaction();
       int ownConditionCount = transaction.getConditionCount();
       for (String key : keys) {
         Item item = items.get(key);
@@ -105,7 +105,7 @@ public final class Client implements Closeable {
   public long countKeys(String prefix, ReadOptions options) throws LedgerException {
     long keyCount = 0;
     for (JsonObject page = null; page == null || PageCursor.hasMore(page);) {
-      page = readScanPage(Codec.formatPath("/v1/kv", "prefix", prefix, "count_only", true), options, page);
+      page = readScanPage(Codec.formatPath("/v1/kv", "prefix", prefix, "reverse", options.isReverse, "count_only", true), options, page);
       keyCount += Codec.getLong(page, "count");
     }
     return keyCount;

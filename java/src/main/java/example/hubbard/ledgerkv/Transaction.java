@@ -66,6 +66,13 @@ public final class Transaction {
     return this;
   }
 
+  Transaction copyTransaction() {
+    Transaction copy = new Transaction();
+    copy.conditions.addAll(conditions);
+    copy.writes.addAll(writes);
+    return copy;
+  }
+
   int getConditionCount() {
     return conditions.size();
   }

@@ -168,12 +168,19 @@ public final class ConformanceDriver {
 
   private void runUpdates(String key, int updateCount) throws Exception {
     ExecutorService pool = Executors.newCachedThreadPool();
-    Callable<CommitResult> update = () -> client.updateKeys(Collections.singletonList(key),
-        items -> new Transaction().putValue(key, (items.isEmpty() ? "" : new String(items.get(key).value, StandardCharsets.UTF_8)) + "x"));
+    List<Transaction> computed = Collections.synchronizedList(new ArrayList<>());
+    Callable<CommitResult> update = () -> client.updateKeys(Collections.singletonList(key), items -> {
+      Transaction transaction = new Transaction().putValue(key, (items.isEmpty() ? "" : new String(items.get(key).value, StandardCharsets.UTF_8)) + "x");
+      computed.add(transaction);
+      return transaction;
+    });
     List<Future<CommitResult>> results = pool.invokeAll(Collections.nCopies(updateCount, update));
     pool.shutdown();
     for (Future<CommitResult> result : results) {
       result.get();
+    }
+    if (computed.stream().anyMatch(transaction -> transaction.getConditionCount() > 0)) {
+      throw new IllegalStateException("updateKeys added a condition to the transaction that compute returned, expected no change");
     }
   }
 
