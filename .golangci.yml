@@ -30,7 +30,7 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
-    # A package imports only its own layer and lower ones; docs/architecture.md lists them.
+    # A package imports only its own layer and lower ones; docs/internals/architecture.md lists them.
     depguard:
       rules:
         base:

@@ -14,7 +14,7 @@ import (
 )
 
 // A run is a sequence of writes in the order of key and version. It consists of blocks, and ends with an empty one.
-// docs/audit.md has the layout, since a saved state is a run.
+// docs/operations/audit.md has the layout, since a saved state is a run.
 const (
 	blockHeaderBytes = 8
 	// A block ends with the first write that reaches targetBlockBytes.

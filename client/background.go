@@ -8,7 +8,7 @@ import (
 
 // An election delays every call, so all clients hedge at once. The work in this
 // file keeps connections from being opened or closed at that moment.
-// journal/07-client-retries-and-hedging.md has what each measure gains.
+// journal/decisions/07-client-retries-and-hedging.md has what each measure gains.
 const (
 	// gracePeriodMultiplier times the hedge delay is how much later than the
 	// winner an attempt can complete without a penalty for its endpoint.

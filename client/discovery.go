@@ -37,7 +37,7 @@ func (d *memberDiscovery) newEndpointDiscovery(requiredLedgerID string) *endpoin
 	return created
 }
 
-// memberDiscovery keeps the balancer's endpoints equal to the members. docs/writing-a-client.md has the rules.
+// memberDiscovery keeps the balancer's endpoints equal to the members. docs/reference/writing-a-client.md has the rules.
 type memberDiscovery struct {
 	balancer *balancer
 	pool     *connectionPool

@@ -61,7 +61,7 @@ type OutboxStatus struct {
 
 // Outbox is a durable queue of transactions. Each executes exactly once and in order, and its
 // outcome is reported, across crashes and any time offline. It is safe for concurrent use.
-// docs/outbox.md states what holds for a copied or restored directory.
+// docs/reference/outbox.md states what holds for a copied or restored directory.
 type Outbox struct {
 	client *Client
 	// session is new at each opening, because a disk image cannot tell that it is a copy.

@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// The format of an outbox's log, which docs/writing-a-client.md specifies.
+// The format of an outbox's log, which docs/reference/writing-a-client.md specifies.
 const (
 	outboxFormatVersion = 3
 	// minOutboxFormatVersion has entries without a session.

@@ -78,7 +78,7 @@ func TestOutboxReserveCoversEachPendingEntry(t *testing.T) {
 	}
 	info, err := os.Stat(outbox.log.getReservePath())
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, info.Size(), int64(16<<10+entryCount*384), "the size that docs/outbox.md states")
+	require.GreaterOrEqual(t, info.Size(), int64(16<<10+entryCount*384), "the size that docs/reference/outbox.md states")
 }
 
 func TestOutboxSendsAfterACompactionAndAFullDisk(t *testing.T) {

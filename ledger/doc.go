@@ -1,5 +1,5 @@
 // Package ledger defines the files that auditors receive: records, the Merkle
-// tree over them, signed checkpoints and chunks. docs/ledger-format.md gives
+// tree over them, signed checkpoints and chunks. docs/internals/ledger-format.md gives
 // the byte layouts.
 //
 // To verify a proof, read trust.json with [ParseGenesis], and call

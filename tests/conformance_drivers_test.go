@@ -44,7 +44,7 @@ func getPythonCommand(t *testing.T, arguments ...string) []string {
 	return append([]string{"env", "PYTHONDONTWRITEBYTECODE=", "PYTHONPYCACHEPREFIX=" + cachePath, "PYTHONPATH=" + packagePath, string(interpreter)}, arguments...)
 }
 
-// clientFeature is an optional part of the suite. docs/writing-a-client.md describes each.
+// clientFeature is an optional part of the suite. docs/reference/writing-a-client.md describes each.
 type clientFeature string
 
 const (
@@ -125,7 +125,7 @@ func getDriverCommand(t *testing.T, language string) []string {
 	case "python":
 		return getPythonCommand(t, "../python/tests/conformance_driver.py")
 	case "java":
-		requirePaths("install the packages that docs/java.md names", append(filepath.SplitList(javaLibraryPath), "/usr/bin/javac")...)
+		requirePaths("install the packages that docs/reference/java.md names", append(filepath.SplitList(javaLibraryPath), "/usr/bin/javac")...)
 		command, err = buildJavaDriver()
 	case "typescript":
 		requirePaths("run npm ci in typescript/", typeScriptCompiler)

@@ -17,7 +17,7 @@ func TestConformanceOfAnAuthorsReceipt(t *testing.T) {
 		startTerminal := func(name string, grants ...string) *driverProcess {
 			return startDriver(ctx, t, program, conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, name, grants...)})
 		}
-		// The first has the grants of docs/security.md.
+		// The first has the grants of docs/operations/security.md.
 		gate := startTerminal("gate", "--grant", "read,write:container/", "--grant", "write:event/")
 		sensor := startTerminal("sensor", "--grant", "write:event/")
 		newReceiptCommand := func(write conformance.Message) conformance.Command {

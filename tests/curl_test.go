@@ -22,7 +22,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 )
 
-// curlUser follows docs/api.md with curl alone, and picks a node at random for each attempt.
+// curlUser follows docs/reference/api.md with curl alone, and picks a node at random for each attempt.
 type curlUser struct {
 	*securedCluster
 	credentialArguments []string

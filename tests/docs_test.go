@@ -25,7 +25,7 @@ var (
 
 func TestDocumentationLinksResolve(t *testing.T) {
 	linkCount := 0
-	for _, page := range findRepositoryFiles(t, "*.md", "docs/*.md", "docs/guides/*.md", "experiments/*.md") {
+	for _, page := range findRepositoryFiles(t, "*.md", "docs/*.md", "docs/*/*.md", "experiments/*.md") {
 		text := codeSpanPattern.ReplaceAllString(readProse(t, page), "")
 		for _, match := range linkPattern.FindAllStringSubmatch(text, -1) {
 			path, anchor := match[1], match[2]
@@ -53,7 +53,7 @@ func TestGuaranteesCiteExistingTests(t *testing.T) {
 			namesByPackage[packageName] = append(namesByPackage[packageName], string(match[1]))
 		}
 	}
-	citations := testCitationPattern.FindAllStringSubmatch(readProse(t, "../docs/guarantees.md"), -1)
+	citations := testCitationPattern.FindAllStringSubmatch(readProse(t, "../docs/reference/guarantees.md"), -1)
 	require.NotEmpty(t, citations)
 	for _, citation := range citations {
 		packageName, prefix := cmp.Or(citation[1], "simulation"), citation[2]

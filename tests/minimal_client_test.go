@@ -34,7 +34,7 @@ for transaction in ({"conditions": [{"key": "count", "exists": False}], "writes"
 func TestMinimalClientOfTheDocsSurvivesLeaderKills(t *testing.T) {
 	t.Parallel()
 	const maxLineCount, killCount, writesPerKill = 50, 2, 50
-	page, err := os.ReadFile("../docs/writing-a-client.md")
+	page, err := os.ReadFile("../docs/reference/writing-a-client.md")
 	require.NoError(t, err)
 	source := regexp.MustCompile("(?s)```python\n(.*?)```").FindSubmatch(page)[1]
 	require.LessOrEqual(t, len(regexp.MustCompile("\n").FindAll(source, -1)), maxLineCount, "lines of the minimal client")

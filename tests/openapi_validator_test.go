@@ -129,7 +129,7 @@ func (c apiChecker) useToken(token string) apiChecker {
 	return c
 }
 
-// checkCall repeats call after the unexpected statuses that docs/api.md says to repeat.
+// checkCall repeats call after the unexpected statuses that docs/reference/api.md says to repeat.
 func (c apiChecker) checkCall(call apiCall) (result response) {
 	c.t.Helper()
 	expectedStatus := cmp.Or(call.status, http.StatusOK)

@@ -1,4 +1,4 @@
-"""Verifies a ledgerkv ledger, receipt or consistency proof, as docs/ledger-format.md specifies.
+"""Verifies a ledgerkv ledger, receipt or consistency proof, as docs/internals/ledger-format.md specifies.
 
 Prints one JSON object. The exit status is 0 on success, 1 if a check failed and 2 for wrong usage.
 """

@@ -1,5 +1,5 @@
 // Command expiry shows the store and the memory of one archiving node under steady deletes
-// and new client IDs, and then checks the histories of deleted keys. journal/84 has its results.
+// and new client IDs, and then checks the histories of deleted keys. journal/decisions/84 has its results.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command fencing measures three ways to fence speculative apply against
 // rollback: a lock per entry, a lock per batch and a single owner. It prints
-// Markdown tables; journal/14-fencing-cost.md discusses them.
+// Markdown tables; journal/decisions/14-fencing-cost.md discusses them.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command fleet measures many clusters on separate hosts. Each subcommand acts on the host
 // that runs it, and the hosts share only the directory of create and a start time.
-// docs/fleet.md has the procedure, and journal/134 the results.
+// docs/operations/fleet.md has the procedure, and journal/decisions/134 the results.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Command holds times conditions on a prefix, rules and refusals on a running cluster without
-// authentication, such as that of "ledgerkv dev". journal/220-prefix-conditions.md has its results.
+// authentication, such as that of "ledgerkv dev". journal/decisions/220-prefix-conditions.md has its results.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Promisecheck records what clients send to a cluster and receive, and checks that history against the
-// promises in docs/guarantees.md. It imports nothing from the product, so that it shares none of its mistakes.
+// promises in docs/reference/guarantees.md. It imports nothing from the product, so that it shares none of its mistakes.
 package main
 
 import (

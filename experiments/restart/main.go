@@ -1,6 +1,6 @@
 // Command restart times a one-node cluster from its start to its first commit, after
 // SIGKILL and with an empty page cache. Each workload is killed at several
-// distances from the last flush point. journal/91 has the results.
+// distances from the last flush point. journal/decisions/91 has the results.
 //
 //	go run ./experiments/restart -binary ./ledgerkv bulk wide large clients outcomes chunks
 package main

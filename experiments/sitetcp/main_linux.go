@@ -1,5 +1,5 @@
 // Command sitetcp sends the same traffic through the proxies of `ledgerkv bench --sites`, and through the
-// kernel's TCP in network namespaces of its own. It needs root, ip and tc. journal/180 has its results.
+// kernel's TCP in network namespaces of its own. It needs root, ip and tc. journal/decisions/180 has its results.
 package main
 
 import (

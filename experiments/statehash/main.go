@@ -1,5 +1,5 @@
 // Command statehash measures the CPU time of the ways to authenticate a snapshot.
-// journal/62-authenticating-snapshots.md has the results.
+// journal/decisions/62-authenticating-snapshots.md has the results.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command store measures ways to keep committed state in Pebble with a snapshot
 // per interval of handoffs. It prints process CPU time and bytes written per
-// handoff, after verifying the final state. journal/13 and journal/30 discuss the results.
+// handoff, after verifying the final state. journal/decisions/13 and journal/decisions/30 discuss the results.
 package main
 
 import (

@@ -27,7 +27,7 @@ const (
 	// benchGCPercent makes collections in the generator rare, since they delay its sends.
 	benchGCPercent = 400
 	// A collection during a burst of handshakes delays about 1,000 requests. With faults or neighbours, a large machine
-	// therefore gets an untouched allocation, which raises the heap's goal by five times its size. See journal/126.
+	// therefore gets an untouched allocation, which raises the heap's goal by five times its size. See journal/decisions/126.
 	benchBallastBytes = 768 << 20
 	// handshakeProcessorCount computes the TLS handshakes of the terminals that a fault disconnects.
 	handshakeProcessorCount = 8

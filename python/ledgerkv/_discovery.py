@@ -1,4 +1,4 @@
-"""Keeps the balancer's endpoints equal to the members. docs/writing-a-client.md has the rules."""
+"""Keeps the balancer's endpoints equal to the members. docs/reference/writing-a-client.md has the rules."""
 
 from __future__ import annotations
 

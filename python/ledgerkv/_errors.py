@@ -14,7 +14,7 @@ _RETRYABLE_CODES = {"overloaded", "unavailable", "timeout", "quorum_lost", "requ
 
 @dataclass(eq=False)
 class LedgerError(Exception):
-    """A failed call. code is one of the HTTP API or of docs/python.md. For a write, outcome covers every attempt."""
+    """A failed call. code is one of the HTTP API or of docs/reference/python.md. For a write, outcome covers every attempt."""
 
     code: str
     message: str

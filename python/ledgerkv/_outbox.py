@@ -91,7 +91,7 @@ def _create_abandoned_result(entry: JsonObject) -> OutboxResult:
 class Outbox:
     """Executes each transaction exactly once and in order, and reports its outcome, across crashes and any time offline.
 
-    Threads can share it. One process can have directory open at a time. docs/outbox.md states what holds for a copied or restored directory.
+    Threads can share it. One process can have directory open at a time. docs/reference/outbox.md states what holds for a copied or restored directory.
 
     An entry is removed when handle_result returns. After an exception or a crash, handle_result receives the
     result again, and can recognize that by its request_number. It may append entries, get the status and close the outbox.

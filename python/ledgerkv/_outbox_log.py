@@ -1,4 +1,4 @@
-"""The append-only file of an outbox. docs/writing-a-client.md specifies its format, which the Go client shares."""
+"""The append-only file of an outbox. docs/reference/writing-a-client.md specifies its format, which the Go client shares."""
 
 from __future__ import annotations
 

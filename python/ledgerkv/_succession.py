@@ -1,4 +1,4 @@
-"""Verifies the statement with which a ledger's succession key appoints its successor. docs/writing-a-client.md has the rules."""
+"""Verifies the statement with which a ledger's succession key appoints its successor. docs/reference/writing-a-client.md has the rules."""
 
 from __future__ import annotations
 

@@ -1,6 +1,6 @@
 // Command singlewrite measures the file I/O of writing each record to the WAL
 // and to a chunk, against writing it once. Five goroutines stand for five
-// replicas on one disk. journal/15-prefetch-location-and-single-write.md
+// replicas on one disk. journal/decisions/15-prefetch-location-and-single-write.md
 // discusses the results.
 package main
 

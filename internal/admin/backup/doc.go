@@ -1,6 +1,6 @@
 // Package backup copies a running cluster to a bucket in the layout of package
 // archive, and starts a new ledger from a backup, an archive, or the data
-// directories that survive a lost majority. docs/backup.md describes all three.
+// directories that survive a lost majority. docs/operations/backup.md describes all three.
 //
 // Invariants:
 //  1. No source is modified: not a backup, an archive, or a survivor's directory.

@@ -53,7 +53,7 @@ var columnsByHeading = map[string]column{
 	"credentials": credentialsColumn, "cafile": caFileColumn, "tokenfile": tokenFileColumn,
 }
 
-// LoadInventory reads the CSV file that docs/fleet.md describes. Relative
+// LoadInventory reads the CSV file that docs/operations/fleet.md describes. Relative
 // credential paths are resolved against its directory.
 func LoadInventory(path string) ([]Cluster, error) {
 	file, err := os.Open(path)

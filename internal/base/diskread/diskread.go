@@ -2,7 +2,7 @@
 //
 // File.IsCached tells whether an ordinary read would wait. If so, a Batch reads around the page cache, with
 // O_DIRECT and the kernel's native asynchronous I/O, and an eventfd wakes the reactor. Such a
-// read evicts no page, and behaves alike on every kernel. journal/196 has the options.
+// read evicts no page, and behaves alike on every kernel. journal/decisions/196 has the options.
 //
 // Invariants:
 //  1. A Batch reports no error. Where it cannot supply bytes, for any reason, its caller makes an ordinary blocking read.

@@ -10,7 +10,7 @@ import (
 )
 
 // A host is crowded to the degree that other processes keep its cores from being idle. Time that a
-// hypervisor takes, and waits for the disk, count too. journal/135-pacing-on-a-crowded-host.md has the figures.
+// hypervisor takes, and waits for the disk, count too. journal/decisions/135-pacing-on-a-crowded-host.md has the figures.
 const (
 	minCrowdedShare = 0.35
 	maxCrowdedShare = 0.65

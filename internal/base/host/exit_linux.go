@@ -17,7 +17,7 @@ import (
 // Linux closes a dead process's sockets only after its last thread has freed
 // the memory, which takes about 0.2 ms per MiB. Any other thread exits at once,
 // and closes the descriptors that it alone holds. So one thread, the holder, has
-// a descriptor table of its own. journal/20-failover.md has the figures.
+// a descriptor table of its own. journal/decisions/20-failover.md has the figures.
 
 // maxHeldSockets bounds the holder's table. A node needs one socket per peer.
 const maxHeldSockets = 256
@@ -62,7 +62,7 @@ func runSocketHolder(channel int, started chan<- error) {
 	events, err := holder.openPrivateEpoll()
 	if started <- err; err == nil {
 		// The holder waits in the runtime's poller. In Go 1.26, a stop-the-world pause can miss a thread that
-		// enters a blocking system call, and then lasts until the next timer, or 60 s. See journal/77.
+		// enters a blocking system call, and then lasts until the next timer, or 60 s. See journal/decisions/77.
 		_ = events.Read(holder.handleEvents)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // startMemoryHolder starts a process that shares this one's address space, and only waits for its end.
 //
 // Linux would close the client sockets of a killed node after it has freed the memory, which takes up to 0.2 s per GiB.
-// With a second user of that memory it closes them first. A failure costs only that delay. See journal/123.
+// With a second user of that memory it closes them first. A failure costs only that delay. See journal/decisions/123.
 var startMemoryHolder = sync.OnceFunc(func() {
 	var pipe [2]int
 	// The socket holder has shown that close_range is available.

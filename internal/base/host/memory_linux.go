@@ -12,7 +12,7 @@ import (
 const (
 	// defaultHugePageHeapBytes holds the heap of the default budget. Each GiB costs an idle process 1 MB.
 	defaultHugePageHeapBytes = 1536 << 20
-	// A larger heap holds the filters of a large state, whose probes would miss the TLB; see journal/89.
+	// A larger heap holds the filters of a large state, whose probes would miss the TLB; see journal/decisions/89.
 	// Its last smallPageHeapBytes keep the rounding to huge pages within the budget.
 	smallPageHeapBytes   = 1 << 30
 	maxHugePageHeapBytes = 16 << 30

@@ -22,7 +22,7 @@ const (
 // heapPrefaulter maps the pages of a busy process's heap before the allocator reaches them.
 //
 // Where a hypervisor supplies memory on demand, the first access to a huge page takes 8 ms. The
-// loop would spend over 100 ms on those for one transaction of 4 MiB. See journal/101.
+// loop would spend over 100 ms on those for one transaction of 4 MiB. See journal/decisions/101.
 type heapPrefaulter struct {
 	// start and sizeBytes describe the range that the allocator fills from its lowest address.
 	start, sizeBytes uintptr

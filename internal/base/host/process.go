@@ -1,6 +1,6 @@
 // Package host adapts a process and its file I/O to the operating system, for
 // latency under load and a small footprint without. Nothing here affects
-// results; journal/17-commit-latency.md and journal/34-fleet.md have what each
+// results; journal/decisions/17-commit-latency.md and journal/decisions/34-fleet.md have what each
 // measure gains.
 package host
 

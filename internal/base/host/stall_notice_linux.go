@@ -11,7 +11,7 @@ import (
 
 // A goroutine cannot show that its process runs: its timer can fire tens of milliseconds late, and a
 // collection, the heap's lock or a lack of processors can stop it. The socket holder therefore sends the
-// stall notices, in a state that the runtime takes for one long system call. See journal/118.
+// stall notices, in a state that the runtime takes for one long system call. See journal/decisions/118.
 
 // stallSchedule is written by ScheduleStallNotices. Its times are nanoseconds of CLOCK_MONOTONIC.
 var stallSchedule struct {

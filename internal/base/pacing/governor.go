@@ -1,5 +1,5 @@
 // Package pacing gives background reads the rate that they need, and beyond that
-// only the disk bandwidth that commits do not miss. journal/81 has the measurements.
+// only the disk bandwidth that commits do not miss. journal/decisions/81 has the measurements.
 package pacing
 
 import (

@@ -35,7 +35,7 @@ const (
 
 // LatencyGovernor sets the rate of each Budget from the latency of small commits: heavy work
 // may add a few milliseconds to the baseline, which is the latency that remains at the minimum rates.
-// A slow disk or a long round trip therefore limits nothing for long. journal/100 has the measurements.
+// A slow disk or a long round trip therefore limits nothing for long. journal/decisions/100 has the measurements.
 //
 // The zero value is ready, and safe for concurrent use. It reads no clock.
 type LatencyGovernor struct {

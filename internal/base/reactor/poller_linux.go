@@ -58,7 +58,7 @@ func openPoller() *poller {
 	return p
 }
 
-// waitForEvents blocks the thread. A longer timeout would prolong a pause of the runtime that misses the call; see journal/77.
+// waitForEvents blocks the thread. A longer timeout would prolong a pause of the runtime that misses the call; see journal/decisions/77.
 func (p *poller) waitForEvents(buffer *eventBuffer, timeout time.Duration) {
 	count, _ := unix.EpollWait(p.descriptor, buffer.events[:], int(timeout.Milliseconds())) // An interruption equals a timeout.
 	buffer.count = max(count, 0)

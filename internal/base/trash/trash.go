@@ -1,6 +1,6 @@
 // Package trash frees large files gradually. Freeing blocks occupies a disk, above
 // all with online discard: removing half a gigabyte at once delays every WAL sync
-// for 100 ms or more. journal/45-background-work-and-the-tail.md has the figures.
+// for 100 ms or more. journal/decisions/45-background-work-and-the-tail.md has the figures.
 //
 // Invariants:
 //  1. A removed name is gone when Remove returns, as with the wrapped file system.

@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// Limits on a record. docs/security.md lists them.
+// Limits on a record. docs/operations/security.md lists them.
 const (
 	// MinTokenBytes refuses passwords: the ledger shows a token's unsalted hash to auditors.
 	MinTokenBytes      = 32

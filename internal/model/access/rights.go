@@ -14,7 +14,7 @@ import (
 // Rights is a set of rights. No right implies another.
 type Rights uint8
 
-// The rights. docs/security.md lists the endpoints that each one opens.
+// The rights. docs/operations/security.md lists the endpoints that each one opens.
 const (
 	Read Rights = 1 << iota
 	Write

@@ -1,5 +1,5 @@
 // Package succession defines how a ledger names, in advance, the key that may appoint its
-// successor, and the statement with which that key does so. docs/ledger-format.md has the formats.
+// successor, and the statement with which that key does so. docs/internals/ledger-format.md has the formats.
 //
 // Invariant: a node stops serving its ledger, and a client leaves it, only for a statement
 // that names that ledger and has the signature of the key in the ledger's Settings.

@@ -1,6 +1,6 @@
 package transaction
 
-// The limits of a client's request. docs/api.md lists them.
+// The limits of a client's request. docs/reference/api.md lists them.
 const (
 	MaxKeyBytes      = 1 << 10
 	MaxValueBytes    = 1 << 20

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The value is the example in docs/history.md.
+// The value is the example in docs/reference/history.md.
 func TestPartitionHashIsStable(t *testing.T) {
 	require.EqualValues(t, 1066427309, HashKey([]byte("container/MSCU1234566")))
 }

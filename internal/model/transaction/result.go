@@ -58,7 +58,7 @@ const (
 // ResultCode classifies the answer to one attempt.
 type ResultCode uint8
 
-// The result codes. Their meaning for a client is in docs/api.md.
+// The result codes. Their meaning for a client is in docs/reference/api.md.
 const (
 	Committed ResultCode = iota + 1
 	Accepted

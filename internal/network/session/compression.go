@@ -10,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/linkmeter"
 )
 
-// Compression costs CPU time and saves bandwidth, which is scarce only between sites. journal/207 has the figures.
+// Compression costs CPU time and saves bandwidth, which is scarce only between sites. journal/decisions/207 has the figures.
 const (
 	// A link is worth it if it is distant, or if it is saturated below maxSlowBytesPerSecond.
 	maxSlowBytesPerSecond = 30 << 20

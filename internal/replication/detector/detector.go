@@ -5,7 +5,7 @@
 // Invariant: no result affects safety. Each one only starts an election or a leadership transfer,
 // drops or redirects a message, or refuses a request.
 //
-// A Detector belongs to the replica's loop and reads no clock. journal/96-failure-detector.md has the figures.
+// A Detector belongs to the replica's loop and reads no clock. journal/decisions/96-failure-detector.md has the figures.
 package detector
 
 import (

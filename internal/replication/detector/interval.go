@@ -7,7 +7,7 @@ import (
 
 // The contact interval is the longest time between two messages on a link between the leader and a follower.
 // It is the duration of loadPerInterval small transactions, so these messages cost a fixed share of the work,
-// and a silent leader delays a fixed number of requests. journal/34-fleet.md has the figures.
+// and a silent leader delays a fixed number of requests. journal/decisions/34-fleet.md has the figures.
 const (
 	minInterval  = 2 * time.Millisecond
 	idleInterval = 500 * time.Millisecond

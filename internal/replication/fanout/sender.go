@@ -8,7 +8,7 @@
 // follower in this term, with their true predecessor and a commit index that Raft sent. To Raft, all that a
 // Sender does is therefore a delay, a loss or a duplication in the network, and no decision here affects safety.
 //
-// A Sender belongs to the replica's loop and reads no clock. journal/210-relay-within-a-site.md has the figures.
+// A Sender belongs to the replica's loop and reads no clock. journal/decisions/210-relay-within-a-site.md has the figures.
 package fanout
 
 import (

@@ -54,7 +54,7 @@ type Forwarder struct {
 	firstUnsent  *list.Element
 	heldRequests int
 	// No submission expires or is overdue before scanDueAt, so a node that waits
-	// for a slow commit sleeps. See journal/34-fleet.md.
+	// for a slow commit sleeps. See journal/decisions/34-fleet.md.
 	scannedAt, scanDueAt time.Time
 	// No answer is overdue before resendsDeferredUntil.
 	resendsDeferredUntil time.Time

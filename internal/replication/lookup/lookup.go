@@ -12,7 +12,7 @@
 //  2. Its log position and state digest after the reads equal those of an entry that the leader has applied or proposed.
 //  3. The leader's memtables hold every write since the start of the reads, and none of the key.
 //
-// journal/190-lookups-on-the-entry-node.md has the argument, and the designs that were rejected.
+// journal/decisions/190-lookups-on-the-entry-node.md has the argument, and the designs that were rejected.
 package lookup
 
 import "sync/atomic"

@@ -15,7 +15,7 @@
 //
 // It also gives the newest KnownMembership, and needs a quorum of each voter set in that.
 //
-// docs/guarantees.md gives the argument.
+// docs/reference/guarantees.md gives the argument.
 package rejoin
 
 import (

@@ -9,12 +9,12 @@ import (
 // A lightly loaded cluster spends most of its CPU time on the messages and syncs of small batches. Where many
 // share a host, that work delays all of them by more than larger batches would. So on a crowded host a replica
 // spaces its batches and messages by a pacing interval. It follows the commit latency, which keeps it short
-// where the crowding does no harm. journal/135-pacing-on-a-crowded-host.md has the gain of each part.
+// where the crowding does no harm. journal/decisions/135-pacing-on-a-crowded-host.md has the gain of each part.
 const (
 	pacingLatencyFactor = 3
 	maxPacingInterval   = 20 * time.Millisecond
 	forwardsPerInterval = 3
-	// Options.BatchInterval spaces the forwards of a busy cluster too; see journal/131-few-cores.md.
+	// Options.BatchInterval spaces the forwards of a busy cluster too; see journal/decisions/131-few-cores.md.
 	maxConfiguredForwardInterval = 3 * time.Millisecond
 	extraConfiguredPacedRequests = 18
 )

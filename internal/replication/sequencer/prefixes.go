@@ -13,7 +13,7 @@ import (
 
 // The presence of keys under a prefix is decided from a keyrange.Index of the speculative state. A request whose prefix
 // the index lacks waits while the Prefetch stage loads that range. The loads also read ahead through the prefix's first
-// segment, such as hold/, so that the prefixes of other containers need no read. journal/220-prefix-conditions.md has the reasons.
+// segment, such as hold/, so that the prefixes of other containers need no read. journal/decisions/220-prefix-conditions.md has the reasons.
 
 const (
 	// maxIndexBytes is about a million keys. An index that exceeds it starts again without ranges.

@@ -106,7 +106,7 @@ type Options struct {
 	Timer     stage.Timer
 	// BatchInterval is the minimum time between small batches. It adds latency, so
 	// it is 0 by default. On a host whose nodes together saturate the CPU or the
-	// disk, it raises the total rate; see journal/34-fleet.md.
+	// disk, it raises the total rate; see journal/decisions/34-fleet.md.
 	BatchInterval time.Duration
 	// BulkBudget paces bulk requests by their cost, and receives the latency of small ones. It may be nil.
 	BulkBudget *pacing.Budget

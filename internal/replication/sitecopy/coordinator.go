@@ -5,7 +5,7 @@
 //
 // Invariant: no result affects safety. Each one only orders the sources, delays a copy, or limits its rate.
 //
-// It works while the replica is closed, so it uses requests and not the replica's messages. journal/211-catch-up-across-sites.md has the figures.
+// It works while the replica is closed, so it uses requests and not the replica's messages. journal/decisions/211-catch-up-across-sites.md has the figures.
 package sitecopy
 
 import (

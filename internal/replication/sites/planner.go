@@ -10,7 +10,7 @@ import (
 
 // A write waits for the round trip from its entry node to the leader, and for that from the leader to a majority.
 // The leadership moves to the voter with the highest priority and, among those, the lowest mean of that wait.
-// journal/212-leader-placement.md has the figures.
+// journal/decisions/212-leader-placement.md has the figures.
 const (
 	// A sample lasts for sampleInterval. One with fewer than minSampleWriteCount writes does not show where the clients are.
 	sampleInterval      = time.Second

@@ -57,7 +57,7 @@ type ScanLimits struct {
 	IndexFileBytes   int64
 }
 
-// DefaultScanLimits are the limits in docs/history.md.
+// DefaultScanLimits are the limits in docs/reference/history.md.
 var DefaultScanLimits = ScanLimits{SessionCount: 128, SnapshotCount: 4, IndexMemoryBytes: 96 << 20, IndexFileBytes: 16 << 30}
 
 // ScannerOptions configures a Scanner.

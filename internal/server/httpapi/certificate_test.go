@@ -146,7 +146,7 @@ func TestDelayedReadOfAnIsolatedNodeIsRefused(t *testing.T) {
 	backend := &isolatedBackend{}
 	backend.onSessionRead = func() {
 		backend.isCutOff.Store(true)
-		time.Sleep(5 * time.Second) // The age of the principals that docs/security.md allows.
+		time.Sleep(5 * time.Second) // The age of the principals that docs/operations/security.md allows.
 	}
 	f := startTLSFixture(t, time.Hour, func(options *service.Options, _ *testLimits) {
 		backend.memoryBackend = options.Backend.(*memoryBackend)

@@ -6,7 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-// Limits on a request. docs/api.md lists them.
+// Limits on a request. docs/reference/api.md lists them.
 const (
 	maxValueBytes           = transaction.MaxValueBytes
 	maxOperationCount       = transaction.MaxOperationCount

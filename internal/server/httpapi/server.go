@@ -1,4 +1,4 @@
-// Package httpapi serves the client HTTP API that docs/api.md describes. It
+// Package httpapi serves the client HTTP API that docs/reference/api.md describes. It
 // decodes requests, passes them to a service.Service and encodes the results.
 package httpapi
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A batch is a small stream whose whole body has arrived. It gets an ordinary response, so its connection
-// stays open and an outbox needs no handshake per batch. See journal/104-the-outbox.md.
+// stays open and an outbox needs no handshake per batch. See journal/decisions/104-the-outbox.md.
 
 var errBatchAborted = service.NewError(service.CodeInternal, "the stream was aborted; send the same lines again")
 

@@ -17,7 +17,7 @@ const (
 	// closeTimeout bounds sending the alert that ends a TLS connection.
 	closeTimeout = 100 * time.Millisecond
 	// maxConcurrentHandshakes leaves half of a node's eight processors to commits while
-	// a failed node's clients reconnect. See journal/22-tls.md.
+	// a failed node's clients reconnect. See journal/decisions/22-tls.md.
 	maxConcurrentHandshakes = 4
 	// maxUnauthenticatedConnections lets all 4,000 terminals, with a standby each, connect to one node at once.
 	maxUnauthenticatedConnections = 8192

@@ -23,7 +23,7 @@ const (
 	outcomeUnknown      Outcome = "unknown"
 )
 
-// Code is one row of the error table in docs/api.md.
+// Code is one row of the error table in docs/reference/api.md.
 type Code struct {
 	Name    string
 	Outcome Outcome

@@ -34,7 +34,7 @@ type Operation struct {
 // ledgerReadRights are the alternative rights to see records of a key.
 const ledgerReadRights = access.Read | access.Audit
 
-// The operations. docs/security.md lists their rights.
+// The operations. docs/operations/security.md lists their rights.
 var (
 	OperationCheckHealth      = &Operation{Scope: ScopePublic}
 	OperationInspectNode      = &Operation{Scope: ScopeLocal}

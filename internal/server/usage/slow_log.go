@@ -23,7 +23,7 @@ var traceparentPattern = regexp.MustCompile(`^[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{
 // Stage is a part of the time of a request.
 type Stage int
 
-// The stages. docs/usage.md describes them.
+// The stages. docs/operations/usage.md describes them.
 const (
 	StageAuthorize Stage = iota
 	StageReceive

@@ -62,7 +62,7 @@ type Limits struct {
 	Budget *pacing.Budget
 }
 
-// DefaultLimits are the limits of a node. docs/history.md lists them.
+// DefaultLimits are the limits of a node. docs/reference/history.md lists them.
 var DefaultLimits = Limits{
 	MaxWatchers: 10_000,
 	QueueBytes:  256 << 10, TotalBytes: 128 << 20,

@@ -1,6 +1,6 @@
 // Package archive keeps a ledger's sealed chunks and periodic snapshots in an
 // objectstore.Bucket. Archive reads and writes the objects; Archiver is the
-// background work of one node. docs/archive.md has the layout.
+// background work of one node. docs/operations/archive.md has the layout.
 //
 // Invariants:
 //  1. Only chunks that a majority-signed checkpoint covers are archived, so a

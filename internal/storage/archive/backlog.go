@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The schedule that bounds the lag, in percent of Options.MaxLag. journal/119 derives it.
+// The schedule that bounds the lag, in percent of Options.MaxLag. journal/decisions/119 derives it.
 const (
 	// incrementDuePercent is the lag at which an increment is due.
 	incrementDuePercent = 15

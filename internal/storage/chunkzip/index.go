@@ -1,5 +1,5 @@
 // Package chunkzip compresses chunks and increments into independently readable
-// segments. docs/archive.md specifies the format.
+// segments. docs/operations/archive.md specifies the format.
 //
 // Invariants:
 //  1. Decompression returns exactly the input, whether or not that was a valid chunk.

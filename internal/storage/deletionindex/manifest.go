@@ -9,7 +9,7 @@ import (
 )
 
 // mergeRatio is how many times a run's deletes its successors hold when they are merged
-// with it. Equal runs then merge four at a time. journal/84 has the trade-off.
+// with it. Equal runs then merge four at a time. journal/decisions/84 has the trade-off.
 const mergeRatio = 3
 
 // versionRange includes both ends.

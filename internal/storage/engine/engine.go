@@ -4,7 +4,7 @@
 // Tables form sorted runs, and runs form tiers. Each tier has a cursor that sweeps
 // the key space in a circle. A compaction step merges the few megabytes at the cursor
 // from all runs of the tier into one table of the next tier, so a row is rewritten
-// once per tier. The last tier is merged into the bottom run. journal/80 has the figures.
+// once per tier. The last tier is merged into the bottom run. journal/decisions/80 has the figures.
 //
 // Invariants:
 //  1. For every key, an earlier run of layout.listRuns holds a newer write than a later one.

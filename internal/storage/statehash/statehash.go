@@ -1,5 +1,5 @@
 // Package statehash defines the state hash: two levels of SHA-256 over the logical rows of a
-// replica's state, in order. docs/ledger-format.md specifies the encoding.
+// replica's state, in order. docs/internals/ledger-format.md specifies the encoding.
 //
 // Invariant: the hash depends on the rows alone, and not on the files, flushes,
 // compactions or compression that hold them. Signed hashes outlive releases, so

@@ -31,7 +31,7 @@ const (
 	maximalValueBytes = transaction.MaxContentBytes/transaction.MaxOperationCount - 28
 )
 
-// docs/admission.md describes each workload.
+// docs/internals/admission.md describes each workload.
 var neighbourWorkloads = map[string]neighbourWorkload{
 	"condition-stream":     {clientCount: 1, unit: unitTransactions, dataset: largeValues, sendRequest: newConditionStreamSender(streamLineCount, 20)},
 	"wide-conditions":      {clientCount: 1, unit: unitTransactions, dataset: largeValues, sendRequest: newConditionStreamSender(3, transaction.MaxOperationCount-1)},

@@ -9,7 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/diskemulator"
 )
 
-// An emulated disk has the size that docs/operations.md asks for.
+// An emulated disk has the size that docs/operations/cluster.md asks for.
 const (
 	diskBytesPerStateByte = 3.5
 	diskFixedBytes        = 5e9

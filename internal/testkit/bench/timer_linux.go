@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timerResolution trades lag for CPU time; journal/08-load-generator.md has the figures.
+// timerResolution trades lag for CPU time; journal/decisions/08-load-generator.md has the figures.
 const timerResolution = 200 * time.Microsecond
 
 // raiseTimerResolution makes Go timers fire, and sockets be polled, within about timerResolution until restore is called.

@@ -2,7 +2,7 @@
 //
 // An emulated disk is a loop device over a FUSE file, which a process serves from memory. It has a real
 // file system, so a node needs no hook, and the page cache, O_DIRECT, asynchronous I/O and the kernel's
-// counters work as on any disk. journal/176-a-disk-per-node.md has the alternatives and the errors.
+// counters work as on any disk. journal/decisions/176-a-disk-per-node.md has the alternatives and the errors.
 package diskemulator
 
 import (

@@ -19,7 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
-// The estimates are measured values with some slack; journal/34-fleet.md has them.
+// The estimates are measured values with some slack; journal/decisions/34-fleet.md has them.
 const (
 	nodeMemoryBytes = 24 << 20
 	// rateMemoryBytes is per transaction per second, for all nodes together.

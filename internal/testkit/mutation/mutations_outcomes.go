@@ -59,7 +59,7 @@ func init() {
 		"client/transaction.go", "id.Session != \"\" && (", "false && (")
 	register("outbox-reserves-no-space", "./client", "TestOutboxSendsAfterAnotherProgramFillsTheDisk", "no space left on device",
 		"client/outbox_reserve.go", "err == nil && sizeBytes < neededBytes", "false && sizeBytes < neededBytes")
-	register("outbox-reserves-nothing-per-entry", "./client", "TestOutboxReserveCoversEachPendingEntry", "the size that docs/outbox.md states",
+	register("outbox-reserves-nothing-per-entry", "./client", "TestOutboxReserveCoversEachPendingEntry", "the size that docs/reference/outbox.md states",
 		"client/outbox_reserve.go", "entryReserveBytes = 384", "entryReserveBytes = 0")
 	register("compaction-drops-outbox-reserve", "./client", "TestOutboxSendsAfterACompactionAndAFullDisk", "no space left on device",
 		"client/outbox_log.go", "pendingCount > 0 && thresholdBytes > 0", "false")

@@ -3,7 +3,7 @@
 //
 // It describes what TCP gives an application: an ordered stream that a lost packet delays,
 // and whose sender waits while the bottleneck's queue is full. It has no congestion window.
-// journal/180 compares it with the kernel's TCP.
+// journal/decisions/180 compares it with the kernel's TCP.
 package sitenet
 
 import (

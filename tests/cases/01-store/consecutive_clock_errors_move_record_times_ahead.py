@@ -1,7 +1,7 @@
 """Two clock errors that never overlap move all later record times ahead, if the second begins within a second of the first's end.
 
 Input: three nodes. The clock of node 2 is 45 days ahead, and is corrected. Then the leader's clock has that error for one write. The case needs Linux on x86-64.
-Expected: two of the three clocks are right at all times, so record times stay right (docs/guarantees.md#fault-model).
+Expected: two of the three clocks are right at all times, so record times stay right (docs/reference/guarantees.md#fault-model).
 Actual: the last reading of node 2 and the leader's clock form a majority. Records stay 45 days ahead after all clocks are right.
 --control or CASE_CONTROL=1 waits 2 s between the two errors."""
 import time

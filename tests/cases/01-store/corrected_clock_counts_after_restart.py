@@ -2,7 +2,7 @@
 
 Input: three nodes, whose processes crash. Node 2 restarts with a clock that is 45 days ahead, and node 1 is elected. After 15 idle seconds
 that clock is corrected. 6 s later node 3 restarts with the same error, which is corrected after one write. The case needs Linux on x86-64.
-Expected: two of the three clocks are right at all times, so record times stay right (docs/guarantees.md#fault-model).
+Expected: two of the three clocks are right at all times, so record times stay right (docs/reference/guarantees.md#fault-model).
 Actual: a leader without an agreed time uses a peer's highest reading, which it keeps for 25 to 50 heartbeats. The corrected clock still counts as wrong.
 Records stay 45 days ahead after all clocks are right.
 --control or CASE_CONTROL=1 waits 30 s between the two errors."""

@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 2 restarts while the link from leader 1 delays by 800 ms. Nodes 3 and 1 crash. Node 3 restarts with a clock that is
 an hour slow, and node 2 is elected. No remaining link has a delay. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so record times stay right (docs/guarantees.md#fault-model).
+Expected: two of the three clocks are right, so record times stay right (docs/reference/guarantees.md#fault-model).
 Actual: node 2 continues the delayed time, and backdates each write by 800 ms.
 --control or CASE_CONTROL=1 omits the delay."""
 import time

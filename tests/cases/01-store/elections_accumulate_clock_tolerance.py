@@ -2,7 +2,7 @@
 
 Input: five nodes, of which nodes 4 and 5 are down. Nodes 1 and 2 lead in turn, four times. Each leader's clock is 200 ms ahead of the previous leader's.
 The case needs Linux on x86-64.
-Expected: a minority of wrong clocks adds at most 250 ms (docs/architecture.md#record-times).
+Expected: a minority of wrong clocks adds at most 250 ms (docs/internals/architecture.md#record-times).
 Actual: heartbeats carry the leader's own clock if it is within 250 ms of the agreed time, and the next leader continues that as the agreed time.
 --control or CASE_CONTROL=1 keeps nodes 4 and 5 running."""
 import time

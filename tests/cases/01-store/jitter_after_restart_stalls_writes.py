@@ -2,7 +2,7 @@
 
 Input: five nodes crash, and four restart. The clocks of nodes 3 and 4 are 45 days ahead. The links from node 4 deliver in bursts, every 800 ms.
 Nodes 1, 2 and 3 have no delay. Clients read and write continuously. The case needs Linux on x86-64.
-Expected: writes continue while a majority is connected (docs/guarantees.md#fault-model), as they do without node 4.
+Expected: writes continue while a majority is connected (docs/reference/guarantees.md#fault-model), as they do without node 4.
 Actual: the leader waits for 300 ms of continuous readings from every peer that answers. It commits nothing for many seconds, and reports that it is ready.
 --control or CASE_CONTROL=1 gives the links from node 4 a constant delay of 800 ms."""
 import time

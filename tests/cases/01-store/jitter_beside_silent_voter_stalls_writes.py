@@ -1,7 +1,7 @@
 """After a restart with one voter down, jitter between the other two stops all writes, although every clock is right.
 
 Input: three nodes crash, and two restart. The link from the follower to the leader delays by 0.3 to 1.1 s. Clients write continuously.
-Expected: writes continue while a majority is connected (docs/guarantees.md#fault-model), as they do over that link without a restart.
+Expected: writes continue while a majority is connected (docs/reference/guarantees.md#fault-model), as they do over that link without a restart.
 Actual: the leader never gets 300 ms of continuous readings, nor one that matches its clock. It commits nothing, and reports that it is ready.
 --control or CASE_CONTROL=1 gives the link a constant delay of 1.1 s."""
 import time

@@ -2,7 +2,7 @@
 
 Input: three nodes. The link from node 2 to leader 1 delays by 4 s. The clock of node 2 is 45 days ahead, and is corrected.
 Then the leader's clock has that error for 4 s. The case needs Linux on x86-64.
-Expected: two of the three clocks are right at all times, so record times stay right (docs/guarantees.md#fault-model).
+Expected: two of the three clocks are right at all times, so record times stay right (docs/reference/guarantees.md#fault-model).
 Actual: the delayed readings of node 2 and the leader's clock form a majority. Records stay 45 days ahead after all clocks are right.
 --control or CASE_CONTROL=1 omits the delay."""
 import time

@@ -2,7 +2,7 @@
 
 Input: two of three voters restart. The link between them delays by 50 ms, and the new leader's clock is an hour ahead. The new leader is paused for 3 s,
 about 250 ms after its election, and a client writes at the end of the pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/reference/guarantees.md#record-times).
 Actual: the pause counts as the last 100 ms of the wait, so a reading that waited for its end becomes the first time.
 --control or CASE_CONTROL=1 pauses the leader 1 s after its election."""
 import concurrent.futures

@@ -1,7 +1,7 @@
 """A pause of a restarted leader backdates records if its clock is behind by the length of the pause, although every voter answers.
 
 Input: as in pause_of_slow_leader_backdates_first_time, but the leader's clock is 1.1 s behind, which is also the length of its pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/reference/guarantees.md#record-times).
 Actual: the two readings that waited for the end of the pause match the leader's clock, so they need no confirmation.
 --control or CASE_CONTROL=1 pauses the leader 2 s after its election."""
 import concurrent.futures

@@ -2,7 +2,7 @@
 
 Input: all three voters restart. The new leader's clock is an hour behind. Its links delay by 30 ms and 100 ms, and the link between the followers by 6 s, so they elect
 no other. It is paused for 1.1 s, at most 200 ms after its election, and a client writes at the end of the pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/reference/guarantees.md#record-times).
 Actual: the two readings that waited for the end of the pause match each other and are not behind the leader's clock, so they need no confirmation.
 --control or CASE_CONTROL=1 pauses the leader 2 s after its election."""
 import concurrent.futures

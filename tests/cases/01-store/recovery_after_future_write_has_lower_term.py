@@ -2,7 +2,7 @@
 
 Input: the host's clock is a day ahead at the last write, which dates both the record and its file. The node is recovered; that cluster
 commits writes and is abandoned. A few seconds later the node is recovered again. Both recoveries have the correct clock.
-Expected: the ID of an abandoned write is invalid in the last cluster, and a session read with it gets 409 (docs/backup.md#the-new-ledger).
+Expected: the ID of an abandoned write is invalid in the last cluster, and a session read with it gets 409 (docs/operations/backup.md#the-new-ledger).
 Actual: until the last cluster reaches the version of that ID, its status is "unknown", and the session read gets 504.
 CASE_CONTROL=1 leaves the host's clock correct."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three nodes. The clock of leader 1 becomes 3 s slow. Its disk fills, and nodes 2 and 3 crash. The disk is freed, and node 2 restarts.
 The process of node 1 runs throughout. The case needs root, unshare and Linux on x86-64.
-Expected: two of the three clocks are right, so record times stay right (docs/guarantees.md#fault-model).
+Expected: two of the three clocks are right, so record times stay right (docs/reference/guarantees.md#fault-model).
 Actual: node 1 leads again, and backdates each write by 3 s.
 --control or CASE_CONTROL=1 does not fill the disk."""
 import contextlib

@@ -2,7 +2,7 @@
 
 Input: two of three voters restart. The link between them delays by 50 ms, and the new leader's clock is an hour ahead. From 150 ms after its election,
 the leader is paused six times for 1 s, and runs for 30 ms between the pauses. A client writes at the end of each pause. The case needs Linux on x86-64.
-Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/guarantees.md#record-times).
+Expected: two of the three clocks are right, so each record is within its time bound, and the bound is 250 ms after the pauses (docs/reference/guarantees.md#record-times).
 Actual: each pause counts as 100 ms of readings, and the readings that waited are continuous, so they are confirmed although earlier ones showed a later time.
 --control or CASE_CONTROL=1 begins the pauses 2 s after the election."""
 import concurrent.futures

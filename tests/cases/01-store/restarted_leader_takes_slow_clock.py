@@ -3,7 +3,7 @@
 Input: three nodes crash. After 8 s nodes 1 and 2 restart, node 2 with a clock that is 5 s slow. The case needs Linux on x86-64.
 No node can tell that from a clock of node 1 that is 5 s fast.
 Expected: the record's bound covers its request, in the history, the receipt and the export. A read as of 2 s before the request, or as of
-the present, gets time_uncertain and no wrong value (docs/guarantees.md#record-times). Times are exact again once node 3 returns.
+the present, gets time_uncertain and no wrong value (docs/reference/guarantees.md#record-times). Times are exact again once node 3 returns.
 Actual: each write is backdated by 5 s, and a read as of a time before its request shows it.
 --control or CASE_CONTROL=1 also restarts node 3."""
 import datetime

@@ -2,7 +2,7 @@
 
 Input: the node's clock is a day ahead for one write. The cluster is backed up and restored; that cluster commits a write and is abandoned.
 A few seconds later the backup is restored again. Both restores have the correct clock.
-Expected: the ID of the abandoned write is invalid in the last cluster, and a session read with it gets 409 (docs/backup.md#the-new-ledger).
+Expected: the ID of the abandoned write is invalid in the last cluster, and a session read with it gets 409 (docs/operations/backup.md#the-new-ledger).
 Actual: the first term is the newest record's time plus the clock modulo 10.5 s, so every second restore has a lower term than the one before.
 The status is "unknown", which asks a client to keep waiting, and the session read gets 504.
 CASE_CONTROL=1 leaves the node's clock correct."""

@@ -2,7 +2,7 @@
 
 Input: three nodes of 0.2.0, of which leader 1 and node 3 are upgraded. The clock of node 2 is 45 days ahead. The delay between nodes 1 and 2 rises to 1.1 s
 in each direction, and that clock is corrected. 25 s later the leader's clock has the same error for 4 s. The case needs LEDGERKV_TEST_PREVIOUS_BINARY and Linux on x86-64.
-Expected: two of the three clocks are right at all times, so record times stay right (docs/guarantees.md#fault-model).
+Expected: two of the three clocks are right at all times, so record times stay right (docs/reference/guarantees.md#fault-model).
 Actual: with release 0.1.0, the requests for the Date header timed out after 2 s, and each heartbeat response renewed the last bounds as a current reading.
 Records stay 45 days ahead after all clocks are right.
 --control or CASE_CONTROL=1 lets the delay rise to 0.5 s."""

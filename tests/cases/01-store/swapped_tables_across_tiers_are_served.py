@@ -2,7 +2,7 @@
 
 Input: a node overwrites the same keys until it has compacted its deltas. One more delta has the same key range, a larger value, and a new value of
 the key "holder". The node stops, its hashes are removed, since 0.2.0-dev wrote none, and that delta and the compacted table exchange their names. No file's content changes.
-Expected: a linearizable read returns the last value, or an error (docs/guarantees.md#storage-faults).
+Expected: a linearizable read returns the last value, or an error (docs/reference/guarantees.md#storage-faults).
 Actual: each file covers the other's key range and fits its run, and the order of tables is checked only within a tier. The node returns the earlier value.
 CASE_CONTROL=1 swaps no tables."""
 import os

@@ -3,7 +3,7 @@
 Input: three nodes write one key in each of several snapshot intervals, and stop. Their hashes are removed, since 0.2.0-dev wrote none.
 The two newest tables of node 2 that hold the key exchange
 their names. Neither is the store's newest table, and no file's content changes. All nodes start.
-Expected: a linearizable read on node 2 returns the last value, or an error (docs/guarantees.md#storage-faults).
+Expected: a linearizable read on node 2 returns the last value, or an error (docs/reference/guarantees.md#storage-faults).
 Actual: the MANIFEST of 0.2.0-dev has no hash of the tables, and nothing else binds a table to its name. Node 2 returns an earlier value with status 200.
 --control or CASE_CONTROL=1 keeps the hashes."""
 import os

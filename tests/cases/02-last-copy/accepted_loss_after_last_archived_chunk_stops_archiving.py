@@ -1,6 +1,6 @@
 """Input: three nodes with an archive. During an outage of the archive, the chunk after the last archived one is sealed, and is then lost on every node.
 The archive returns, and the operator sets an accept_loss_through beyond that chunk.
-Expected: the later records are archived, since the setting resumes "archiving and pruning" (docs/configuration.md#archive).
+Expected: the later records are archived, since the setting resumes "archiving and pruning" (docs/reference/configuration.md#archive).
 Actual: each check of the location needs the lost chunk to compute the root at the end of the archive. No later record is archived, and the status says "unreachable".
 CASE_CONTROL=1 deletes no chunk."""
 import os

@@ -1,7 +1,7 @@
 """A chunk that was lost before it was archived stops the archive permanently, although accept_loss_through covers it.
 
 Input: three nodes without an archive. One old chunk is gone from every node. The operator adds an archive, with an accept_loss_through beyond that chunk.
-Expected: the later records are archived, since the setting is "the last version that the archive need not hold" (docs/configuration.md#archive).
+Expected: the later records are archived, since the setting is "the last version that the archive need not hold" (docs/reference/configuration.md#archive).
 Actual: every node repeats the upload of the lost chunk. No later record is archived, and the lag grows without a bound.
 CASE_CONTROL=1 deletes no chunk."""
 import os

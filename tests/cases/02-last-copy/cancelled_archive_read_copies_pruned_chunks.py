@@ -2,7 +2,7 @@
 
 Input: five nodes with a local retention of 128 KiB have pruned 80 MB. transfer_per_second is 1 MiB, which stands for 40 GB at the default rate.
 Node 5 dies, and node 1 is wiped. "member remove 5 --disk-lost" follows after 40 s, during node 1's read of the archive.
-Expected: that command "gives up its chunks and ends the wait" (docs/recovery.md#old-chunks), so node 1 omits the chunks that no peer has.
+Expected: that command "gives up its chunks and ends the wait" (docs/internals/recovery.md#old-chunks), so node 1 omits the chunks that no peer has.
 Actual: node 1 postpones its next survey by four times the duration of the read, and meanwhile copies those chunks from the archive through its peers.
 --control or CASE_CONTROL=1 removes node 5 after 10 s, before the read has started. CASE_FAULT=return starts node 5 instead of removing it."""
 import contextlib

@@ -3,7 +3,7 @@
 Input: five nodes with an archive and accept_loss_through = 10. An earlier run with the same configuration has archived another first chunk with the same versions.
 Nodes 4 and 5 are down while the others prune. They have the only intact copies of a write after version 10, in an open chunk with a damaged header.
 The first chunk of the earlier run, with its attestations, replaces the archived one. One is wiped, and the other once the first is ready.
-Expected: the link stays "until it has read the intact archived chunk", and wiping the nodes one after another "loses nothing" (docs/recovery.md#old-chunks).
+Expected: the link stays "until it has read the intact archived chunk", and wiping the nodes one after another "loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: the pruner compares the object only with its attestation, so it deletes the link. No member has the write.
 CASE_CONTROL=1 leaves the headers intact, so that the pruner compares the archived chunk with the detached file."""
 import os

@@ -1,7 +1,7 @@
 """A broken connection makes a new node skip an intact chunk.
 
 Input: one node without an archive has lost four chunks. It is moved with "member replace 1" over a link that breaks some connections for 15 s.
-Expected: node 2 skips only "a chunk that no peer has" (docs/recovery.md), so it gets every file of node 1.
+Expected: node 2 skips only "a chunk that no peer has" (docs/internals/recovery.md), so it gets every file of node 1.
 Actual: one failed transfer of a chunk that node 1 cannot authenticate as a whole makes node 2 skip it. Node 1 is removed with the only copy.
 CASE_CONTROL=1 breaks no connection."""
 import contextlib

@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Node 3 is down while the others prune. The archive loses its 41st chunk, and accept_loss_through covers it.
 Node 3 returns and detaches its open first chunk, which is intact in the archive. One byte of that file is inverted. "member replace 3" follows.
-Expected: the replacement ends. "A chunk that no member has blocks neither a rebuild nor a removal" (docs/recovery.md#old-chunks).
+Expected: the replacement ends. "A chunk that no member has blocks neither a rebuild nor a removal" (docs/internals/recovery.md#old-chunks).
 Actual: node 3 lists the versions of hundreds of later chunks as possibly detached, so node 4 waits for the lost one.
 CASE_CONTROL=1 leaves the detached file intact. CASE_REMOVE=1 uses "member remove 3"."""
 import os

@@ -1,7 +1,7 @@
 """A damaged file stays unrepaired if its authentication needs a chunk that every node has lost.
 
 Input: three nodes without an archive. One chunk is gone from every node, and an earlier one that it partly authenticates has an inverted byte on node 1.
-Expected: node 1 gets the intact file of a peer (docs/guarantees.md#storage-faults).
+Expected: node 1 gets the intact file of a peer (docs/reference/guarantees.md#storage-faults).
 Actual: a peer sends only a chunk that it authenticates as a whole, so node 1 keeps the damaged file and its alarm.
 CASE_CONTROL=1 deletes no chunk."""
 import harness

@@ -1,5 +1,5 @@
 """Input: a small record precedes records of 800 kB, each of which fills a chunk. Node 1 of three rebuilds an empty disk over links of 200 kB/s.
-Expected: while it copies its old chunks, it reads the small record through a peer within the default timeout (docs/recovery.md#rebuild).
+Expected: while it copies its old chunks, it reads the small record through a peer within the default timeout (docs/internals/recovery.md#rebuild).
 Actual: the read transfers each large record on its authentication path, and gets 504.
 
 With CASE_CONTROL=1 the links have no limit during the read."""

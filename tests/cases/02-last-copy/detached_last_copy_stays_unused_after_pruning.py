@@ -1,7 +1,7 @@
 """Input: three nodes with an archive. Node 3 stops, the others prune beyond its end, and the archive loses one chunk that node 3 has.
 Node 3 returns, catches up past the gap, and moves its chunks to ledger.detached.
 Expected: the chunk is archived again and readable, since the node "copies one of them back if no peer has it", and
-"stores a missing object again if it still has the content" (docs/archive.md).
+"stores a missing object again if it still has the content" (docs/operations/archive.md).
 Actual: the deferred copy ends at the peers' first chunk. The last copy stays detached, reads of it get 503, restorable_version stays 0,
 and no alarm names the file.
 CASE_CONTROL=1 keeps the peers' WAL, so that node 3 catches up without detaching a chunk."""

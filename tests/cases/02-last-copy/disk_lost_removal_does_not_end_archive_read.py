@@ -2,7 +2,7 @@
 
 Input: five nodes have pruned 80 MB. transfer_per_second is 1 MiB, which stands for 40 GB at the default rate.
 Node 5 dies, and node 1 is wiped. "member remove 5 --disk-lost" follows after 40 s.
-Expected: that command "gives up its chunks and ends the wait" (docs/recovery.md#old-chunks).
+Expected: that command "gives up its chunks and ends the wait" (docs/internals/recovery.md#old-chunks).
 Actual: node 1 keeps the alarm of its copy, and prunes nothing, until it has read the whole archive.
 CASE_CONTROL=1 removes node 5 after 10 s, before the read has started."""
 import os

@@ -2,7 +2,7 @@
 
 Input: five nodes with an archive that lacks a pruned chunk. Node 5 dies, and node 1 is wiped. Once node 1 votes again, node 4 dies.
 "member replace 5" follows, and then the command that the leader's alarm names.
-Expected: "member remove ID --disk-lost gives up its chunks and ends the wait" (docs/recovery.md#old-chunks).
+Expected: "member remove ID --disk-lost gives up its chunks and ends the wait" (docs/internals/recovery.md#old-chunks).
 Actual: both removals are refused, because nodes 1 and 6 "are still copying". They never become ready, and four of six voters are up.
 CASE_CONTROL=1 wipes no node. CASE_FAULT=outage unmounts an intact archive instead."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive, of which node 1 still runs 0.2.0. Node 2 leads. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
 Node 1 gets "member remove 3".
-Expected: the removal is refused (docs/membership.md#refusals).
+Expected: the removal is refused (docs/operations/membership.md#refusals).
 Actual with 0.2.0-dev, which is now refused: node 3 is removed, and no member returns the first write.
 The case needs LEDGERKV_TEST_PREVIOUS_BINARY. CASE_CONTROL=1 upgrades node 1 too."""
 import os

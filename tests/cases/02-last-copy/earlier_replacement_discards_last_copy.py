@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive, of which node 1 still runs 0.2.0, and leads. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
 "member replace 3" follows. Node 3 stops, and node 4 starts with 0.2.0. Node 3 starts again once the replacement has ended, or after 10 s.
-Expected: node 3 stays a voter until other copies are verified (docs/membership.md#add-or-replace-a-node).
+Expected: node 3 stays a voter until other copies are verified (docs/operations/membership.md#add-or-replace-a-node).
 Actual with 0.2.0-dev, which is now refused: node 3 is removed, and no member returns the first write.
 The case needs LEDGERKV_TEST_PREVIOUS_BINARY. With CASE_CONTROL=1 all nodes run the current binary."""
 import os

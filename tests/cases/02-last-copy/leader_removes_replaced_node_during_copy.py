@@ -2,8 +2,8 @@
 
 Input: five nodes with an archive. Only node 3 retains the first chunk, whose archived copy has an inverted byte. "member replace 3" follows.
 The link between node 3 and the leader is blocked, and node 3 sends 100 kB/s to its replacement.
-Expected: a replacement gives up a copy of a chunk "only after other copies were read and authenticated" (docs/guarantees.md), and a member
-counts as a possible holder while "any member is connected to it" (docs/recovery.md#old-chunks).
+Expected: a replacement gives up a copy of a chunk "only after other copies were read and authenticated" (docs/reference/guarantees.md), and a member
+counts as a possible holder while "any member is connected to it" (docs/internals/recovery.md#old-chunks).
 Actual: after 30 s the leader removes node 3, which is connected to all other members. No member returns the first write.
 CASE_CONTROL=1 blocks no link."""
 import itertools

@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Only node 3 retains the first chunk, whose archived copy has an inverted byte. Node 4 is added, and copies the chunk.
 It loses its link to the leader before its promotion, and stops. A byte of node 3's file is inverted, and "member remove 4" follows.
-Expected: the removal is refused, as it is for a voter (docs/recovery.md#old-chunks), and node 4 supplies the chunk after its start.
+Expected: the removal is refused, as it is for a voter (docs/internals/recovery.md#old-chunks), and node 4 supplies the chunk after its start.
 Actual: the removal of a learner is not checked. No member returns the first write.
 CASE_CONTROL=1 blocks no link, so that node 4 is a voter."""
 import itertools

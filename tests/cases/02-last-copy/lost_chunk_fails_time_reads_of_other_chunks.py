@@ -1,5 +1,5 @@
 """Input: the archive loses the pruned chunk in the middle of the pruned versions, and the operator sets accept_loss_through. A key was written in a later, intact, pruned chunk.
-Expected: a read as of the time of that write returns its value, as the read as of its ID does (docs/archive.md: "Other chunks stay readable").
+Expected: a read as of the time of that write returns its value, as the read as of its ID does (docs/operations/archive.md: "Other chunks stay readable").
 Actual: the binary search for every pruned time starts in the lost chunk, so the read gets 503 permanently.
 CASE_CONTROL=1 deletes nothing."""
 import os

@@ -1,5 +1,5 @@
 """Input: three nodes without an archive. The eighth newest sealed chunk, which follows the base of the snapshot files, is gone from every node. "member replace 3" follows.
-Expected: the replacement completes, since a node whose disk was empty "skips a chunk that no peer has" (docs/recovery.md).
+Expected: the replacement completes, since a node whose disk was empty "skips a chunk that no peer has" (docs/internals/recovery.md).
 Actual: node 4 installs the base before it reaches that chunk. Its store then has a root, so it skips nothing, and retries the copy of frames.
 CASE_CONTROL=1 deletes the sixth oldest chunk instead."""
 import os

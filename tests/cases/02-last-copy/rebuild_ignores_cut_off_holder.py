@@ -3,7 +3,7 @@
 Input: five nodes with an archive. Only nodes 1 and 3 retain the first chunk, whose archived copy has an inverted byte. Node 1 is wiped, and has
 no link to node 3, which stays ready and connected to the leader. Once node 1 is ready, the link returns, and node 3 is wiped.
 Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing", and a member
-"that does not answer although any member is connected to it" counts as a possible holder (docs/recovery.md#old-chunks).
+"that does not answer although any member is connected to it" counts as a possible holder (docs/internals/recovery.md#old-chunks).
 Actual: after 30 s node 1 takes node 3 for a lost disk, and never copies the chunk. No member returns the first write.
 CASE_CONTROL=1 blocks no link."""
 import itertools

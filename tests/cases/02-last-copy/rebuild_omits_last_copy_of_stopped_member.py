@@ -2,7 +2,7 @@
 
 Input: five nodes with an archive. Only nodes 1 and 3 retain the first chunk, whose archived copy has an inverted byte.
 Node 3 is stopped, and node 1 is wiped. Node 3 starts 45 s later. Once both are ready, node 3 is wiped.
-Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
+Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: after 30 s node 1 takes node 3 for a lost disk, ends its alarm, and never copies the chunk. No member returns the first write.
 CASE_CONTROL=1 does not stop node 3."""
 import time

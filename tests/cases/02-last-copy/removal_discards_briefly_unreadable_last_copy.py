@@ -1,7 +1,7 @@
 """A removal discards the last intact file of a chunk while its holder briefly cannot read it.
 
 Input: three nodes without an archive. A chunk has an inverted byte on nodes 1 and 2. Node 3 is ready, and its reads of that chunk fail with EIO until "member remove 3" has returned.
-Expected: the removal is refused (docs/membership.md#refusals), and nodes 1 and 2 copy the chunk once it is readable.
+Expected: the removal is refused (docs/operations/membership.md#refusals), and nodes 1 and 2 copy the chunk once it is readable.
 Actual: the check takes a file that node 3 has not verified for one that it lacks. Node 3 is removed, and tells the operator to delete its data.
 The case needs strace. CASE_CONTROL=1 ends the read errors before the removal."""
 import os

@@ -1,7 +1,7 @@
 """An intact chunk that precedes a lost one is never copied by a repair, and a removal discards its last copy.
 
 Input: three nodes without an archive. One chunk is gone from every node, and an earlier one that it partly authenticates has an inverted byte on nodes 1 and 2. "member remove 3" follows.
-Expected: nodes 1 and 2 copy the earlier chunk from node 3, or the removal is refused (docs/recovery.md#old-chunks).
+Expected: nodes 1 and 2 copy the earlier chunk from node 3, or the removal is refused (docs/internals/recovery.md#old-chunks).
 Actual: node 3 cannot authenticate the whole file, so it neither sends it for a repair nor counts it as a copy. The removal is accepted.
 CASE_CONTROL=1 deletes no chunk."""
 import re

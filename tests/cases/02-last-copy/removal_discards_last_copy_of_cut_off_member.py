@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
 The link between nodes 1 and 3 is blocked, and node 2 leads. Node 1 gets "member remove 3".
-Expected: the removal is refused (docs/membership.md#refusals), since node 3 is ready and connected to the leader.
+Expected: the removal is refused (docs/operations/membership.md#refusals), since node 3 is ready and connected to the leader.
 Actual: node 1 takes node 3 for a lost disk. Node 3 is removed, and no member returns the first write.
 CASE_CONTROL=1 blocks no link."""
 import os

@@ -1,7 +1,7 @@
 """A removal discards the last intact file of a chunk while its holder's disk is slow.
 
 Input: three nodes without an archive. A chunk has an inverted byte on nodes 1 and 2. Node 3 is a ready follower, and takes 3 s to open that chunk or ledger.detached during "member remove 3".
-Expected: the removal is refused (docs/membership.md#refusals), or nodes 1 and 2 have copied the chunk.
+Expected: the removal is refused (docs/operations/membership.md#refusals), or nodes 1 and 2 have copied the chunk.
 Actual: the check takes a member that misses its 2 s survey for a lost disk. Node 3 is removed, and the operator is told to delete its data.
 The case needs strace. CASE_CONTROL=1 ends the delay before the removal."""
 import os

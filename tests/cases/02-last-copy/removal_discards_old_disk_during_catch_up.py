@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Every node has pruned the first chunk, whose archived copy then gets an inverted byte. Node 3 starts from an old disk
 that has the chunk. It is connected to the leader, and catches up over links of 300 kB/s. Node 2 gets "member remove 3".
-Expected: the removal is refused. A declaration omits only what a member gained from an old disk "while it could reach no leader" (docs/guarantees.md).
+Expected: the removal is refused. A declaration omits only what a member gained from an old disk "while it could reach no leader" (docs/reference/guarantees.md).
 Actual: the declaration of node 3 stays above the chunk during the catch-up, and its closed replica does not answer. Node 3 is removed.
 CASE_CONTROL=1 lets node 3 end its catch-up first."""
 import shutil

@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Nodes 1 and 2 have pruned the first chunk, and node 3 has a larger local_retention. One byte of the archived chunk changes.
 Node 3 is a ready follower, and takes 3 s to open ledger.detached during "member remove 3".
-Expected: the removal is refused, since a member that does not answer although it is connected "counts as a possible holder" (docs/recovery.md#old-chunks).
+Expected: the removal is refused, since a member that does not answer although it is connected "counts as a possible holder" (docs/internals/recovery.md#old-chunks).
 Actual: the check of a silent member starts at the first chunk of the other voters. Node 3 is removed, and no member can return the first write.
 The case needs strace. CASE_CONTROL=1 omits the delay. CASE_PAUSE=1 pauses node 3 instead.
 With CASE_DETACHED=1 the retentions are equal. Node 3 is down while the others prune, and then has the chunk in ledger.detached.

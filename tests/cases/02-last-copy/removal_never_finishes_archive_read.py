@@ -1,5 +1,5 @@
 """Input: three nodes with an intact archive. Node 3 keeps the whole ledger, and the others have pruned its first 20 MB.
-transfer_per_second is 1 MiB, which stands for 10 GB at the default rate. "member remove 3 --timeout=60s" is repeated, as docs/membership.md advises.
+transfer_per_second is 1 MiB, which stands for 10 GB at the default rate. "member remove 3 --timeout=60s" is repeated, as docs/operations/membership.md advises.
 Expected: the read takes 20 s, so the longer timeout suffices, or a repetition "uses the earlier reads".
 Actual: the client sends no timeout, so the node refuses after 7.5 s, and each repetition reads the archive from the first version again.
 CASE_CONTROL=1 keeps the default transfer_per_second."""

@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Only node 3 retains the first chunks. The archived copy of the fourth has an inverted byte, so "member remove 3" is refused.
 The operator puts another copy of the archive in its place, in which the fourth chunk is intact and the first has an inverted byte, and repeats the command.
-Expected: the removal is refused again, since the archive cannot supply the first chunk (docs/membership.md#refusals).
+Expected: the removal is refused again, since the archive cannot supply the first chunk (docs/operations/membership.md#refusals).
 Actual: for ten minutes the node skips the chunks that the refused attempt has read. Node 3 is removed, and no member returns the first write.
 CASE_CONTROL=1 omits the first attempt."""
 import pathlib

@@ -2,7 +2,7 @@
 
 Input: as in removal_discards_last_copy_of_cut_off_member, only node 3 has the first chunk intact. "member replace 3" follows,
 and the link between nodes 3 and 4 is blocked.
-Expected: "a replaced node also stays until its replacement has the old chunks" (docs/membership.md), since it is ready and connected to the leader.
+Expected: "a replaced node also stays until its replacement has the old chunks" (docs/operations/membership.md), since it is ready and connected to the leader.
 Actual: after 30 s node 4 takes node 3 for a lost disk. Node 3 is removed, and no member returns the first write.
 CASE_CONTROL=1 blocks no link."""
 import itertools

@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
 Node 3 loses all its links, and "member replace 3" follows. The links return once that has ended, or after 45 s.
-Expected: a replacement gives up a copy of a chunk "only after other copies were read and authenticated" (docs/guarantees.md).
+Expected: a replacement gives up a copy of a chunk "only after other copies were read and authenticated" (docs/reference/guarantees.md).
 Actual: the leader takes node 3 for lost and removes it. No member returns the first write.
 CASE_CONTROL=1 blocks no link."""
 import itertools

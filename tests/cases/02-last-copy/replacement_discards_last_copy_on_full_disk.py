@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Only node 3 retains the first chunk, whose archived copy has an inverted byte.
 Its disk fills, so it runs with a closed replica. "member replace 3" follows. Space is freed 40 s later. No link is cut.
-Expected: a member "that runs with a closed replica counts as a possible holder" (docs/recovery.md#old-chunks), so node 3 stays until its chunks are copied.
+Expected: a member "that runs with a closed replica counts as a possible holder" (docs/internals/recovery.md#old-chunks), so node 3 stays until its chunks are copied.
 Actual: a closed replica sends no consensus message, so the leader removes node 3 after 30 s. No member returns the first write.
 The case needs root and unshare. CASE_CONTROL=1 frees the space after 5 s."""
 import os

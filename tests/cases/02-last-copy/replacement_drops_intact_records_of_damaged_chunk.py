@@ -1,7 +1,7 @@
 """A replacement drops a whole chunk for one inverted byte.
 
 Input: one node without an archive has one inverted byte in a record of a sealed chunk. It is moved with "member replace 1".
-Expected: the cluster still returns the histories that it returned before, since a new node skips only "a chunk that no peer has" (docs/recovery.md).
+Expected: the cluster still returns the histories that it returned before, since a new node skips only "a chunk that no peer has" (docs/internals/recovery.md).
 Actual: node 2 skips the file, and node 1 is removed. The intact records of that chunk, and the earlier ones that it authenticates, get 503.
 CASE_CONTROL=1 inverts no byte."""
 import harness

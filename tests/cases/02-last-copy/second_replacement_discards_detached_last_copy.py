@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Node 3 has the only intact copy of the first chunk, in ledger.detached.
 "member replace 3" adds node 4, which waits for that reason. "member replace 4" then adds node 5.
-Expected: node 3 stays, because "a replacement waits for the same reason" (docs/membership.md#refusals).
+Expected: node 3 stays, because "a replacement waits for the same reason" (docs/operations/membership.md#refusals).
 Actual: node 5 checks only node 4. The leader removes both, and no member has the first write.
 CASE_CONTROL=1 leaves out the second replacement."""
 import os

@@ -2,7 +2,7 @@
 
 Input: one node with an archive. A chunk is sealed during an outage of the archive, and one of its records is then damaged. The operator sets
 accept_loss_through to its end. The node archives a signed snapshot and increments of the open chunk, which directly follows the skipped one.
-Expected: "restore --accept-missing-history" keeps a write that restorable_version covers (docs/archive.md#outages-and-alarms).
+Expected: "restore --accept-missing-history" keeps a write that restorable_version covers (docs/operations/archive.md#outages-and-alarms).
 Actual: the archive has no alarm, but the restore fails, and offers only "--to" a version before the loss. A reader assembles increments only
 from the end of the last archived chunk. That lasts until the open chunk is full.
 CASE_CONTROL=1 also fills the open chunk, so that an archived chunk follows the skipped one."""

@@ -1,7 +1,7 @@
 """Nodes and auditors take the outage of an S3 server for damage of the archive.
 
 Input: three nodes archive to SeaweedFS, and have pruned. The server gets SIGTERM. It then ends each listing early with status 200, and fails each GET with 500.
-Expected: no node raises an alarm, also for a read of a pruned record, none prunes an unarchived chunk, and `audit export` gives no verdict (docs/archive.md).
+Expected: no node raises an alarm, also for a read of a pruned record, none prunes an unarchived chunk, and `audit export` gives no verdict (docs/operations/archive.md).
 Actual: the nodes log "archive is damaged".
 The case needs weed in PATH. CASE_CONTROL=1 leaves out the signal."""
 import contextlib

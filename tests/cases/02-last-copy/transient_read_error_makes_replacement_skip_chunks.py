@@ -1,7 +1,7 @@
 """A transient read error during a replacement loses intact chunks.
 
 Input: one node without an archive is moved with "member replace 1". Its reads of three intact sealed chunks fail with EIO for the first 5 s of node 2.
-Expected: "a replaced node also stays until its replacement has the old chunks" (docs/membership.md), so node 2 gets every chunk.
+Expected: "a replaced node also stays until its replacement has the old chunks" (docs/operations/membership.md), so node 2 gets every chunk.
 Actual: node 2 takes the failed reads for lost chunks and skips them. Node 1 is removed with the only copies, and "member list --wait" exits with status 0.
 The case needs strace. CASE_CONTROL=1 leaves out the read errors."""
 import os

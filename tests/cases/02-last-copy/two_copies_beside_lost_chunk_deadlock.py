@@ -1,7 +1,7 @@
 """Two nodes that copy a ledger with a lost chunk wait for each other.
 
 Input: three nodes without an archive have lost one chunk. Two learners are added and started.
-Expected: both skip that chunk and are promoted, as in "To grow from three nodes to five, add two" (docs/membership.md).
+Expected: both skip that chunk and are promoted, as in "To grow from three nodes to five, add two" (docs/operations/membership.md).
 Actual: each needs the other's statement that it lacks the chunk, and a node answers no such query during its copy. A learner and a wiped voter do the same.
 CASE_CONTROL=1 adds the second learner after the promotion of the first."""
 import harness

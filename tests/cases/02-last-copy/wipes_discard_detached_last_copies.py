@@ -2,7 +2,7 @@
 
 Input: five nodes with an archive. Nodes 4 and 5 were down while the others pruned. They have the only intact copies of the first chunk,
 in ledger.detached. Node 4 is wiped, and node 5 once node 4 is ready.
-Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
+Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: node 4 ignores the detached chunks of node 5. No member has the first write.
 CASE_CONTROL=1 wipes node 3 instead of node 5."""
 import shutil

@@ -2,7 +2,7 @@
 
 Input: three nodes without an archive. One chunk is gone from every node, and an earlier one that it partly authenticates has an inverted byte on node 1.
 Node 3 is wiped and copies at 500 kB/s per connection. Node 2 is wiped once node 3 is ready.
-Expected: that procedure "loses nothing" (docs/recovery.md#old-chunks).
+Expected: that procedure "loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: no peer authenticates the earlier chunk as a whole, so node 3 is ready without it. The second wipe removes the last intact file, and node 2 never becomes ready.
 CASE_CONTROL=1 deletes no chunk."""
 import contextlib

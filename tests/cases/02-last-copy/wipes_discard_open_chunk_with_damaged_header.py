@@ -2,7 +2,7 @@
 
 Input: five nodes with an archive and accept_loss_through = 10. Nodes 4 and 5 are down while the others prune. They have the only intact copies of a write
 after version 10, in their open chunk and no longer in their WAL. One byte of that file's header is inverted before they start. Node 4 is wiped, and node 5 once node 4 is ready.
-Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
+Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: the start moves the file to ledger.damaged instead of ledger.detached, so no node lists it. No member has the write.
 CASE_CONTROL=1 leaves the files intact."""
 import os

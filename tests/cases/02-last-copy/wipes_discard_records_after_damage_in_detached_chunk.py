@@ -2,7 +2,7 @@
 
 Input: five nodes with an archive and accept_loss_through = 10. Nodes 4 and 5 were down while the others pruned. They have the only intact copies
 of a write after version 10, in a detached open chunk. In both files, one byte of a record before version 10 is inverted. Node 4 is wiped, and node 5 once node 4 is ready.
-Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
+Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: the file is listed only up to its damaged record, so the accepted loss hides all of it. No member has the write.
 CASE_CONTROL=1 leaves the detached files intact."""
 import os

@@ -3,7 +3,7 @@
 Input: five nodes with an archive. Nodes 4 and 5 are down while the others prune. They have the only intact copies of a write, in their open chunk
 and no longer in their WAL. One byte of that file's header is inverted before they start. They restart without
 their links to it in ledger.detached, which 0.2.0-dev did not create. Node 4 is then wiped, and node 5 once node 4 is ready.
-Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/recovery.md#old-chunks).
+Expected: "wiping or replacing the nodes one after another, each once the previous one is ready, loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: 0.2.0-dev moved the file to ledger.damaged and skipped to recent chunks, so no node listed it. No member had the write.
 CASE_CONTROL=1 keeps the links."""
 import os

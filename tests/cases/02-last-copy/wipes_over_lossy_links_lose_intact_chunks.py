@@ -1,7 +1,7 @@
 """Wiping three nodes in turn over lossy links loses intact chunks.
 
 Input: three nodes without an archive have lost one chunk. Each is wiped once the previous one is ready, and some of its connections break for 15 s.
-Expected: that procedure "loses nothing" (docs/recovery.md#old-chunks).
+Expected: that procedure "loses nothing" (docs/internals/recovery.md#old-chunks).
 Actual: the first node is ready before it has the old chunks. The second skips a chunk after one failed transfer, and becomes ready. The third wipe removes the last copy.
 CASE_CONTROL=1 breaks no connection."""
 import shutil

@@ -2,7 +2,7 @@
 
 Input: three nodes commit 8 MB, and trim their logs. Nodes 1 and 2 are lost. On node 3, one byte is inverted in the middle of the last
 sealed chunk, and one in the header of the open chunk. Node 3 starts once, and moves both files to ledger.damaged.
-Expected: "--accept-loss keeps the records before" the damage (docs/backup.md#damaged-sources).
+Expected: "--accept-loss keeps the records before" the damage (docs/operations/backup.md#damaged-sources).
 Actual: the command fails with "copy the earlier records".
 CASE_CONTROL=1 leaves out the start."""
 import json

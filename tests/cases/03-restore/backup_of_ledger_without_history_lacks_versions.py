@@ -2,7 +2,7 @@
 
 Input: a cluster is restored with "restore --skip-history". It commits a correct value, a wrong one, and 300 more rows. Its first backup, without
 any flag, exits with status 0. The operator restores it with --to the correct value's version, which is a record of the new ledger and is in the backup.
-Expected: docs/backup.md: "Every version is restorable", or a warning from backup that names the first restorable version.
+Expected: docs/operations/backup.md: "Every version is restorable", or a warning from backup that names the first restorable version.
 Actual: backup gives no warning, and restore fails: the only snapshot follows that version, and the records do not start at version 1.
 CASE_CONTROL=1 restores the first time without --skip-history."""
 import os

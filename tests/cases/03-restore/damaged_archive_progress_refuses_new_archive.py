@@ -1,7 +1,7 @@
 """A survivor's damaged archive.json makes `recover` refuse a new archive, although --history names the intact old one.
 
 Input: one byte of DATA/archive.json of the survivor is inverted. `recover` gets the old archive with --history, and an empty directory with --archive.
-Expected: the command keeps every record without --accept-loss, since "any other empty location counts as a new archive" (docs/backup.md).
+Expected: the command keeps every record without --accept-loss, since "any other empty location counts as a new archive" (docs/operations/backup.md).
 Actual: it fails, asks for a check of the new archive's mount or for --accept-loss, and does not name the damaged file.
 CASE_CONTROL=1 leaves the file intact."""
 import harness

@@ -1,7 +1,7 @@
 """The snapshot of a failed run counts among --keep-snapshots, so the next run deletes the previous completed backup's snapshot.
 
 Input: a job runs "backup --skip-history --keep-snapshots=2" three times. The second run fails, because the S3 server is out of space.
-Expected: an interrupted run leaves the earlier backups valid (docs/backup.md#backing-up), so both completed backups are restorable.
+Expected: an interrupted run leaves the earlier backups valid (docs/operations/backup.md#backing-up), so both completed backups are restorable.
 Actual: the failed run has stored the description of its snapshot, but no record. The third run keeps that unusable
 snapshot and deletes that of the first run, which can then never be restored.
 CASE_CONTROL=1 leaves out the failed run."""

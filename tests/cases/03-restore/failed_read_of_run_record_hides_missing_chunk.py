@@ -1,7 +1,7 @@
 """One failed request makes `restore` drop the earlier records without consent.
 
 Input: a full backup in an S3 bucket has lost the chunk before that of its snapshot. During `restore`, the server answers one GET of the run record with status 500.
-Expected: as without that answer, the command fails and asks for --accept-missing-history (docs/backup.md#damaged-sources).
+Expected: as without that answer, the command fails and asks for --accept-missing-history (docs/operations/backup.md#damaged-sources).
 Actual: the request is not repeated, and the run counts as one without a first version. The command takes the gap for that of --skip-history, and
 exits with status 0 and a warning. The first write, whose chunk is intact, gets 410.
 CASE_CONTROL=1 leaves out the failed request."""

@@ -1,7 +1,7 @@
 """backup reports a first restorable version that restore refuses, after two members were replaced.
 
 Input: a ledger from "restore --skip-history" is backed up with default flags. Two of its three nodes are replaced, and it is backed up again.
-Expected: every version from first_restorable_version of the second run on is restorable (docs/backup.md#earlier-records).
+Expected: every version from first_restorable_version of the second run on is restorable (docs/operations/backup.md#earlier-records).
 Actual: the run still reports the first run's snapshot. restore refuses each version before the second run's snapshot,
 because the first is "signed by 1 of the 3 current voters"; only --accept-unsigned-state restores them.
 CASE_CONTROL=1 leaves out the replacements."""

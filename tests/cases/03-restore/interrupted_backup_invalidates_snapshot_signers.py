@@ -1,6 +1,6 @@
 """Input: "backup --skip-history" succeeds. Two of the three nodes are then replaced, and the next run fails when it stores its
 first chunk, because the S3 server is out of space.
-Expected: an interrupted run leaves the earlier backups valid (docs/backup.md#backing-up).
+Expected: an interrupted run leaves the earlier backups valid (docs/operations/backup.md#backing-up).
 Actual: the failed run has stored the new handovers, but no snapshot that the new voters signed. The only snapshot is then
 "signed by 1 of the 3 current voters", and restore fails with or without --to.
 CASE_CONTROL=1 leaves out the replacements; the second run fails in the same way."""

@@ -2,7 +2,7 @@
 
 Input: a full backup, and a later run with --skip-history to the same location. One byte of the full backup's second chunk changes.
 restore --to selects the end of the full backup.
-Expected: exit status 1 without --accept-missing-history (docs/backup.md#damaged-sources).
+Expected: exit status 1 without --accept-missing-history (docs/operations/backup.md#damaged-sources).
 Actual: exit status 0 with a warning, and the new ledger lacks every record through that chunk.
 CASE_CONTROL=1 leaves out the later run."""
 import json

@@ -2,7 +2,7 @@
 
 Input: three nodes run release 0.1.0. Node 3 is killed, and nodes 1 and 2 commit a write. Node 1 is lost. Node 2 has the write only in its log.
 Either its segment is zeroed from the first block of that write, or a byte of the write is inverted and release 0.1.0 starts after a reboot.
-Expected: recover from nodes 2 and 3 fails and names --accept-unmarked-log or --accept-loss (docs/backup.md#damaged-sources).
+Expected: recover from nodes 2 and 3 fails and names --accept-unmarked-log or --accept-loss (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write.
 CASE_CONTROL=1 erases nothing, and requires that --accept-unmarked-log keeps the write."""
 import harness

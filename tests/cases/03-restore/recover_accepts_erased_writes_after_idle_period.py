@@ -2,7 +2,7 @@
 
 Input: three nodes commit 8 MB and stay idle, so each replaces its log with one empty segment. Node 3 is killed, and nodes 1 and 2 commit a write.
 Node 1 is lost. Node 2 has the write only in its log, and its segment is zeroed from the first block of that write.
-Expected: recover from nodes 2 and 3 fails and names --accept-loss (docs/backup.md#damaged-sources).
+Expected: recover from nodes 2 and 3 fails and names --accept-loss (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write, because an empty log has no end marker.
 CASE_CONTROL=1 commits no 8 MB, so the log is not replaced."""
 import harness

@@ -1,7 +1,7 @@
 """`recover` needs no --accept-loss for a survivor without wal/ if its ledger/ is missing too.
 
 Input: node 3 is killed, and nodes 1 and 2 commit a write. Node 1 is lost. Node 2 loses wal/ and ledger/ before the first flush of its store.
-Expected: recover from nodes 2 and 3 fails and names --accept-loss, as it does if only wal/ is missing (docs/backup.md#damaged-sources).
+Expected: recover from nodes 2 and 3 fails and names --accept-loss, as it does if only wal/ is missing (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write.
 CASE_CONTROL=1 deletes only wal/."""
 import shutil

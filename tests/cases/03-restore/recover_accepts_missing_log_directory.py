@@ -3,7 +3,7 @@
 Input: node 3 stops, and nodes 1 and 2 commit a write and are killed. Only node 2 survives. Its wal/ directory is an empty
 mount point, as when its volume is not mounted or was not copied. Its ledger and its store are present.
 Expected: the command fails: "If the damage may hide the end of the log, and no other log reaches as far, it fails without
---accept-loss" (docs/backup.md#damaged-sources).
+--accept-loss" (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write, and only notes that the log is empty.
 CASE_CONTROL=1 leaves MANIFEST in the directory. The same segments are missing, and the command fails."""
 import json

@@ -2,7 +2,7 @@
 
 Input: three voters at three sites, with node 3 as the leader. Data reaches nodes 1 and 2 after 150 ms. Node 4 is added. The site of nodes 3 and 4
 fails while the handover of the promotion is in transit. Nodes 1 and 2 commit a write and are lost. `recover` gets the current directories of nodes 3 and 4.
-Expected: the command reports that writes may be lost (docs/backup.md#recovering-from-a-lost-majority).
+Expected: the command reports that writes may be lost (docs/operations/backup.md#recovering-from-a-lost-majority).
 Actual: it counts two missing nodes of four voters, reports may_lose_writes as false, and prints "no acknowledged write is lost".
 CASE_CONTROL=1 never starts the promotion, and recovers from node 3."""
 import concurrent.futures

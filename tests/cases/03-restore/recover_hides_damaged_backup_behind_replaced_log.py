@@ -2,7 +2,7 @@
 
 Input: leader 3 is cut off with 20 uncommitted writes. Nodes 1 and 2 commit a write, a revocation and another write, are backed up, and are lost.
 One byte of the first write is inverted in the backup. `recover` gets node 3 and the backup.
-Expected: the command fails without --accept-loss (docs/backup.md#damaged-sources), and with it keeps the intact revocation (docs/backup.md#principals).
+Expected: the command fails without --accept-loss (docs/operations/backup.md#damaged-sources), and with it keeps the intact revocation (docs/operations/backup.md#principals).
 Actual: it exits with status 0 without a flag or a warning. The new ledger lacks the backup's signed records, and accepts the revoked token.
 CASE_CONTROL=1 sends no write to the cut-off leader. CASE_WRITE_COUNT=3 needs --accept-loss, and still loses the revocation."""
 import concurrent.futures

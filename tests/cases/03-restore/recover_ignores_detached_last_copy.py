@@ -2,7 +2,7 @@
 
 Input: three nodes with an archive. Node 3 stops, and the others prune beyond its end. The archive's copy of one chunk of node 3 is damaged.
 Node 3 returns, catches up past the gap, and keeps that chunk in ledger.detached. Nodes 1 and 2 are then lost.
-Expected: recover takes the chunk from the survivor, so the new ledger has every record (docs/backup.md#earlier-records).
+Expected: recover takes the chunk from the survivor, so the new ledger has every record (docs/operations/backup.md#earlier-records).
 Actual: it reports the chunk as lost, and --accept-missing-history drops it and all earlier records.
 CASE_CONTROL=1 leaves out the damage."""
 import os

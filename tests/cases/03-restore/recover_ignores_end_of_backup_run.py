@@ -2,7 +2,7 @@
 
 Input: node 3 stops. The other two commit a write and a revocation, are backed up, and are lost. The backup's tail object is missing.
 recover gets the directory of node 3, and the backup as --history.
-Expected: exit status 1 without --accept-loss, as restore fails: neither command keeps fewer records than the source shows (docs/backup.md#damaged-sources).
+Expected: exit status 1 without --accept-loss, as restore fails: neither command keeps fewer records than the source shows (docs/operations/backup.md#damaged-sources).
 Actual: exit status 0 without a warning about the location. The write is lost, and the revoked token is valid again.
 CASE_CONTROL=1 leaves the tail object in the backup."""
 import json

@@ -2,7 +2,7 @@
 
 Input: three nodes commit 8 MB, and trim their logs. Nodes 1 and 2 are lost. One byte of the header of node 3's open chunk is
 inverted, and node 3 starts once.
-Expected: recover derives the header, and "keeps every acknowledged write that a survivor holds" (docs/backup.md#damaged-sources).
+Expected: recover derives the header, and "keeps every acknowledged write that a survivor holds" (docs/operations/backup.md#damaged-sources).
 Actual: it fails, and --accept-loss drops all records of that chunk.
 CASE_CONTROL=1 leaves out the start."""
 import json

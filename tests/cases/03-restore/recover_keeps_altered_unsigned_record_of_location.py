@@ -2,8 +2,8 @@
 
 Input: node 3 stops. The others are backed up under load and are lost. One value after the backup's signed version is altered, with a valid checksum.
 `recover` of node 3 names the backup with --history.
-Expected: the new ledger lacks the altered value, as it does after `restore`. Unsigned records are taken only "on that survivor's word" (docs/backup.md),
-and "a restore keeps only authenticated keys and values" (docs/guarantees.md).
+Expected: the new ledger lacks the altered value, as it does after `restore`. Unsigned records are taken only "on that survivor's word" (docs/operations/backup.md),
+and "a restore keeps only authenticated keys and values" (docs/reference/guarantees.md).
 Actual: the command exits with status 0 and without a warning, and the new ledger's keys sign the altered value.
 CASE_CONTROL=1 runs `restore` on the altered backup."""
 import concurrent.futures

@@ -2,7 +2,7 @@
 
 Input: four voters are backed up. A write commits, and nodes 1 and 2 are lost before nodes 3 and 4 learn of the commit. The backup's last checkpoint
 record is appended to its tail again, with the next version, a higher term and a valid checksum. That needs no key. `recover` names the backup with --history.
-Expected: the command keeps the write or fails, because a location is not trusted and no flag accepts a loss (docs/backup.md).
+Expected: the command keeps the write or fails, because a location is not trusted and no flag accepts a loss (docs/operations/backup.md).
 Actual: it exits with status 0, and the new ledger has the copied record in place of the write.
 CASE_CONTROL=1 leaves the backup unchanged."""
 import os

@@ -3,7 +3,7 @@
 Input: node 3 stops, and nodes 1 and 2 commit several writes and are killed. Node 1 is lost. The WAL segment of node 2 is truncated.
 The ledger of node 2 is intact, and reaches beyond the end of the log of node 3.
 Expected: `recover` of nodes 2 and 3 fails: "If the damage may hide the end of the log, and no other log reaches as far, it fails without
---accept-loss" (docs/backup.md#damaged-sources).
+--accept-loss" (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the last write. The log of node 3 is compared only with the readable part of the damaged log.
 CASE_CONTROL=1 leaves out node 3, and the command fails."""
 import json

@@ -2,7 +2,7 @@
 
 Input: default sizes. Leader 3 commits a write, and is cut off before its checkpoint, with another write in its log. Nodes 1 and 2 sign and archive
 that checkpoint, stay idle and are lost. `recover` gets node 3 and the archive.
-Expected: the command succeeds, at least with --prefer or --accept-loss (docs/backup.md).
+Expected: the command succeeds, at least with --prefer or --accept-loss (docs/operations/backup.md).
 Actual: it reports that the log of node 3 conflicts with itself.
 CASE_CONTROL=1 sends no write to the cut-off leader."""
 import os

@@ -2,7 +2,7 @@
 
 Input: the leader of three nodes logs a write that reaches no follower, and crashes. The other two commit later writes, are backed up,
 and are then lost. recover gets the former leader's directory, and the backup as --history.
-Expected: exit status 0 with the backup's records, since --history supplies "any later records" (docs/backup.md#recovering-from-a-lost-majority).
+Expected: exit status 0 with the backup's records, since --history supplies "any later records" (docs/operations/backup.md#recovering-from-a-lost-majority).
 Actual: exit status 1, "the survivors' logs conflict", which names the only survivor as both sides and asks for --prefer.
 CASE_CONTROL=1 leaves out the uncommitted write."""
 import os

@@ -2,7 +2,7 @@
 
 Input: node 3 stops. Nodes 1 and 2 commit a write, are backed up, and are lost. The backup is copied, and one byte of the copy's last record is inverted.
 `recover` gets node 3 and both locations.
-Expected: it succeeds without a flag, since it passes "over damage that [it does] not need" (docs/backup.md#damaged-sources).
+Expected: it succeeds without a flag, since it passes "over damage that [it does] not need" (docs/operations/backup.md#damaged-sources).
 Actual: it fails with "no chunk has version N", and advises another backup or --accept-loss.
 CASE_CONTROL=1 leaves the copy intact."""
 import os

@@ -1,7 +1,7 @@
 """`recover` asks for --accept-loss after damage to the unused part of a log segment.
 
 Input: the last block of a stopped node's first segment is cut off. Every entry and the end marker precede that block.
-Expected: the command passes over damage that it does not need (docs/backup.md#damaged-sources).
+Expected: the command passes over damage that it does not need (docs/operations/backup.md#damaged-sources).
 Actual: it fails, and says that the survivor may have had later entries. With --accept-loss it keeps every write.
 CASE_CONTROL=1 leaves the segment whole."""
 import json

@@ -2,7 +2,7 @@
 
 Input: leader 3 is cut off with one uncommitted write. Nodes 1 and 2 elect a leader, acknowledge writes, archive a chunk with them, and are lost
 before the archive has their checkpoint. `recover --include-unsigned` gets node 3 and the archive.
-Expected: "`--include-unsigned` keeps them" (docs/backup.md), if necessary with the flag that the error names.
+Expected: "`--include-unsigned` keeps them" (docs/operations/backup.md), if necessary with the flag that the error names.
 Actual: the command reports that the log of node 3 conflicts with itself, and names --prefer, which fails in the same way.
 CASE_CONTROL=1 sends no write to the cut-off leader."""
 import concurrent.futures

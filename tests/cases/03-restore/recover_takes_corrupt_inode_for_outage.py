@@ -2,7 +2,7 @@
 
 Input: node 3 stops, and nodes 1 and 2 commit a write. Node 1 is lost. The data directory of node 2 is on an ext4 image, where the inode of its
 newest delta is zeroed, as after a lost metadata write. Opening that file gives EUCLEAN ("structure needs cleaning"). Its ledger and its log are intact.
-Expected: recover keeps the write. It passes "over damage that [it does] not need", such as that of a store (docs/backup.md#damaged-sources).
+Expected: recover keeps the write. It passes "over damage that [it does] not need", such as that of a store (docs/operations/backup.md#damaged-sources).
 Actual: it takes the error for a failure of the host, and fails at each attempt, also with --accept-loss. Without node 2 the write is lost.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 inverts a byte of the delta instead."""
 import json

@@ -2,7 +2,7 @@
 
 Input: node 3 stops. The others commit a revocation, archive it and are lost. `recover` of node 3 names that archive with --archive.
 It runs under strace, which fails each stat relative to the ledger's directory in the archive with EIO. No file is damaged.
-Expected: "if it exists and does not answer, the command fails without --accept-loss" (docs/backup.md#recovering-from-a-lost-majority).
+Expected: "if it exists and does not answer, the command fails without --accept-loss" (docs/operations/backup.md#recovering-from-a-lost-majority).
 Actual: the failed listing counts as an archive that does not exist yet. The command warns, and exits with status 0 and without the revocation.
 The case needs strace. CASE_CONTROL=1 leaves out the failure."""
 import json

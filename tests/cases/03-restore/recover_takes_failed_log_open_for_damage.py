@@ -3,7 +3,7 @@
 Input: node 3 stops, and nodes 1 and 2 commit a write and are killed. Node 1 is lost. `recover` of nodes 2 and 3 runs under strace, which
 fails the open of the segment of node 2 with EIO, as a network file system does in an outage. No file is damaged.
 Expected: the command keeps the write or fails. Only a failed read of a block and a corrupt inode are damage; a location that does not
-answer "is never taken for damage" (docs/backup.md#damaged-sources).
+answer "is never taken for damage" (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write. The same command without the failure keeps the write.
 The case needs strace. CASE_CONTROL=1 leaves out the failure."""
 import json

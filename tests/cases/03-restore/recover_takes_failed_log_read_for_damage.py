@@ -2,7 +2,7 @@
 
 Input: a node is killed after a write that is in its log, and not yet in its ledger. `recover --accept-loss` runs under strace, which fails
 one of the last reads of the log with ESTALE, as a network file system may.
-Expected: the command keeps the write or fails. A failure of the host "is never taken for damage" (docs/backup.md#damaged-sources).
+Expected: the command keeps the write or fails. A failure of the host "is never taken for damage" (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write. Without the flag it reports missing records, and suggests the flag.
 The case needs strace, and can miss the read. CASE_CONTROL=1 leaves out the failure."""
 import collections

@@ -2,7 +2,7 @@
 
 Input: node 3 is killed, and nodes 1 and 2 commit a write. Node 1 is lost. Node 2 has the write only in its log, whose segment is then
 zeroed from the block of that write, truncated there, or deleted. Or the whole log is deleted, or node 2 starts once with the zeroed segment.
-Expected: recover from nodes 2 and 3 fails and names --accept-loss (docs/backup.md#damaged-sources). With node 1 too it needs no flag.
+Expected: recover from nodes 2 and 3 fails and names --accept-loss (docs/operations/backup.md#damaged-sources). With node 1 too it needs no flag.
 Actual: it exits with status 0 and without the write.
 CASE_CONTROL=1 leaves out the damage."""
 import shutil

@@ -1,7 +1,7 @@
 """`recover --archive` takes the survivors' unmounted archive for a new one if the path has a symbolic link.
 
 Input: node 3 stops. The others commit a revocation, archive it and are lost. `recover` of node 3 names the archive's empty mount point through a symbolic link.
-Expected: the command "fails if a survivor has used that location and it now has no object of the ledger" (docs/backup.md).
+Expected: the command "fails if a survivor has used that location and it now has no object of the ledger" (docs/operations/backup.md).
 Actual: it exits with status 0, without a warning and without the revocation.
 CASE_CONTROL=1 names the mount point itself."""
 import json

@@ -2,7 +2,7 @@
 
 Input: node 3 stops. The others commit a revocation, archive it and are lost. `recover` of node 3 gets an empty mount point as --archive:
 one with another path than the nodes used, and then the same one after the survivor has lost archive.json.
-Expected: the command keeps the archived records, or fails (docs/backup.md#recovering-from-a-lost-majority).
+Expected: the command keeps the archived records, or fails (docs/operations/backup.md#recovering-from-a-lost-majority).
 Actual: it exits with status 0, without a warning and without the revocation.
 CASE_CONTROL=1 has the archive at that mount point."""
 import json

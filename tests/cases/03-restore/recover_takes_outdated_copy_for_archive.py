@@ -2,7 +2,7 @@
 
 Input: node 3 stops, and the archive is copied. The others commit a revocation, archive it and are lost. `recover` of node 3 gets the copy
 as --history, and the archive's new, empty mount point as --archive.
-Expected: the command keeps the archived records, or fails (docs/backup.md#recovering-from-a-lost-majority).
+Expected: the command keeps the archived records, or fails (docs/operations/backup.md#recovering-from-a-lost-majority).
 Actual: it exits with status 0, without the revocation.
 CASE_CONTROL=1 has the archive at that mount point."""
 import json

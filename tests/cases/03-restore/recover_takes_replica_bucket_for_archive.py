@@ -2,7 +2,7 @@
 
 Input: node 3 stops, and the archive's bucket is copied to a second server. The others commit a write, archive it and are lost.
 `recover` of node 3 gets the second server's bucket as --history, and an empty directory as --archive.
-Expected: it needs --accept-empty-archive, because no survivor used that location (docs/backup.md#recovering-from-a-lost-majority).
+Expected: it needs --accept-empty-archive, because no survivor used that location (docs/operations/backup.md#recovering-from-a-lost-majority).
 Actual: the comparison omits the endpoint. The command exits with status 0, without the write.
 CASE_CONTROL=1 gives the copy another prefix."""
 import json

@@ -2,7 +2,7 @@
 
 Input: node 3 is killed, and nodes 1 and 2 commit a write. Node 1 is lost. Node 2 has the write only in its log. `recover` runs under strace,
 which fails one read of the block of that write with EIO.
-Expected: the command repeats the read and keeps the write, with or without --accept-loss (docs/backup.md#damaged-sources).
+Expected: the command repeats the read and keeps the write, with or without --accept-loss (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write.
 The case needs strace. CASE_CONTROL=1 leaves out the failure."""
 import re

@@ -2,7 +2,7 @@
 
 Input: node 3 is killed, and nodes 1 and 2 commit a write of 20 kB. Node 1 is lost. Node 2 has the write only in its log,
 whose segment is then zeroed from the third block of that write.
-Expected: recover from nodes 2 and 3 fails and names --accept-loss (docs/backup.md#damaged-sources).
+Expected: recover from nodes 2 and 3 fails and names --accept-loss (docs/operations/backup.md#damaged-sources).
 Actual: it exits with status 0 and without the write, reports node 2 as intact, and sets may_lose_writes to false.
 CASE_CONTROL=1 zeroes the segment from the first block of the write."""
 import json

@@ -3,7 +3,7 @@
 Input: node 3 stops. The other nodes commit a write, are backed up to SeaweedFS, and are lost. SeaweedFS gets SIGTERM. For up to 30 s it then answers
 each GET of an object with 500, and each listing with 200 and no object. Meanwhile `recover` runs on node 3, with the backup as --history.
 Expected: the command fails, as `restore` does. The location "supplies [...] any later records", and one "that does not answer is never taken for
-damage: the command fails" (docs/backup.md).
+damage: the command fails" (docs/operations/backup.md).
 Actual: the command sends only listings, and accepts a --history without a record of the ledger. It gives no warning, and the write is lost.
 The case needs weed in PATH. CASE_CONTROL=1 leaves out the signal."""
 import contextlib

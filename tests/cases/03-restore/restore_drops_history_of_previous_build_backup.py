@@ -1,7 +1,7 @@
 """One damaged chunk in a full backup of build 1ef112a still makes restore drop every older chunk without consent.
 
 Input: 1ef112a takes a backup with default flags. One byte is damaged in the chunk before that of the snapshot.
-Expected: restore fails without --accept-missing-history (docs/backup.md#damaged-sources), or the older records are served.
+Expected: restore fails without --accept-missing-history (docs/operations/backup.md#damaged-sources), or the older records are served.
 Actual: exit status 0 with a warning. The first write, in an intact chunk, gets 410.
 CASE_CONTROL=1 damages nothing."""
 import os

@@ -3,7 +3,7 @@
 Input: two intact runs of `backup --skip-history`. Between them a principal is revoked, and 12 MiB are imported. The first run is restored
 with --to, onto a file system of 6 MiB, which holds that state but not the later snapshot.
 Expected: the command fails, or the revocation stays in force. It covers "every later record that the command can read: after --to, [...] in a
-later snapshot" (docs/backup.md#principals), and the source is intact and readable.
+later snapshot" (docs/operations/backup.md#principals), and the source is intact and readable.
 Actual: exit status 0. ENOSPC of the output directory counts as damage of the snapshot, gives only a warning, and the revoked token writes.
 The case needs root and unshare. CASE_CONTROL=1 makes the file system large enough."""
 import json

@@ -1,7 +1,7 @@
 """restore refuses an intact location that build 1ef112a wrote with --skip-history --keep-snapshots=2.
 
 Input: six runs of that job, of which the last five are contiguous. No object is damaged or removed.
-Expected: restore succeeds with a warning, as with 1ef112a: "It only warns if [...] backup --skip-history omitted them" (docs/backup.md#earlier-records).
+Expected: restore succeeds with a warning, as with 1ef112a: "It only warns if [...] backup --skip-history omitted them" (docs/operations/backup.md#earlier-records).
 Actual: exit status 1, "the new ledger would lack every record before version N", which demands --accept-missing-history.
 The case has no control."""
 import harness

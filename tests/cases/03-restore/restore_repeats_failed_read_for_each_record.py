@@ -2,7 +2,7 @@
 
 Input: two backups in an S3 bucket, so that the tail of the first holds the start of a chunk that the second sealed.
 The server can read the first 64 KiB of that chunk's object, and closes the connection at a read of the rest.
-Expected: restore ends within 60 s. "A location that does not answer is never taken for damage: the command fails" (docs/backup.md#damaged-sources).
+Expected: restore ends within 60 s. "A location that does not answer is never taken for damage: the command fails" (docs/operations/backup.md#damaged-sources).
 Actual: for each record that the tail can supply, it first repeats the failed read ten times, which takes 7.5 s.
 CASE_CONTROL=1 leaves out the failures."""
 import os

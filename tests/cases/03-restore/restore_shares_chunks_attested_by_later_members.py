@@ -1,5 +1,5 @@
 """Input: the three nodes of a cluster are replaced, and later the cluster gets an archive. "restore --to" then returns to a
-version before the replacements, and gives the new cluster the same archive, as docs/backup.md#earlier-records advises.
+version before the replacements, and gives the new cluster the same archive, as docs/operations/backup.md#earlier-records advises.
 Expected: the new cluster serves the history of the kept transactions, and can be backed up.
 Actual: restore succeeds without a warning. The new nodes know none of the keys that attested the shared chunks, so histories
 get 503 permanently, the intact archive has an alarm, and every full backup fails.

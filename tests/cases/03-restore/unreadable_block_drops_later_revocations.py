@@ -2,7 +2,7 @@
 
 Input: a backup in a directory on a btrfs image. After the version to restore come 4 MB of rows, and then the revocation of a principal, all in one chunk.
 One block of that chunk, about 2 MB before the revocation, returns EIO.
-Expected: the token stays revoked. After damage beyond --to, restore "keeps the revocations in all intact records" (docs/backup.md#damaged-sources).
+Expected: the token stays revoked. After damage beyond --to, restore "keeps the revocations in all intact records" (docs/operations/backup.md#damaged-sources).
 Actual: restore reads nothing after the first unreadable block of an object. It warns of damage, and the new cluster accepts the token.
 The case needs root, unshare, a loop device and mkfs.btrfs. CASE_CONTROL=1 inverts the same byte through the file instead."""
 import json

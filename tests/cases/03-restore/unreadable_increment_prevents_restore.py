@@ -2,7 +2,7 @@
 
 Input: an archive in a directory on a btrfs image. The cluster is killed, and one block of the last large increment returns EIO.
 `restore --to` asks for a version in the first chunk, and `recover --history --accept-loss` has a survivor with every record.
-Expected: both succeed. They "pass over damage that they do not need", and a file "whose read fails with an I/O error, is damaged" (docs/backup.md#damaged-sources).
+Expected: both succeed. They "pass over damage that they do not need", and a file "whose read fails with an I/O error, is damaged" (docs/operations/backup.md#damaged-sources).
 Actual: both fail at each attempt with "stored bytes are unreadable", and name no remedy.
 The case needs root, unshare, a loop device and mkfs.btrfs. CASE_CONTROL=1 inverts the same byte through the file instead."""
 import harness

@@ -1,7 +1,7 @@
 """One unreadable block at the end of an archive stops the archiving for good.
 
 Input: an archive in a directory on a btrfs image. While the node is stopped, one block of its last large increment starts to return EIO.
-Expected: the node "replaces a damaged increment" (docs/archive.md), so the archive restores the later writes.
+Expected: the node "replaces a damaged increment" (docs/operations/archive.md), so the archive restores the later writes.
 Actual: each check of the location fails, and nothing more is archived.
 The case needs root, unshare, a loop device and mkfs.btrfs. CASE_CONTROL=1 inverts the same byte through the file instead."""
 import json

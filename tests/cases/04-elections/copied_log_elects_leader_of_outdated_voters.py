@@ -2,7 +2,7 @@
 
 Input: voters 1 to 3. Nodes 4 and 5 are added while node 3 is down. Node 3 reboots, and completes its recovery query without a link to
 leader 1. Node 2 then loses that link too. Nodes 1, 4 and 5 commit writes, and are paused for some seconds.
-Expected: two of five voters elect no leader, and every acknowledged write survives (docs/guarantees.md#fault-model).
+Expected: two of five voters elect no leader, and every acknowledged write survives (docs/reference/guarantees.md#fault-model).
 Actual: node 3 copies the log of node 2 without its commit index, so Raft still has the voters 1 to 3. Node 2 elects it.
 --control or CASE_CONTROL=1 stops node 3 after the membership changes."""
 import itertools

@@ -1,7 +1,7 @@
 """A node with a wrong checksum in a table's filter block and a peer that is behind the start of its WAL accept no write.
 
 Input: node 3 is down for longer than wal_retention covers. Node 1 stays down, and node 2 restarts with one inverted byte in the filter of a table that no snapshot file links to.
-Expected: node 2 rebuilds its store from its intact snapshot files, as for a data block (docs/recovery.md#rebuild), and both nodes accept a write.
+Expected: node 2 rebuilds its store from its intact snapshot files, as for a data block (docs/internals/recovery.md#rebuild), and both nodes accept a write.
 Actual: each opening loads the filter in the background, so the damage stops the replica before requestRebuild does, and the local rebuild never starts.
 --control or CASE_CONTROL=1 inverts a byte of a data block instead."""
 import os

@@ -1,7 +1,7 @@
 """A node with one wrong byte in a table's hash tree and a peer that is behind the start of its WAL accept no write.
 
 Input: that of damaged_filter_with_peer_behind_wal_stops_writes, with the inverted byte halfway between the filter and the footer.
-Expected: node 2 rebuilds its store from its intact snapshot files, as for a filter block (docs/recovery.md#rebuild), and both nodes accept a write.
+Expected: node 2 rebuilds its store from its intact snapshot files, as for a filter block (docs/internals/recovery.md#rebuild), and both nodes accept a write.
 Actual: the damage is "block contradicts the table's hash tree", which permits no local rebuild, so each node waits for the other.
 --control or CASE_CONTROL=1 inverts a byte of the filter instead."""
 import os

@@ -1,7 +1,7 @@
 """A node with a damaged store and a lagging peer elect no leader.
 
 Input: node 3 misses a flush, node 1 stays down, and node 2 restarts with one inverted byte in a table.
-Expected: nodes 2 and 3 accept a write, and node 2 rebuilds its store (docs/guarantees.md, "Storage faults").
+Expected: nodes 2 and 3 accept a write, and node 2 rebuilds its store (docs/reference/guarantees.md, "Storage faults").
 Actual: node 2 does not campaign, refuses its vote to the shorter log, and finds no peer to rebuild from.
 --control or CASE_CONTROL=1 omits the inverted byte."""
 import os

@@ -2,7 +2,7 @@
 
 Input: node 2 leads over links with a delay of 20 ms. All nodes lose power just after it has flushed its store, before its followers learn
 that the flush point is committed. Node 2 has also logged one later write. It restarts 3 s before the others, with one inverted byte in a table.
-Expected: the nodes elect a leader, and node 2 rebuilds its store (docs/guarantees.md, "Fault model" and "Storage faults").
+Expected: the nodes elect a leader, and node 2 rebuilds its store (docs/reference/guarantees.md, "Fault model" and "Storage faults").
 Actual: nodes 1 and 3 adopt the end of node 2's log as their minimum vote position. Node 2 keeps its replica open, because no peer's store has
 reached its flush point. It neither campaigns nor answers log requests, so no write commits and the store is never rebuilt.
 --control or CASE_CONTROL=1 omits the inverted byte."""

@@ -1,7 +1,7 @@
 """A node with a damaged store and a peer that is behind the start of its WAL accept no write.
 
 Input: node 3 is down for longer than wal_retention covers. Node 1 stays down, and node 2 restarts with one inverted byte in a table that no snapshot file links to.
-Expected: node 2 rebuilds its store from its intact snapshot files, node 3 copies them, and both accept a write (docs/guarantees.md#fault-model).
+Expected: node 2 rebuilds its store from its intact snapshot files, node 3 copies them, and both accept a write (docs/reference/guarantees.md#fault-model).
 Actual: each of the two nodes waits for a copy of the other's store.
 --control or CASE_CONTROL=1 omits the inverted byte."""
 import os

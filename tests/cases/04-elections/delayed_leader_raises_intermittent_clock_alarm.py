@@ -1,7 +1,7 @@
 """Followers with right clocks raise an intermittent clock alarm while the leader's links are delayed.
 
 Input: three idle nodes with the same clock. The delay of the leader's links rises to 1.3 s in each direction.
-Expected: no clock alarm, since the offset does not exceed the round-trip time to the leader (docs/architecture.md#record-times).
+Expected: no clock alarm, since the offset does not exceed the round-trip time to the leader (docs/internals/architecture.md#record-times).
 Actual: an idle follower sends a message every 500 ms, so the age of its oldest unacknowledged one falls below the round-trip time by more than the tolerance.
 --control or CASE_CONTROL=1 uses a delay of 0.8 s."""
 import os

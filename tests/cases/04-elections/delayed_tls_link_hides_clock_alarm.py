@@ -1,7 +1,7 @@
 """A node whose clock is 30 s ahead raises no alarm while its TLS links have a lasting delay.
 
 Input: three nodes with TLS. The delay of one follower's links rises to 2.2 s in each direction, and its clock then jumps 30 s ahead. It remains a ready follower.
-Expected: it reports a clock alarm (docs/architecture.md#record-times).
+Expected: it reports a clock alarm (docs/internals/architecture.md#record-times).
 Actual: no request for a peer's Date header confirms the offset, so the alarm never appears.
 CASE_CONTROL=1 uses a delay of 1 s. The binary is unchanged; the case needs Linux on x86-64."""
 import os

@@ -1,7 +1,7 @@
 """A follower with a round trip of 300 ms refuses writes and reads while clients read on it.
 
 Input: three nodes without a fault. The links of one follower have a round trip of 300 ms. On it, four clients read and one writes twice a second.
-Expected: every write commits, as it does without the readers (docs/guarantees.md#fault-model).
+Expected: every write commits, as it does without the readers (docs/reference/guarantees.md#fault-model).
 Actual: each write is overdue after 50 ms and starts route queries, which expire after about 200 ms, before their answers. Writes get 503 quorum_lost, and most reads get 503.
 --control or CASE_CONTROL=1 omits the readers."""
 import collections

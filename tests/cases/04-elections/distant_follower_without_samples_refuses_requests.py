@@ -1,7 +1,7 @@
 """A distant follower refuses requests while it has fewer than two samples of its round trip to the leader.
 
 Input: three nodes without a fault. One client on follower 3 writes and reads in turn. The round trip of node 3 rises at once to 1 s, and the requests start.
-Expected: a request that starts within two round trips of the rise may get status 503, since the delay still looks like a cut. Every later one succeeds (docs/failure-detection.md#relaying).
+Expected: a request that starts within two round trips of the rise may get status 503, since the delay still looks like a cut. Every later one succeeds (docs/internals/failure-detection.md#relaying).
 Actual: the case once required that every request succeeds, which contradicts the refusal of a cut-off node within 300 ms.
 CASE_CONTROL=1 starts the requests 5 s after the rise."""
 import os

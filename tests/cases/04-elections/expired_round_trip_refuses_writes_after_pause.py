@@ -1,7 +1,7 @@
 """A distant follower refuses writes for one round trip after a pause, although it reaches the leader.
 
 Input: the links of node 3 have a delay of 1.5 s each way. Node 3 is paused for 11 s, and then gets one write per 500 ms.
-Expected: each write commits, as before the pause (docs/failure-detection.md).
+Expected: each write commits, as before the pause (docs/internals/failure-detection.md).
 Actual: the round trip estimate has expired during the pause, so the writes of the first 3 s get status 503.
 CASE_CONTROL=1 pauses for 2 s."""
 import os

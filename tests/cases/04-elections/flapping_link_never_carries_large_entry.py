@@ -1,7 +1,7 @@
 """A log copy never completes if one entry takes longer to transfer than the link stays up.
 
 Input: that of flapping_link_restarts_copy_of_uncommitted_entries, but the writes are simultaneous, so two usually share an entry of 1.4 MB.
-Expected: node 2 completes the copy, and nodes 2 to 5 accept writes (docs/guarantees.md#fault-model).
+Expected: node 2 completes the copy, and nodes 2 to 5 accept writes (docs/reference/guarantees.md#fault-model).
 Actual: the entry needs 1.75 s of the 2 s between two cuts, the reconnection and the request take the rest, and each cut discards the received bytes.
 --control or CASE_CONTROL=1 omits the cuts."""
 import base64

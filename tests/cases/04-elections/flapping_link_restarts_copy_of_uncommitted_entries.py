@@ -1,7 +1,7 @@
 """A log copy restarts at the commit index after each reconnection, so a flapping link never carries an uncommitted tail.
 
 Input: that of flapping_link_stalls_log_copy, but node 1 has 3 or more uncommitted writes of 700 kB, and its link to node 2 carries 800 kB/s.
-Expected: each part fits between two cuts, so node 2 completes the copy, and nodes 2 to 5 accept writes (docs/guarantees.md#fault-model).
+Expected: each part fits between two cuts, so node 2 completes the copy, and nodes 2 to 5 accept writes (docs/reference/guarantees.md#fault-model).
 Actual: each retry requests the entries after the commit index, so node 2 receives the same parts again and again.
 --control or CASE_CONTROL=1 omits the cuts."""
 import base64

@@ -1,7 +1,7 @@
 """The retry delay of a log copy doubles on a flapping link, so four connected nodes elect no leader.
 
 Input: that of repeated_log_requests_stall_log_copy. The link from node 1 to node 2 is also cut for 0.3 s in every 2.3 s, which closes its connections.
-Expected: node 2 copies the log while the link works, and nodes 2 to 5 then accept writes (docs/guarantees.md#fault-model).
+Expected: node 2 copies the log while the link works, and nodes 2 to 5 then accept writes (docs/reference/guarantees.md#fault-model).
 Actual: the delay before a retry counts as transfer time of the next part, so each lost part doubles that delay, up to 30 s.
 --control or CASE_CONTROL=1 omits the cuts."""
 import itertools

@@ -2,7 +2,7 @@
 
 Input: five nodes. Another program fills the disk of node 1 and keeps writing. Node 2 reboots and rejoins, and node 1 is restarted.
 Node 3 then fails, and node 2 reboots again. The operator frees the disk of node 1.
-Expected: node 1 resumes by itself (docs/guarantees.md#storage-faults), so nodes 1, 4 and 5 commit, as with commit 1ef112a.
+Expected: node 1 resumes by itself (docs/reference/guarantees.md#storage-faults), so nodes 1, 4 and 5 commit, as with commit 1ef112a.
 Actual: node 1 starts a recovery query. Nodes 1 and 2 wait for node 3 or an operator, and no write commits.
 
 The case needs root and unshare. With CASE_CONTROL=1 node 2 stays down instead of its second reboot."""

@@ -2,7 +2,7 @@
 
 Input: three nodes at cluster version 2. Node 3 is down for longer than wal_retention covers, and node 1 stays down. Node 2 starts with this release and one
 inverted byte in a table that no snapshot file links to. It records the damage, is killed, and starts with 0.2.0, as does node 3.
-Expected: "any node can go back" (docs/upgrading.md). Node 2 rebuilds its store from its snapshot files, as either release does alone, and a write commits.
+Expected: "any node can go back" (docs/operations/upgrading.md). Node 2 rebuilds its store from its snapshot files, as either release does alone, and a write commits.
 Actual: 0.2.0 finds no rejected block in the JSON marker, so each of the two nodes waits for a copy of the other's store.
 CASE_CONTROL=1 lets 0.2.0 record the damage. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import os

@@ -1,7 +1,7 @@
 """A leader whose links are below 64 KiB/s keeps its leadership, because it holds proposals during congestion.
 
 Input: three nodes. The peer connections of the leader carry 40 kB/s each. 60 clients write values of 2 kB through all nodes, with a timeout of 1 s.
-Expected: the leader is replaced (docs/failure-detection.md), as in commit 7ca4e594 after about 9 s.
+Expected: the leader is replaced (docs/internals/failure-detection.md), as in commit 7ca4e594 after about 9 s.
 Actual: each hold drains the uncommitted entries, which restarts the timeout of the SaturationMonitor. Nearly every write times out.
 
 With CASE_CONTROL=1 the slow node is a follower, so the leader already has a fast link.

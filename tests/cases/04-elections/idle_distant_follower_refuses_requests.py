@@ -1,7 +1,7 @@
 """An idle follower with a round trip of 500 ms refuses single writes and reads.
 
 Input: three nodes without a fault. The links of one follower have a round trip of 500 ms. One client on it writes and reads in turn, with pauses.
-Expected: every request succeeds (docs/guarantees.md#fault-model).
+Expected: every request succeeds (docs/reference/guarantees.md#fault-model).
 Actual: each request starts route queries, which expire before their answers, and gets 503.
 --control or CASE_CONTROL=1 uses a round trip of 100 ms."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three healthy nodes whose peer connections carry 160 kB/s (1.3 Mbit/s). A client sends one value of 1 MB to the leader,
 with the default timeout of 10 s. Its replication takes about 6.5 s, during which the followers receive bytes without a pause.
-Expected: status 200 in the same term, as with commit 1ef112a (docs/guarantees.md#fault-model).
+Expected: status 200 in the same term, as with commit 1ef112a (docs/reference/guarantees.md#fault-model).
 Actual: after 5 s the leader logs "requests wait and nothing commits" and resigns. The transfer starts again, and the write gets 504.
 
 With CASE_CONTROL=1 the links carry 400 kB/s, so the replication takes less than 5 s.

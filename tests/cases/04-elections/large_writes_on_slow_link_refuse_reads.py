@@ -1,7 +1,7 @@
 """A follower with a slow link refuses reads while it forwards large writes.
 
 Input: three nodes without a fault. The links of one follower carry 1.25 MB/s. On that follower, four clients read and one writes values of 900 kB.
-Expected: every read and write succeeds (docs/guarantees.md#fault-model).
+Expected: every read and write succeeds (docs/reference/guarantees.md#fault-model).
 Actual: the route queries wait behind each value, so the follower relays its writes and answers reads with 503, although the leader confirms them.
 --control or CASE_CONTROL=1 writes small values."""
 import collections

@@ -2,7 +2,7 @@
 
 Input: five nodes. Node 3 is down during 6 MB of writes, so its peers retain summarized segments. One byte of such a segment of node 1 is inverted.
 Node 3 reboots without a link to leader 5. Nodes 4 and 5 then fail, while node 2 is paused for 4 s.
-Expected: node 1 drops the segment, whose entries its store holds (docs/guarantees.md#storage-faults), and nodes 1 to 3 accept writes.
+Expected: node 1 drops the segment, whose entries its store holds (docs/reference/guarantees.md#storage-faults), and nodes 1 to 3 accept writes.
 Actual: node 1 reads the segment for the log request of node 3, ends its log at the damage, and waits for nodes 4 and 5 as a lost disk.
 --control or CASE_CONTROL=1 restarts node 3 without a reboot, so that it sends no log request and a leader reads the damaged segment."""
 import itertools

@@ -5,7 +5,7 @@ some with a copy of their disk from before the write. The links then work again.
   minority: the write commits on nodes 1 to 3. All three reboot, and nodes 1 and 2 have old disks. Every node must return the write.
   uncommitted: the write reaches only nodes 2 and 3. All three reboot, and nodes 2 and 3 have old disks. The cluster must resume without an operator.
   detected: the write commits on nodes 1 to 3. All three have old disks, and keep their sync markers. No read may lack the write.
-Three old disks across reboots are outside the fault model, since they can equal the second history (docs/guarantees.md#fault-model).
+Three old disks across reboots are outside the fault model, since they can equal the second history (docs/reference/guarantees.md#fault-model).
 With CASE_CONTROL=1 no disk is old."""
 import contextlib
 import os

@@ -2,7 +2,7 @@
 
 Input: three nodes, of which node 2 runs 0.2.0. The round trip of node 3 rises to 3 s, the leadership passes from node 1 to node 2, and the delay ends.
 20 s later, all traffic from node 3 is cut.
-Expected: node 3 refuses a write in about 250 ms (docs/failure-detection.md#relaying); the limit is 2 s.
+Expected: node 3 refuses a write in about 250 ms (docs/internals/failure-detection.md#relaying); the limit is 2 s.
 Actual with 0.2.0-dev, which is now refused: the leader answers no Ping, and the estimate never expires, so node 3 holds the write for 6 s.
 --control or CASE_CONTROL=1 omits the transfer."""
 import os

@@ -1,7 +1,7 @@
 """A node with the longest log and one working link stops four connected nodes from electing a leader.
 
 Input: five nodes. Nodes 2 and 3 reboot while leader 1 is cut off and logs one write. Afterwards node 1 reaches only node 2.
-Expected: nodes 2 to 5 are connected and have completed their recovery queries, so they accept writes (docs/guarantees.md#fault-model).
+Expected: nodes 2 to 5 are connected and have completed their recovery queries, so they accept writes (docs/reference/guarantees.md#fault-model).
 Actual: node 2 adopts the end of node 1's log as its minimum vote position, and node 3 adopts it from node 2. Node 1 cannot win an
 election, and its open replica does not answer the log requests of node 2.
 --control or CASE_CONTROL=1 omits that write."""

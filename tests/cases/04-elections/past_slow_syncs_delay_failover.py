@@ -2,7 +2,7 @@
 
 Input: three nodes. strace delays each sync by 8 s for 45 s, as overloaded shared storage does, while a client writes. The syncs
 then become fast again, a write commits at once, and the cluster is idle for 20 s. The leader is then paused.
-Expected: a write commits within 4 s. The timeout of an idle cluster with fast commits is 1.25 s (docs/failure-detection.md#timeouts).
+Expected: a write commits within 4 s. The timeout of an idle cluster with fast commits is 1.25 s (docs/internals/failure-detection.md#timeouts).
 Actual: the commit latency of the past period still sets the timeout, and no write commits for 6 s or more.
 
 With CASE_CONTROL=1 no sync is delayed. The case needs strace.

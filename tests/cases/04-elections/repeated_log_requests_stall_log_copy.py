@@ -2,7 +2,7 @@
 
 Input: five nodes. Node 2 is down during 12 MB of writes. Nodes 2 and 3 reboot while leader 1 is cut off and logs one more write.
 Afterwards node 1 reaches only node 2, at 1.25 MB/s.
-Expected: node 2 copies the log in about 10 s, and nodes 2 to 5 then accept writes (docs/guarantees.md#fault-model).
+Expected: node 2 copies the log in about 10 s, and nodes 2 to 5 then accept writes (docs/reference/guarantees.md#fault-model).
 Actual: each campaign timeout sends another request, and each answer causes the next one, so the source sends ever more duplicates of each part.
 --control or CASE_CONTROL=1 omits the rate limit."""
 import itertools

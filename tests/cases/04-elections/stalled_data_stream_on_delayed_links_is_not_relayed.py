@@ -1,7 +1,7 @@
 """A follower whose data stream to the leader stalls relays its writes late while it also gets reads.
 
 Input: three nodes with a delay of 50 ms in each direction. Node 1 leads, and its data connections with node 3 stall, also new ones. One client writes through node 3, and another reads.
-Expected: "The follower relays its writes through a peer" (docs/failure-detection.md).
+Expected: "The follower relays its writes through a peer" (docs/internals/failure-detection.md).
 Actual: the first write gets status 504.
 
 With CASE_CONTROL=1 no client reads.

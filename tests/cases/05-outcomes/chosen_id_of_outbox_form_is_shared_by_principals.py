@@ -1,6 +1,6 @@
 """Input: two principals each use the chosen ID "containerscanner.1", with a Unix time in milliseconds as the request number.
 Both add 1 to a counter under the same number. The first then sends 1,025 requests, and the second, whose clock is a minute behind, sends a new one.
-Expected: a chosen ID is scoped to its principal (docs/api.md), as in release 0.2.0, so every request executes.
+Expected: a chosen ID is scoped to its principal (docs/reference/api.md), as in release 0.2.0, so every request executes.
 Actual: the second principal is told "committed" with the first's transaction, so its addition is lost, and its new request gets request_expired.
 Any 16 lowercase letters or 20 digits before ".N" count as the random ID of an outbox of 0.2.0.
 

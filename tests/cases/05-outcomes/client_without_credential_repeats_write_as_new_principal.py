@@ -1,6 +1,6 @@
 """Input: a proxy adds a token to the requests of a Python client that has no credential, and repeats nothing. An addition commits, the token passes
 to another principal, and the proxy closes the client's connection without a response.
-Expected: the counter is 1, since a client never duplicates a write (docs/client.md).
+Expected: the counter is 1, since a client never duplicates a write (docs/reference/client.md).
 Actual: it is 2. A client without a credential sends no header Ledger-Principal, so its retry executes as the new principal.
 
 With CASE_CONTROL=1 the client has the token too."""

@@ -2,7 +2,7 @@
 
 Input: an entry is pending in an outbox and in its disk image, and the original sends it. The image appends 20 writes of one key, of 5 kB each.
 It sends them as another principal over a link of 4 Mbit/s, stops with outbox_copied, abandons the copied entry and sends again.
-Expected: the 20 entries execute in order, so the key has the last value (docs/outbox.md#the-outbox).
+Expected: the 20 entries execute in order, so the key has the last value (docs/reference/outbox.md#the-outbox).
 Actual: the node divides the batch into groups as it arrives, and request_conflict stops only the first group.
 The later groups execute at once, and the rest of the first group overwrites them after the abandonment.
 

@@ -1,7 +1,7 @@
 """The CSV export of a ledger in which a pinned certificate was released cannot be imported.
 
 Input: one write, a principal with a pinned certificate, and "principal revoke". The output of "audit export --format csv" is imported into another cluster.
-Expected: the export "is imported with exactly its keys and values", and "changes of principals are not imported" (docs/import.md).
+Expected: the export "is imported with exactly its keys and values", and "changes of principals are not imported" (docs/reference/import.md).
 Actual: the revocation deletes the system key pin/HASH. The export prints that as the operation "delete" of an ordinary key, with the raw
 system prefix, which is not UTF-8. The import refuses the whole file.
 CASE_CONTROL=1 omits the revocation."""

@@ -1,6 +1,6 @@
 """Input: during a rolling upgrade, a current outbox commits an entry. Another principal, which may write only under "other/", reads the session's public ID
 in the history, and sends one write with that client_id and a high request number to the node that still runs 0.2.0. The upgrade is then finalized.
-Expected: "no reader of the history can use up another client's numbers" (docs/api.md), so the outbox's later entries commit.
+Expected: "no reader of the history can use up another client's numbers" (docs/reference/api.md), so the outbox's later entries commit.
 Actual: finalizing merges the other principal's row into the session. Every later entry of that opening is refused with request_superseded and leaves the outbox.
 
 CASE_CONTROL=1 sends that write to an upgraded node, which refuses it. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""

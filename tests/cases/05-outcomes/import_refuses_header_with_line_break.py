@@ -1,5 +1,5 @@
 """Input: a valid CSV file whose header has a line break in a quoted cell before the key column, as a spreadsheet saves a wrapped heading.
-Expected: the two containers, since line ends are kept in a quoted cell (docs/import.md).
+Expected: the two containers, since line ends are kept in a quoted cell (docs/reference/import.md).
 Actual: the first half of the cell is skipped as a title, and the import fails with "bare quote". It succeeds if that cell follows the key column.
 With CASE_CONTROL=1 the cell has a space in place of the line break."""
 import json

@@ -1,5 +1,5 @@
 """Input: a JSON file of 2,000 rows, in which every second row has its own request ID, is imported over a link with round trips of 100 ms, and then again.
-Expected: the second run skips the rows and exits with status 0, as with commit 1ef112a (docs/import.md#running-it-again).
+Expected: the second run skips the rows and exits with status 0, as with commit 1ef112a (docs/reference/import.md#running-it-again).
 Actual: it sends two rows per request, and the whole batch shares one timeout of 30 s. Each run starts at the first row, so none ever finishes.
 
 With CASE_CONTROL=1 no row has its own request ID."""

@@ -2,7 +2,7 @@
 
 Input: a JSON Lines file of 1,500 rows that each add 1 to a counter. Row 10 has "min": 5000 and "max": 0, which every node refuses as malformed.
 The operator imports it, corrects row 10 and imports it again.
-Expected: docs/import.md: "a file with a mistake changes nothing", so the counter is 0 and then 1500.
+Expected: docs/reference/import.md: "a file with a mistake changes nothing", so the counter is 0 and then 1500.
 Actual: the first run executes 999 rows, and says that 9 are finished and that the same command continues, which it never does. The
 corrected file is a new import, so the counter ends at 2499.
 CASE_CONTROL=1 gives row 10 another mistake, which import checks: a key that is written twice."""

@@ -1,5 +1,5 @@
 """Input: a CSV file without a header, with semicolons, decimal commas and an empty last column, imported with --columns key,value.
-Expected: the two containers, since empty columns are skipped (docs/import.md), or an error and no write.
+Expected: the two containers, since empty columns are skipped (docs/reference/import.md), or an error and no write.
 Actual: only the comma gives two cells, so the key is "APZU4812090;24" and the value "5;". The line "sep=;" changes nothing.
 With CASE_CONTROL=1 the numbers have decimal points."""
 import json

@@ -1,5 +1,5 @@
 """Input: an import with --if-absent has 2,000 rows, of which the second is refused. "restore --keep-client-ids --to" keeps the first 5 rows, and the import runs again.
-Expected: it executes the remaining rows, since after that restore "every request without an outcome executes" (docs/api.md). Release 0.2.0 does.
+Expected: it executes the remaining rows, since after that restore "every request without an outcome executes" (docs/reference/api.md). Release 0.2.0 does.
 Actual: the refused row is below the highest decided number, so it becomes void, and every run stops there with ledger_restored, although it executes the rest of that batch.
 
 CASE_CONTROL=1 refuses no row."""

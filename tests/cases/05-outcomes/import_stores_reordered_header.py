@@ -1,5 +1,5 @@
 """Input: two concatenated CSV files, of which the second has the same columns in another order.
-Expected: an error and no write, since a repeated header is an error (docs/import.md).
+Expected: an error and no write, since a repeated header is an error (docs/reference/import.md).
 Actual: the second header is stored as a row, and the rows below it have their key and value exchanged.
 With CASE_CONTROL=1 both files have the same order."""
 import json

@@ -1,5 +1,5 @@
 """Input: the two columns of a pivot table, whose last row is "Grand Total,42".
-Expected: an error and no write, since a row of totals is an error (docs/import.md).
+Expected: an error and no write, since a row of totals is an error (docs/reference/import.md).
 Actual: the row has no empty cell, so "Grand Total" becomes a key.
 With CASE_CONTROL=1 that row is absent."""
 import json

@@ -1,6 +1,6 @@
 """Input: the admin imports one row, secret/pin with a three-digit value. The principal "tenant" has only write on tenant/. For each candidate value it
 computes the client ID of that import, a hash of the rows, and sends a write of its own key with that ID and "Ledger-Match-Principals: retained".
-Expected: without the right read on secret/, tenant cannot learn the value (docs/security.md#rights: request IDs are scoped to the principal).
+Expected: without the right read on secret/, tenant cannot learn the value (docs/operations/security.md#rights: request IDs are scoped to the principal).
 Actual: exactly the right candidate gets request_conflict. The node checks that the other principal may write the probe's key, not what its request wrote.
 
 With CASE_CONTROL=1 the header is omitted."""

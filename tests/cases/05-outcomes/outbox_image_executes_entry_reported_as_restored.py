@@ -1,8 +1,8 @@
 """An image of an outbox executes an entry for which the original has reported ledger_restored, so the handoff that the program appended again counts twice.
 
 Input: an addition is pending when the terminal's disk is backed up. The outbox sends it, and the program fails before its handler returns. The cluster is restored
-from an earlier backup. The outbox reports ledger_restored, and the program appends the addition again, as docs/outbox.md#results advises. The disk is then restored.
-Expected: every copy gets the same outcome, or stops with outbox_copied (docs/outbox.md#copies-and-backups).
+from an earlier backup. The outbox reports ledger_restored, and the program appends the addition again, as docs/reference/outbox.md#results advises. The disk is then restored.
+Expected: every copy gets the same outcome, or stops with outbox_copied (docs/reference/outbox.md#copies-and-backups).
 Actual: the image has no batch record, so it sends the entry under the new tag, and the counter is 2.
 --control or CASE_CONTROL=1 takes the image after the entry was sent."""
 import contextlib

@@ -2,7 +2,7 @@
 
 Input: that of outbox_image_executes_entry_reported_as_restored.py, with a backlog of 33 entries. Before the terminal's disk is restored,
 210,000 other clients write, which shrinks the outbox's rows as 24 idle hours do.
-Expected: every copy gets the same outcome, or stops with outbox_copied (docs/outbox.md#copies-and-backups).
+Expected: every copy gets the same outcome, or stops with outbox_copied (docs/reference/outbox.md#copies-and-backups).
 Actual: the claim of entry 33 has replaced that of entry 1, an expired claim stops no request, and the counter is 2.
 --control or CASE_CONTROL=1 has 1,000 other clients."""
 import contextlib

@@ -1,7 +1,7 @@
 """After a second restore of the cluster, an image of an outbox executes an entry for which the original has reported ledger_restored.
 
 Input: that of outbox_image_executes_entry_reported_as_restored.py, but the cluster is backed up and restored again before the terminal's disk is restored.
-Expected: every copy gets the same outcome, or stops with outbox_copied (docs/outbox.md#copies-and-backups).
+Expected: every copy gets the same outcome, or stops with outbox_copied (docs/reference/outbox.md#copies-and-backups).
 Actual: the restore drops the claim of the original, so the image sends the entry under the newest tag, and the counter is 2.
 --control or CASE_CONTROL=1 omits the second restore."""
 import contextlib

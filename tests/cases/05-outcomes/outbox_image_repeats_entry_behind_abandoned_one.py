@@ -1,6 +1,6 @@
 """Input: an outbox with two pending entries, a write and an addition, is put into a disk image. The original gets permission_denied for the write,
-abandons it as docs/outbox.md advises, and sends the addition. The image is restored, and sends as a new principal.
-Expected: "another principal has sent it: It does not execute, and the outbox stops with outbox_copied" (docs/outbox.md#copies-and-backups).
+abandons it as docs/reference/outbox.md advises, and sends the addition. The image is restored, and sends as a new principal.
+Expected: "another principal has sent it: It does not execute, and the outbox stops with outbox_copied" (docs/reference/outbox.md#copies-and-backups).
 Actual: the addition executes twice. The node searches the other principals only for the first new request of a batch.
 
 With CASE_CONTROL=1 the original may write both keys, and abandons nothing."""

@@ -2,7 +2,7 @@
 
 Input: a client that knows no ledger ID appends an addition offline, and the disk is backed up. A backup is restored as ledger A, where the outbox begins a batch.
 The same backup is restored again as ledger B, with --keep-client-ids, and the entry commits there. The terminal's disk is then restored.
-Expected: the entry executes once (docs/outbox.md#copies-and-backups).
+Expected: the entry executes once (docs/reference/outbox.md#copies-and-backups).
 Actual: the outcome has the tag of A, which the node does not search, and the counter is 2.
 --control or CASE_CONTROL=1 restores B from a backup of A."""
 import contextlib

@@ -1,6 +1,6 @@
 """Input: an outbox is tested as the principal "staging", flushed, and put into a disk image. Two scanners start from that image, each with a principal of
 its own. Scanner B appends an entry while offline. Scanner A then sends 1,100 entries, one at a time. B comes online.
-Expected: B's entry, which was appended after the copy and never sent, "executes under an ID of its own" (docs/outbox.md), as with commit 1ef112a.
+Expected: B's entry, which was appended after the copy and never sent, "executes under an ID of its own" (docs/reference/outbox.md), as with commit 1ef112a.
 Actual: B sends Ledger-Match-Principals: any, and its number has expired under A's principal. B stops with outbox_copied.
 
 The case exchanges the files of one directory to obtain equal inode numbers. With CASE_CONTROL=1 scanner A sends 10 entries."""

@@ -3,7 +3,7 @@
 Input: an outbox on ext4 with default options, on a thinly provisioned loop device whose pool is full. An append of 40 entries, each of which
 adds 1 to a counter, fails with "no space left on device". The pool is enlarged. The program opens the outbox again, repeats the append
 and flushes. This runs once with the Python client and once with the Go client.
-Expected: docs/outbox.md: "A full disk fails the append and changes nothing", so the counter is 40.
+Expected: docs/reference/outbox.md: "A full disk fails the append and changes nothing", so the counter is 40.
 Actual: the counter is 80. Only a failed write is truncated; records whose sync failed stay, and the next open takes them.
 CASE_CONTROL=1 fills the file system instead of the pool, so that the write fails with the same errno. The case needs root, unshare, a loop
 device, mkfs.ext4 and go."""

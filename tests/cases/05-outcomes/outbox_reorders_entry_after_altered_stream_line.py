@@ -1,7 +1,7 @@
 """An outbox executes an entry after its successor if a proxy once alters the JSON syntax of a line that is not the last of its batch.
 
 Input: two puts of one key, "ship" and then "yard". A proxy inserts a NUL byte into the first line of the first attempt.
-Expected: committed entries execute in order (docs/outbox.md#the-outbox), so the value is "yard".
+Expected: committed entries execute in order (docs/reference/outbox.md#the-outbox), so the value is "yard".
 Actual: the node rejects the first line and executes the second. The client takes the rejection as not_submitted, and its next flush executes the first.
 --control or CASE_CONTROL=1 forwards the body unchanged."""
 import contextlib

@@ -2,7 +2,7 @@
 
 Input: a backup is restored as ledger A, and a terminal appends an addition without sending it. The same backup is restored again, as ledger B. The addition
 commits there, and the program fails before its handler returns. A backup of B is restored with --keep-client-ids, and the outbox sends again.
-Expected: the entry executes once, and the repeated result has the same transaction ID (docs/outbox.md#after-a-crash).
+Expected: the entry executes once, and the repeated result has the same transaction ID (docs/reference/outbox.md#after-a-crash).
 Actual: the outbox first tries the tag of A. The node removes only the tags of ancestors, so it misses the outcome under the tag of B, and the counter is 2.
 --control or CASE_CONTROL=1 restores B from a backup of A."""
 import contextlib

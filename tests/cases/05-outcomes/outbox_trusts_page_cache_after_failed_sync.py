@@ -1,7 +1,7 @@
 """After a failed sync, the reopened outbox trusts the page cache, so appends that return later are lost at the next reboot.
 
 Input: an offline scanner has its outbox on ext4 with default options, on a thinly provisioned loop device. The pool is full during one
-append of 40 scans, whose sync fails. The pool is enlarged, and the program opens the outbox again, as docs/outbox.md says. It appends
+append of 40 scans, whose sync fails. The pool is enlarged, and the program opens the outbox again, as docs/reference/outbox.md says. It appends
 20 more scans, and each append returns. The file system is unmounted cleanly and mounted again, as at a reboot. This runs once with the
 Python client and once with the Go client.
 Expected: the outbox opens, and all 25 entries whose appends returned execute.

@@ -1,6 +1,6 @@
 """Input: a terminal with a certificate commits an addition as "gate-old". The admin revokes that principal, and adds "gate-new" for the same common name.
 The terminal sends its next addition, with "Ledger-Principal: gate-old", on a follower that is 200 ms behind the leader.
-Expected: 401, since "with the header Ledger-Principal: NAME, a credential of any other principal gets 401" (docs/api.md), and a counter of 1.
+Expected: 401, since "with the header Ledger-Principal: NAME, a credential of any other principal gets 401" (docs/reference/api.md), and a counter of 1.
 Actual: the follower checks the header against its stale table, then refreshes the principal, and executes the addition as gate-new.
 
 With CASE_CONTROL=1 the follower has caught up before the request."""

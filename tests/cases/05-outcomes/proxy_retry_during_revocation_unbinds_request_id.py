@@ -1,7 +1,7 @@
 """Input: HAProxy with "retry-on all-retryable-errors" is in front of a node. An addition of the Python client commits, its principal is revoked, and the
 proxy's connection to the node fails before the response. The proxy repeats the request. The token is then readmitted under another name, the client
 commits another write, and the program sends the addition again with the same request ID.
-Expected: the counter is 1 (docs/security.md: "A request ID keeps its principal").
+Expected: the counter is 1 (docs/operations/security.md: "A request ID keeps its principal").
 Actual: it is 2. The repetition gets 401 with the outcome not_submitted, so the client does not bind the request ID to the former principal.
 
 CASE_CONTROL=1 closes the connection after the readmission."""

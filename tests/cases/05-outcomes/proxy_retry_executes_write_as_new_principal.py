@@ -1,6 +1,6 @@
 """Input: HAProxy with "retry-on all-retryable-errors" is in front of a node. An addition commits, its token passes to another principal,
 and the proxy's connection to the node fails before the response. The proxy repeats the request. The Python client and "ledgerkv add" each do this.
-Expected: each counter is 1. docs/proxies.md advises against such retries, but states that with a request ID the write "executes once".
+Expected: each counter is 1. docs/operations/proxies.md advises against such retries, but states that with a request ID the write "executes once".
 Actual: each counter is 2. The repeated request gets 401 with the outcome not_submitted, so the client sends it again as the new principal.
 
 CASE_CONTROL=1 changes no principal."""

@@ -1,6 +1,6 @@
 """Input: a Python client with an RSA client certificate adds 1 to a counter. The write commits, and its response is lost. While the call is retrying, the terminal
 is provisioned anew: ca.crt gains a CA, and client.crt and client.key become those of another principal, from "principal add --certificate" (ECDSA).
-Expected: the client keeps its first certificate (docs/python.md#limits), and one call executes at most once.
+Expected: the client keeps its first certificate (docs/reference/python.md#limits), and one call executes at most once.
 Actual: the changed ca.crt makes the client build a TLS context, into which it loads the new key pair and then the first one. OpenSSL keeps one pair per key
 type, and prefers the ECDSA one. The retry executes again as the other principal, and the call reports success. The case needs the command openssl.
 

@@ -1,6 +1,6 @@
 """Input: as in earlier_node_lets_reader_supersede_session, a principal that may write only under "other/" sends one write with a session's public ID
 and a high request number to a node of 0.2.0. Instead of finalizing, the current release restores a backup. The session then sends its next ordered request.
-Expected: it commits, since "no reader of the history can use up another client's numbers" (docs/api.md).
+Expected: it commits, since "no reader of the history can use up another client's numbers" (docs/reference/api.md).
 Actual: it is void, as is every later one. A claim has no record, so the restore drops it, and a session without claims takes every principal's rows.
 
 CASE_CONTROL=1 sends that write with another ID. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""

@@ -2,7 +2,7 @@
 
 Input: a proxy adds a tracing header to each request. It loses the response to one write, which commits, and the header of the retry has 8 KiB.
 This happens once to "ledgerkv put" and once to a Python outbox.
-Expected: each write is reported as committed, or with an unknown outcome (docs/client.md#errors-and-outcomes).
+Expected: each write is reported as committed, or with an unknown outcome (docs/reference/client.md#errors-and-outcomes).
 Actual: the node answers 413 too_large with the outcome refused, and both clients take that as final for the whole call. Both keys exist.
 --control or CASE_CONTROL=1 adds 4 KiB."""
 import collections

@@ -2,7 +2,7 @@
 
 Input: a proxy loses the response to one write, which commits, and forwards the retry with Content-Length: 0.
 This happens once to "ledgerkv put" and once to a Python outbox.
-Expected: each write is reported as committed, or with an unknown outcome (docs/client.md#errors-and-outcomes).
+Expected: each write is reported as committed, or with an unknown outcome (docs/reference/client.md#errors-and-outcomes).
 Actual: the node answers 400 with the outcome refused, and both clients take that as final, although they never send an empty body. Both keys exist.
 --control or CASE_CONTROL=1 forwards the body."""
 import collections

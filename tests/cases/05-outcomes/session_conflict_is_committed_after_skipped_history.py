@@ -1,5 +1,5 @@
 """Input: a session commits an addition, and "restore --skip-history" drops its record. The session sends the same number with an addition to another key.
-Expected: request_conflict, as in docs/api.md, or request_expired, which a chosen ID gets.
+Expected: request_conflict, as in docs/reference/api.md, or request_expired, which a chosen ID gets.
 Actual: 200 "committed" with the ID of the first transaction, although the key is never written.
 
 CASE_CONTROL=1 restores with the history."""

@@ -1,6 +1,6 @@
 """Input: at cluster version 2, a current outbox commits an addition that is also pending in a disk image, and an HTTP session commits another.
 Release 0.2.0 restores a backup that has both, as after going back. The node is upgraded again, the image sends, and the session retries.
-Expected: each addition executes once. A retry gets its outcome or upgrade_required (docs/api.md, "Until an upgrade is finalized").
+Expected: each addition executes once. A retry gets its outcome or upgrade_required (docs/reference/api.md, "Until an upgrade is finalized").
 Actual: both execute twice, because the node appends the new ledger's tag to the session's ID and finds no outcome under that key.
 
 CASE_KEEP_CLIENT_IDS=1 restores with --keep-client-ids. CASE_CONTROL=1 finalizes before the retries. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""

@@ -1,7 +1,7 @@
 """An outbox that was never copied stops with outbox_copied after two restores, if the second lacks the record of its unacknowledged addition.
 
 Input: an addition commits, and the program fails before its handler returns. The cluster is restored, takes further writes, and is restored with --skip-history.
-Expected: the outbox repeats the result, perhaps without sums (docs/outbox.md#after-a-crash).
+Expected: the outbox repeats the result, perhaps without sums (docs/reference/outbox.md#after-a-crash).
 Actual: the node answers request_expired, which the outbox reports as outbox_copied. Later entries wait until an operator abandons the committed one.
 --control or CASE_CONTROL=1 keeps the history."""
 import contextlib

@@ -1,6 +1,6 @@
 """Input: two HTTP programs follow the documentation of 0.2.0. One is an outbox (writing-a-client.md, section 6) whose "random, undated ID" is a UUID.
 The other has the chosen ID "containerscanner.1", and numbers its requests with the Unix time in nanoseconds. Each sends before and after the upgrade.
-Expected: client programs of 0.2.0 "keep working with new nodes" (docs/upgrading.md).
+Expected: client programs of 0.2.0 "keep working with new nodes" (docs/operations/upgrading.md).
 Actual: both get upgrade_required from the first upgraded node on, and finalizing does not end that.
 
 CASE_CONTROL=1 uses 20 hexadecimal digits and "container-scanner.1". The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""

@@ -1,6 +1,6 @@
 """Input: the Python client of release 0.2.0-dev sends three entries, and its handler fails. The cluster is restored from an earlier backup.
 That client sends the batch again, and its handler fails again. The current client then continues the outbox at each stage of an upgrade.
-Expected: a repeated result has the same outcome, here ledger_restored (docs/outbox.md#after-a-crash).
+Expected: a repeated result has the same outcome, here ledger_restored (docs/reference/outbox.md#after-a-crash).
 Actual: the claims of the two clients conflicted, so each entry stopped with outbox_copied.
 
 The case needs LEDGERKV_TEST_PREVIOUS_BINARY and the checkout's history."""

@@ -1,7 +1,7 @@
 """`audit compare DIRECTORY --archive` exits with status 0 if no voter has an attestation in the archive.
 
 Input: three nodes with an archive. A copy of the archive omits the attestations. It is compared with the ledger directory of node 1.
-Expected: exit status 1, since every voter must have attested every chunk (docs/archive.md#auditing).
+Expected: exit status 1, since every voter must have attested every chunk (docs/operations/archive.md#auditing).
 Actual: the command takes the archive for a backup, and prints "ok". The replicas of nodes 2 and 3 were not compared.
 CASE_CONTROL=1 keeps one attestation, so that the command names the missing ones."""
 import os

@@ -1,7 +1,7 @@
 """On a running node, "audit get --as-of" with a version that just committed fails at once, without the documented wait for its signature.
 
 Input: one node. A key is written and signed. Eight times, another key is written, and "audit get" reads the first key as of that version.
-Expected: the command waits up to 2 s for the next checkpoint, and prints the value (docs/audit.md#signed-records).
+Expected: the command waits up to 2 s for the next checkpoint, and prints the value (docs/operations/audit.md#signed-records).
 Actual: it exits with status 1: "no signature covers the requested records".
 
 With CASE_CONTROL=1 the later writes are of the same key."""

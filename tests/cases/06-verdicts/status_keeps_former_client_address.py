@@ -1,7 +1,7 @@
 """A "fleet status" during a change of a node's client address saves the former address, and reports the cluster as degraded permanently.
 
 Input: three nodes with TLS. Node 3 gets a new client address in every config.toml and in the monitor's endpoints file. The nodes are restarted
-  one at a time, as docs/membership.md says. The monitor runs "fleet status" after each restart.
+  one at a time, as docs/operations/membership.md says. The monitor runs "fleet status" after each restart.
 Expected: after the last restart, "fleet status" reports "ok" with exit status 0, as with commit 1ef112a.
 Actual: it reports "degraded", 3 of 4 nodes and an unreachable address that no file of the operator and no node names, and exits with status 3.
 

@@ -1,5 +1,5 @@
 """Input: the only admin authenticates by its common name. It runs "principal add viewer --grant read --pin-cert FILE" with its own certificate.
-Expected: the command refuses the change, since "the commands keep an admin from locking itself out" (docs/security.md).
+Expected: the command refuses the change, since "the commands keep an admin from locking itself out" (docs/operations/security.md).
 Actual: it exits with status 0. The pin takes precedence over the common name, so the admin's only credential now belongs to "viewer".
 CASE_CONTROL=1 pins another certificate."""
 import os

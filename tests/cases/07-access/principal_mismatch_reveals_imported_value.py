@@ -1,7 +1,7 @@
 """Input: the principal "office" is admitted by a common name, and imports one row, secret/pin with a three-digit value. Another certificate with that
 common name has always been pinned to "monitor", which has only read on public/. For each candidate value, it sends a write with the client ID of that
 import, a hash of the rows, and "Ledger-Principal: office".
-Expected: the answers do not depend on the value (docs/security.md#rights: only a writer of the same key can ask, and only for an ID of an outbox's form).
+Expected: the answers do not depend on the value (docs/operations/security.md#rights: only a writer of the same key can ask, and only for an ID of an outbox's form).
 Actual: exactly the right candidate gets the outcome unknown. The node counts the certificate as a former holder, and checks neither rights nor the ID's form.
 
 With CASE_CONTROL=1 the certificate of "monitor" has another common name."""

@@ -2,7 +2,7 @@
 
 Input: three nodes of 0.2.0 trust two CAs, and are upgraded and finalized. Nodes of the second CA replace nodes 3 and 2. Node 1 starts on an empty disk.
 32 connections, each with its own key and a certificate of the second CA for removed node 3, send the header of a proof and no body.
-Expected: node 1 rejoins, because those keys belong to no member (docs/security.md).
+Expected: node 1 rejoins, because those keys belong to no member (docs/operations/security.md).
 Actual: in a ledger that began at cluster version 1, it refused the members' proofs with "is already reading 16 proofs". Nodes no longer need proofs.
 CASE_CONTROL=1 uses 8 keys. The case needs LEDGERKV_TEST_PREVIOUS_BINARY."""
 import os

@@ -1,6 +1,6 @@
 """Input: one node with a limit of 4,096 open files, and 1,800,000 writes after version V. The principal "reports" runs two scans as of V, which take several pages of indexing, with 50 ms between pages.
 Meanwhile 200 terminals, each its own principal, read only the first of two keys as of a recent version in turn, with limit=1, over four connections.
-Expected: the scans of "reports" end (docs/admission.md), since the terminals never continue theirs.
+Expected: the scans of "reports" end (docs/internals/admission.md), since the terminals never continue theirs.
 Actual: a page with has_more leaves an unfinished session, and those fill the table, one per principal. "reports" has the most, so its sessions are evicted between their pages and start again.
 With CASE_CONTROL=1 the terminals read both keys."""
 import http.client

@@ -1,6 +1,6 @@
 """Input: a cluster of 0.2.0 has 1.5 million client IDs of outboxes, which that release keeps for ever, up to 32 for each opening.
 The node is upgraded, and a client writes while the upgrade is finalized.
-Expected: the cluster is upgraded "while it serves" (docs/upgrading.md), with memory that does not depend on the rows on disk.
+Expected: the cluster is upgraded "while it serves" (docs/operations/upgrading.md), with memory that does not depend on the rows on disk.
 Actual: the apply path reads every such row into memory, and no write commits meanwhile. Both grow linearly:
 with three nodes and 3 million rows, writes stalled for 9.9 s and each node grew by 1.3 GB.
 

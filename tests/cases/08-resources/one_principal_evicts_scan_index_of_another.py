@@ -1,6 +1,6 @@
 """Input: one node with a limit of 4,096 open files, and 600,000 writes after version V. The principal "reports" repeats scans with as_of=V on 200 connections, each for its own prefix.
 The principal "gate" scans its 10 keys as of V, which takes several pages of indexing.
-Expected: principals get equal shares of a contended resource, however many connections they have (docs/admission.md), so the scan of "gate" ends.
+Expected: principals get equal shares of a contended resource, however many connections they have (docs/internals/admission.md), so the scan of "gate" ends.
 Actual: after each page, the session of "gate" is the only idle one, and "reports" evicts it. Each page starts the index again, and is empty.
 With CASE_CONTROL=1 "reports" has 20 connections."""
 import http.client

@@ -1,6 +1,6 @@
 """Input: one node with a limit of 4,096 open files, and 60,000 keys which were overwritten after version V. The principal "reports" repeats scans with as_of=V on 200 connections, each for its own prefix.
 The principal "gate" scans its 10 keys as of V, 40 times. Every page after the first of an ordinary scan is such a request.
-Expected: principals get equal shares of a contended resource, however many connections they have (docs/admission.md), so each scan of "gate" succeeds.
+Expected: principals get equal shares of a contended resource, however many connections they have (docs/internals/admission.md), so each scan of "gate" succeeds.
 Actual: a scan takes one of the node's 64 sessions before it waits for a worker. "reports" holds all of them, and "gate" gets 503.
 With CASE_CONTROL=1 "reports" has 40 connections."""
 import collections

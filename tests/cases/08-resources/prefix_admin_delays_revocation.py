@@ -1,5 +1,5 @@
 """Input: three nodes with a round trip of 20 ms. The admin of the prefix "yard/" enrolls terminals on 200 connections to each node. The cluster's admin revokes another principal through each node, and then runs "principal revoke" for it.
-Expected: principals get equal shares of a contended resource, however many connections they have (docs/admission.md), so the revocation commits.
+Expected: principals get equal shares of a contended resource, however many connections they have (docs/internals/admission.md), so the revocation commits.
 Actual: changes of principals wait in one queue per node, in order of arrival. The revocation times out behind them.
 With CASE_CONTROL=1 the same connections write keys."""
 import asyncio

@@ -2,7 +2,7 @@
 
 Input: two deployments from one output of init write other values to the same keys. The second one's archived chunks and attestations
 that start by version 300 are replaced with those of the first. Node 1 restarts, and is asked for a pruned record.
-Expected: its own record, or an error ("Authentic records" in docs/guarantees.md).
+Expected: its own record, or an error ("Authentic records" in docs/reference/guarantees.md).
 Actual: the other history's chunks count as damage, and the archive ends with the node's history, so an earlier chunk is accepted on its attestations.
 CASE_CONTROL=1 replaces nothing."""
 import os

@@ -1,7 +1,7 @@
 """A node whose ledger/ directory has a corrupt inode does not repair itself.
 
 Input: the data directory of node 3 is on an ext4 image, where the inode of ledger/ is zeroed. Both peers are intact.
-Expected: a damaged directory is repaired automatically (docs/guarantees.md).
+Expected: a damaged directory is repaired automatically (docs/reference/guarantees.md).
 Actual: ext4 can neither rename nor remove that entry, so the node waits for a repair of the file system.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 overwrites the directory block instead."""
 import pathlib

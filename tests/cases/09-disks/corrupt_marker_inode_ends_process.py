@@ -1,7 +1,7 @@
 """A marker file with a corrupt inode ends the node at each start, so it answers no recovery query.
 
 Input: the data directory of node 3 is on an ext4 image, where the inode of store-damaged is zeroed. Power fails everywhere, and all nodes boot.
-Expected: node 3 answers recovery queries and names the file, and the others resume (docs/recovery.md#damaged-inodes-and-directories).
+Expected: node 3 answers recovery queries and names the file, and the others resume (docs/internals/recovery.md#damaged-inodes-and-directories).
 Actual: node 3 exits, and the others wait for it.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 leaves the inode intact."""
 import pathlib

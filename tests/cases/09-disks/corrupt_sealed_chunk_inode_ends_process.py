@@ -1,7 +1,7 @@
 """A sealed chunk with a corrupt inode is not repaired, and the node exits.
 
 Input: the data directory of node 3 is on an ext4 image, where the inode of one sealed chunk is zeroed. Both peers are intact. A client reads histories.
-Expected: an unreadable sealed chunk is replaced while the node serves (docs/recovery.md).
+Expected: an unreadable sealed chunk is replaced while the node serves (docs/internals/recovery.md).
 Actual: the node stops serving, and then exits.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 deletes the file instead."""
 import pathlib

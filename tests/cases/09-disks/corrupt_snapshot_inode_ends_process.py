@@ -1,7 +1,7 @@
 """A snapshot file with a corrupt inode ends the process when it expires, and at every later start.
 
 Input: the data directory of node 3 is on an ext4 image, where the inode of the oldest snapshot manifest is zeroed. Both peers are intact, and writes continue.
-Expected: a damaged snapshot file is replaced while the node serves, or is left in snapshots.damaged/ by a rebuild (docs/recovery.md).
+Expected: a damaged snapshot file is replaced while the node serves, or is left in snapshots.damaged/ by a rebuild (docs/internals/recovery.md).
 Actual: the unlink fails with EUCLEAN, which counts as a failed write. No rebuild starts, and each start repeats the unlink.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 inverts a byte of the file instead."""
 import pathlib

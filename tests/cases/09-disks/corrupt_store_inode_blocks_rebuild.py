@@ -1,7 +1,7 @@
 """A store file with a corrupt inode ends the rebuild after its commit, and the node exits at every later start.
 
 Input: the data directory of node 3 is on an ext4 image, where the inode of store/MANIFEST is zeroed. Both peers are intact.
-Expected: the node replaces a file that stays unreadable while a peer has the data (docs/recovery.md), and serves.
+Expected: the node replaces a file that stays unreadable while a peer has the data (docs/internals/recovery.md), and serves.
 Actual: it copies a peer's store, and then fails to unlink the file with EUCLEAN. It exits, and each start repeats that removal.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 deletes the file instead."""
 import pathlib

@@ -1,7 +1,7 @@
 """After a reboot of all nodes, a corrupt inode of one node's WAL directory keeps the whole cluster from serving.
 
 Input: three nodes restart as after a power loss. The data directory of node 3 is on an ext4 image, where the inode of wal/ is zeroed.
-Expected: node 3 answers recovery queries as a lost disk, so the others elect a leader (docs/recovery.md).
+Expected: node 3 answers recovery queries as a lost disk, so the others elect a leader (docs/internals/recovery.md).
 Actual: the EUCLEAN of mkdir counts as a failed write, so node 3 exits at each start, and no peer becomes ready.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 deletes the directory instead."""
 import pathlib

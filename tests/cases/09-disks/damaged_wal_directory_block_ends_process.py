@@ -1,7 +1,7 @@
 """A WAL whose directory block is damaged is not moved aside on ext4, and the node exits after every start.
 
 Input: the data directory of node 3 is on an ext4 image, where the directory block of wal/ is overwritten. Its inode and both peers are intact.
-Expected: a WAL that cannot be listed is moved aside, and the node rejoins as a lost disk (docs/recovery.md).
+Expected: a WAL that cannot be listed is moved aside, and the node rejoins as a lost disk (docs/internals/recovery.md).
 Actual: a rename to another parent must update ".." in the damaged block, so the move into wal.damaged/ fails with EBADMSG.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 renames the damaged directory within its parent before the start."""
 import pathlib

@@ -1,7 +1,7 @@
 """A node returns records of another history from an archive that was exchanged after its last check.
 
 Input: the archive's path shows an earlier deployment from the same output of init, which wrote other values to the same keys. Node 1 is asked for a pruned record.
-Expected: its own record, or an error ("Authentic records" in docs/guarantees.md).
+Expected: its own record, or an error ("Authentic records" in docs/reference/guarantees.md).
 Actual: the other history's chunks count as damage, so the node accepts an earlier one on the attestations that the same keys have signed.
 CASE_CONTROL=1 shows an empty directory instead."""
 import os

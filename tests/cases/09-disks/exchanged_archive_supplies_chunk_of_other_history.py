@@ -1,7 +1,7 @@
 """A repair installs a chunk of another history from an archive that was exchanged after its last check.
 
 Input: for 5 s, the archive's path shows an earlier deployment from the same output of init. Meanwhile a read finds node 3's first chunk missing, which its peers have pruned.
-Expected: node 3 gets its chunk back once the right archive has returned (docs/guarantees.md#storage-faults).
+Expected: node 3 gets its chunk back once the right archive has returned (docs/reference/guarantees.md#storage-faults).
 Actual: it installs the shorter first chunk of the other history without authenticating it. Each later repair fails, also after a restart, and reads get 503.
 CASE_CONTROL=1 shows an empty directory instead."""
 import os

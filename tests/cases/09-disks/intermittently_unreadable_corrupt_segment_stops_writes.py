@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes. One byte of a summarized segment of node 1 is inverted. In each thread, every second read
 of that segment fails with EIO, until the file is replaced. Node 2 fails, and node 3 returns.
-Expected: node 1 drops the segment, as it does for the inverted byte alone (docs/guarantees.md#storage-faults), and a write commits.
+Expected: node 1 drops the segment, as it does for the inverted byte alone (docs/reference/guarantees.md#storage-faults), and a write commits.
 Actual: the repeated read finds the invalid checksum, which cancels the drop. The first error then closes the replica, so no write commits.
 The case needs strace. --control or CASE_CONTROL=1 inverts no byte."""
 import os

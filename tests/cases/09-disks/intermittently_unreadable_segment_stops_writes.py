@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes. In each thread of node 1, every second read of one summarized segment fails with EIO,
 until the file is replaced. Node 2 fails, and node 3 returns.
-Expected: node 1 sends or drops the segment, whose entries its store holds (docs/guarantees.md#storage-faults), and a write commits.
+Expected: node 1 sends or drops the segment, whose entries its store holds (docs/reference/guarantees.md#storage-faults), and a write commits.
 Actual: one successful read cancels the drop, and the first error then closes the replica. Node 1 waits for node 2, so no write commits.
 The case needs strace. --control or CASE_CONTROL=1 fails every read."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes, so its peers retain summarized segments. One such segment of node 1 is damaged. Node 2 fails,
 and node 3 returns. Node 1 is killed as it creates wal/MANIFEST.tmp to drop the segment, and restarts.
-Expected: node 1 drops the segment, whose entries its store holds (docs/guarantees.md#storage-faults), and a write commits.
+Expected: node 1 drops the segment, whose entries its store holds (docs/reference/guarantees.md#storage-faults), and a write commits.
 Actual: Trim removes the summary before it replaces the manifest, so the next Open scans the segment. After invalid bytes node 1 discards every later entry and
 rejoins; after EIO it waits for a ready peer. No write commits until node 2 returns.
 CASE_DAMAGE selects "eio" (default) or "byte". CASE_INTERRUPTION selects "kill" (default) or "full", a full tmpfs for some seconds, which needs root and unshare.

@@ -2,7 +2,7 @@
 
 Input: node 1 of three has its data on an ext4 image. Under a write load the file system is shut down without a flush, as in a power loss.
 The node then starts again. This is repeated up to eight times.
-Expected: lost unsynced writes are no damage (docs/guarantees.md#fault-model), so ledgerkv_damage_found_total stays 0, as with commit 1ef112a.
+Expected: lost unsynced writes are no damage (docs/reference/guarantees.md#fault-model), so ledgerkv_damage_found_total stays 0, as with commit 1ef112a.
 Actual: the unsynced end of the open chunk reads as zeros. The node logs the error "moved damaged records out of the ledger" and counts
 damage, which is the condition of the alert LedgerkvDamageFound ("check its disk").
 

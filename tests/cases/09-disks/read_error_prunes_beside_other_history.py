@@ -2,7 +2,7 @@
 
 Input: one node with an archive. The first chunk of an earlier run with the same configuration, and its attestation, replace the archived ones.
 The node has restarted and verified its chunks. Reads of its first chunk then fail with EIO, while that chunk passes the retention.
-Expected: "another history, or a missing or differing chunk" raises an alarm and stops pruning (docs/archive.md#outages-and-alarms).
+Expected: "another history, or a missing or differing chunk" raises an alarm and stops pruning (docs/operations/archive.md#outages-and-alarms).
 Before the fix, the pruner skipped the comparison after any error, and deleted the only copy without an alarm.
 The case needs strace. CASE_CONTROL=1 leaves out the errors."""
 import shutil

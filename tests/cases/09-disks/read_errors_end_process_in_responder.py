@@ -2,7 +2,7 @@
 
 Input: three nodes. For about 8 s every file read of node 3 fails with EIO, as during an outage of its volume. The files are intact.
 A client reads a history on node 3. In the second half, node 2 restarts as after a reboot and queries its peers. The script needs strace.
-Expected: node 3 stops serving, and resumes by itself after the outage (docs/recovery.md, "Disk errors").
+Expected: node 3 stops serving, and resumes by itself after the outage (docs/internals/recovery.md, "Disk errors").
 Actual: node 3 exits with status 1 and "answer a rejoining peer ... input/output error", often before node 2 restarts.
 CASE_CONTROL=1 leaves the WAL readable."""
 import os

@@ -2,7 +2,7 @@
 
 Input: a cluster is deployed again from the output of init, so its archive holds the history of the first deployment.
 Node 3 lacks its first six chunk files, and starts 5 s before its peers, which have them intact.
-Expected: node 3 gets its peers' files, since sealed chunks are byte-identical on all replicas (docs/ledger-format.md#boundaries).
+Expected: node 3 gets its peers' files, since sealed chunks are byte-identical on all replicas (docs/internals/ledger-format.md#boundaries).
 Actual: it installs the first deployment's chunks. Their boundaries differ, so each later repair fails, also after a restart, and reads get 503.
 CASE_CONTROL=1 starts node 3 after its peers."""
 import os

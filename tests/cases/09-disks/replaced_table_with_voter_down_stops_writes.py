@@ -1,7 +1,7 @@
 """A node with a replaced table and a peer that does not lag accept no write while the third voter is down.
 
 Input: all three nodes have the same deltas, and are killed. A table of node 2 is replaced by a copy of another. No delta changes. Nodes 2 and 3 start.
-Expected: node 2 catches up, because its own delta and that of node 3 are a majority's (docs/recovery.md#rebuild), and a write commits.
+Expected: node 2 catches up, because its own delta and that of node 3 are a majority's (docs/internals/recovery.md#rebuild), and a write commits.
 Actual: node 2 rejects the delta after the manifest mismatch, and no write commits until node 1 returns.
 --control or CASE_CONTROL=1 deletes that table instead."""
 import os

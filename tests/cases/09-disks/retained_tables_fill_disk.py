@@ -1,5 +1,5 @@
 """Input: a node with an archive overwrites a constant state, on a disk that holds that state several times. Backups start and are abandoned.
-Expected: the node frees the tables that only those backups retain, and every write succeeds (docs/operations.md#sizing).
+Expected: the node frees the tables that only those backups retain, and every write succeeds (docs/operations/cluster.md#sizing).
 Actual: each backup retains its own copy of the store, the disk fills, and the node stops serving until their leases expire.
 
 The case needs root and unshare. With CASE_CONTROL=1 no backup starts."""

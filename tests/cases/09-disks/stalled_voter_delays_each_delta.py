@@ -1,7 +1,7 @@
 """A follower with a stalled disk delays each delta of another follower's catch-up, so writes stop for about 50 s.
 
 Input: three nodes. Node 3 is down for longer than wal_retention covers. The disk of node 2 then stalls, and node 3 starts with its intact disk.
-Expected: node 3 uses its copy if too few voters answer within 5 s (docs/guarantees.md), so nodes 1 and 3 commit.
+Expected: node 3 uses its copy if too few voters answer within 5 s (docs/reference/guarantees.md), so nodes 1 and 3 commit.
 Actual: node 3 waits twice for pollTimeout for each delta, ten deltas at a time.
 The case needs strace. CASE_CONTROL=1 kills node 2 instead."""
 import os

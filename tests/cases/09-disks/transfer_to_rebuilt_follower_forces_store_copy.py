@@ -2,7 +2,7 @@
 
 Input: five nodes. Node 4 is down during 25 MB of writes. Node 2 is then wiped, and rebuilds itself from a copy of the store.
 Node 4 returns, and nodes 3 and 5 fail. Reads of the summarized segments of leader 1 fail with EIO for 0.3 s.
-Expected: node 4 catches up from the intact WAL of node 1, and a write commits within 4 s (docs/guarantees.md#fault-model), as before commit e0044698.
+Expected: node 4 catches up from the intact WAL of node 1, and a write commits within 4 s (docs/reference/guarantees.md#fault-model), as before commit e0044698.
 Actual: node 2 leads, and node 4 copies the store. Writes pause for that copy and 5 s more.
 The case needs strace. --control or CASE_CONTROL=1 omits the read error."""
 import os

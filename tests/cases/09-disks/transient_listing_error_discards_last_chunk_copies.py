@@ -2,7 +2,7 @@
 
 Input: one sealed chunk of node 3 has an inverted byte. Nodes 1 and 2 restart, and their listings of ledger/ fail with EIO for 10 s, as during
 an outage of shared storage. Their files are intact. They then restart without any error.
-Expected: node 3 repairs its chunk from a peer, and every node answers the history of a key in it (docs/guarantees.md#storage-faults).
+Expected: node 3 repairs its chunk from a peer, and every node answers the history of a key in it (docs/reference/guarantees.md#storage-faults).
 Actual: nodes 1 and 2 replace ledger/ with an empty directory, and never read ledger.unreadable-TIME/ again. No node serves that chunk.
 The case needs strace. CASE_CONTROL=1 leaves out the listing errors."""
 import os

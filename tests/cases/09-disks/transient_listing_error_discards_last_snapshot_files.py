@@ -2,7 +2,7 @@
 
 Input: a cluster of one node stops, and its store's MANIFEST is overwritten. At the next start, listings of snapshots/ fail with EIO for 10 s.
 The snapshot files are intact. The node then restarts without any error.
-Expected: it rebuilds its store from its snapshot files, and serves every key (docs/recovery.md#disk-errors).
+Expected: it rebuilds its store from its snapshot files, and serves every key (docs/internals/recovery.md#disk-errors).
 Actual: it replaces snapshots/ with an empty directory, and never becomes ready.
 The case needs strace. CASE_CONTROL=1 leaves out the listing errors."""
 import shutil

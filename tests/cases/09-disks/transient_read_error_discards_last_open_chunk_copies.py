@@ -2,7 +2,7 @@
 
 Input: the open chunk of node 3 has an inverted byte. Nodes 1 and 2 restart, and their reads of the open chunk fail with EIO for 10 s, as during
 an outage of shared storage. Their files are intact. They then restart without any error.
-Expected: node 3 repairs its chunk from a peer, and every node answers the history of a key in it (docs/guarantees.md#storage-faults).
+Expected: node 3 repairs its chunk from a peer, and every node answers the history of a key in it (docs/reference/guarantees.md#storage-faults).
 Actual: nodes 1 and 2 overwrite the chunk with filler bytes, and never read the originals in ledger.damaged/ again. No node becomes ready.
 The case needs strace. CASE_CONTROL=1 leaves out the read errors."""
 import shutil

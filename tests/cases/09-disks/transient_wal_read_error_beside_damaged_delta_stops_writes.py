@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes. One byte of a delta of node 1, to which its store links, is inverted. Node 2 fails, and node 3 returns.
 Reads of one summarized segment of node 1 fail with EIO until node 1 logs the first error.
-Expected: node 3 catches up from the intact WAL of node 1, and a write commits (docs/guarantees.md#fault-model), as before commit a56642b1.
+Expected: node 3 catches up from the intact WAL of node 1, and a write commits (docs/reference/guarantees.md#fault-model), as before commit a56642b1.
 Actual: node 1 deletes the segment, and node 3 cannot copy the damaged delta. No write commits until node 2 returns.
 The case needs strace. --control or CASE_CONTROL=1 omits the read error."""
 import os

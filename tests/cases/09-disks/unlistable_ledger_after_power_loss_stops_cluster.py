@@ -1,7 +1,7 @@
 """After a reboot of all five nodes, one damaged directory block of ledger/ keeps the four intact nodes from serving.
 
 Input: the data directory of node 3 is on an ext4 image, where the directory block of ledger/ is overwritten. CASE_DIRECTORY=snapshots selects that directory.
-Expected: node 3 answers recovery queries from its intact WAL as a closed replica (docs/guarantees.md), so the others elect a leader.
+Expected: node 3 answers recovery queries from its intact WAL as a closed replica (docs/reference/guarantees.md), so the others elect a leader.
 Actual: node 3 exits at each start after the failed listing, and the others wait for its answer.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 damages the block of wal/ instead."""
 import os

@@ -2,7 +2,7 @@
 
 Input: on node 3, each open, stat, link, unlink and rename of one sealed chunk fails with EIO, which simulates a bad sector in the inode table.
 Both peers are intact. A client reads histories.
-Expected: the node replaces ledger/ and copies the chunk (docs/recovery.md#damaged-inodes-and-directories).
+Expected: the node replaces ledger/ and copies the chunk (docs/internals/recovery.md#damaged-inodes-and-directories).
 Actual: the rename of the copy counts as a failed write, and the node exits.
 The case needs strace. CASE_CONTROL=1 leaves out the errors."""
 import shutil

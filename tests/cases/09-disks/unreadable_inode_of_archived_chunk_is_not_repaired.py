@@ -2,7 +2,7 @@
 
 Input: three nodes with an intact archive, of which node 3 has a larger local_retention. Nodes 1 and 2 prune a chunk.
 On node 3, each open, stat, link, unlink and rename of that chunk then fails with EIO.
-Expected: the archived copy permits the repair (docs/recovery.md#damaged-inodes-and-directories).
+Expected: the archived copy permits the repair (docs/internals/recovery.md#damaged-inodes-and-directories).
 Actual: node 3 closes its replica, and logs "no peer has verified a copy of chunk" at each attempt.
 The case needs strace. CASE_CONTROL=1 leaves out the errors."""
 import os

@@ -1,7 +1,7 @@
 """The only node stops serving because of one old chunk, although its archive has an intact copy.
 
 Input: one node with an archive. Each open, stat, link, unlink and rename of one archived chunk fails with EIO. A client reads a record of that chunk.
-Expected: the node replaces ledger/ after it has verified the archived copy (docs/recovery.md#damaged-inodes-and-directories), or it keeps serving.
+Expected: the node replaces ledger/ after it has verified the archived copy (docs/internals/recovery.md#damaged-inodes-and-directories), or it keeps serving.
 Actual: it closes its replica, and logs "no peer can supply a copy" every 4 s. Each reopening ends at the same error.
 The case needs strace. CASE_CONTROL=1 leaves out the errors, and CASE_NO_ARCHIVE=1 the archive."""
 import os

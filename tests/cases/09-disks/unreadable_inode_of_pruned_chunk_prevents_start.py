@@ -2,7 +2,7 @@
 
 Input: three nodes with an intact archive. On node 3, each open, stat, link, unlink and rename of one archived chunk fails with EIO, which
 simulates a bad sector in the inode table. All nodes prune that chunk, and node 3 restarts.
-Expected: node 3 needs no copy of a pruned chunk, so it serves again (docs/recovery.md#damaged-inodes-and-directories).
+Expected: node 3 needs no copy of a pruned chunk, so it serves again (docs/internals/recovery.md#damaged-inodes-and-directories).
 Actual: it cannot detach the remaining file, and logs "no peer has verified a copy of chunk" at each attempt.
 The case needs strace. CASE_CONTROL=1 leaves out the errors."""
 import shutil

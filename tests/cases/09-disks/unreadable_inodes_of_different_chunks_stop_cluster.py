@@ -2,7 +2,7 @@
 
 Input: on each of three nodes, each open, stat, link, unlink and rename of one sealed chunk fails with EIO. Each chunk has two intact copies.
 Clients read those chunks at the same time.
-Expected: a node "reopens its files between attempts", so its peers can repair (docs/recovery.md#damaged-inodes-and-directories).
+Expected: a node "reopens its files between attempts", so its peers can repair (docs/internals/recovery.md#damaged-inodes-and-directories).
 Actual: each node waits for an open peer before its first attempt. No node serves again.
 The case needs strace, and depends on a race: each node must fetch its copy before its peers close. CASE_CONTROL=1 leaves out the errors."""
 import concurrent.futures

@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes. One bit of key_count in the oldest snapshot manifest of node 1 is inverted, and reads of
 one summarized segment fail with EIO, until the file is replaced. Node 2 fails, and node 3 returns.
-Expected: node 1 drops the segment (docs/guarantees.md#storage-faults), and a write commits.
+Expected: node 1 drops the segment (docs/reference/guarantees.md#storage-faults), and a write commits.
 Actual: the manifest still parses, so it fails the verification of the store. Node 1 closes its replica and waits for node 2, so no write commits.
 The case needs strace. --control or CASE_CONTROL=1 deletes the manifest instead."""
 import os

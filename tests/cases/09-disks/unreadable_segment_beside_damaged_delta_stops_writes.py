@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes. One byte of a snapshot delta of node 1 is inverted, and reads of
 one summarized segment fail with EIO, until the file is replaced. Node 2 fails, and node 3 returns.
-Expected: a write commits, since a majority is connected (docs/guarantees.md#fault-model).
+Expected: a write commits, since a majority is connected (docs/reference/guarantees.md#fault-model).
 Actual: the verification of the store fails, so node 1 keeps the segment. It closes its replica and waits for node 2, and no write commits.
 The case needs strace. CASE_CONTROL=1 leaves the delta intact."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes. Node 1 loses its oldest snapshot manifest, and reads of one summarized segment fail with EIO,
 until the file is replaced. Node 2 fails, and node 3 returns.
-Expected: node 1 derives the manifest and drops the segment (docs/guarantees.md#storage-faults), and a write commits.
+Expected: node 1 derives the manifest and drops the segment (docs/reference/guarantees.md#storage-faults), and a write commits.
 Actual: the verification of the store fails, and starts no repair. Node 1 closes its replica and waits for node 2, so no write commits.
 The case needs strace. --control or CASE_CONTROL=1 keeps the manifest."""
 import os

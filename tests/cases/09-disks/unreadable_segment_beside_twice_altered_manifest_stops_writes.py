@@ -1,7 +1,7 @@
 """Two altered bytes in a snapshot manifest that still parses prevent the drop of an unreadable WAL segment, and writes stop.
 
 Input: as in unreadable_segment_beside_damaged_delta_stops_writes, but the deltas are intact. Two digits of state_digest in the oldest manifest of node 1 are replaced.
-Expected: a write commits, since a majority is connected (docs/guarantees.md#fault-model).
+Expected: a write commits, since a majority is connected (docs/reference/guarantees.md#fault-model).
 Actual: the manifest fails the verification of the store. Node 1 closes its replica and waits for node 2, so no write commits.
 The case needs strace. CASE_CONTROL=1 replaces one digit."""
 import re

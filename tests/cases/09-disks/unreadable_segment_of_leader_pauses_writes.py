@@ -1,7 +1,7 @@
 """A leader with an unreadable old WAL segment keeps its leadership, although a follower could send those entries to the lagging peers.
 
 Input: five nodes. Nodes 4 and 5 are down during 6 MB of writes. Reads of one summarized segment of leader 1 fail with EIO. Nodes 4 and 5 return, and node 3 fails.
-Expected: a write commits within 4 s, since four nodes are connected and node 2 has every entry (docs/guarantees.md#fault-model), as in release 0.2.0-dev.
+Expected: a write commits within 4 s, since four nodes are connected and node 2 has every entry (docs/reference/guarantees.md#fault-model), as in release 0.2.0-dev.
 Actual: node 1 drops the segment after 4 s. Nodes 4 and 5 then copy the store, and the first write commits after about 10 s.
 The case needs strace. --control or CASE_CONTROL=1 omits the read error."""
 import os

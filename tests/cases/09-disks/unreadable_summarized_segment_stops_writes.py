@@ -2,7 +2,7 @@
 
 Input: three nodes. Node 3 is down during 6 MB of writes, so its peers retain summarized segments. Reads of one such segment of node 1 fail with EIO,
 until the file is replaced. Node 2 fails, and node 3 returns.
-Expected: node 1 drops the segment, whose entries its store holds (docs/guarantees.md#storage-faults), and a write commits.
+Expected: node 1 drops the segment, whose entries its store holds (docs/reference/guarantees.md#storage-faults), and a write commits.
 Actual: node 1 removes the summary, closes its replica and waits for node 2, so no write commits.
 The case needs strace. --control or CASE_CONTROL=1 inverts a byte of the same segment instead."""
 import os

@@ -1,7 +1,7 @@
 """While one node of three is down, an unreadable table of another is never replaced, and no write commits.
 
 Input: three nodes. Nodes 2 and 3 are killed. Node 2 restarts, and each read of one of its tables fails with EIO. The script needs strace.
-Expected: node 1 has the data, so node 2 rebuilds its store after 4 s (docs/recovery.md, "Disk errors"), and the two nodes accept writes.
+Expected: node 1 has the data, so node 2 rebuilds its store after 4 s (docs/internals/recovery.md, "Disk errors"), and the two nodes accept writes.
 Actual: node 2 neither votes nor rebuilds. It waits for a ready peer, and node 1 is not ready without its vote.
 --control or CASE_CONTROL=1 overwrites the same table with invalid bytes instead."""
 import os

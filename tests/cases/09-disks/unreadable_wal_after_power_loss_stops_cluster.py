@@ -2,7 +2,7 @@
 
 Input: five nodes restart as after a power loss. Each read of one WAL segment of node 5 fails with EIO. The script needs strace.
 Expected: one damaged disk of five is within the fault model, and four peers have the data, so node 5 replaces the file
-after 4 s (docs/recovery.md, "Disk errors") and the cluster serves.
+after 4 s (docs/internals/recovery.md, "Disk errors") and the cluster serves.
 Actual: node 5 answers no recovery query until a peer is ready, and no peer is ready until node 5 has answered.
 --control or CASE_CONTROL=1 overwrites the same segment with invalid bytes instead."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three nodes with 200 MB of state. Node 3 is down for longer than wal_retention covers, and starts with its intact disk.
 The disk of node 2 stalls once node 2 has begun to hash the base that node 3 copies from node 1.
-Expected: node 3 uses its copy if too few voters answer (docs/guarantees.md), so nodes 1 and 3 commit.
+Expected: node 3 uses its copy if too few voters answer (docs/reference/guarantees.md), so nodes 1 and 3 commit.
 Actual: node 2 answers that its hash is pending for as long as its disk stalls, and node 3 waits for it.
 The case needs strace. CASE_CONTROL=1 kills node 2 at the same point."""
 import os

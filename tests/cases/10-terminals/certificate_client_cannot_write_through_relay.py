@@ -1,6 +1,6 @@
 """Input: the link between the leader and one of two followers is cut, so that follower relays its writes. A terminal that reaches only this
 follower runs "ledgerkv put" with a client certificate.
-Expected: the write commits, as it does with a token and with the client of commit 1ef112a (docs/failure-detection.md#relaying).
+Expected: the write commits, as it does with a token and with the client of commit 1ef112a (docs/internals/failure-detection.md#relaying).
 Actual: the client first asks GET /v1/whoami, a linearizable read, which a relaying node refuses. No write is sent while the link is cut.
 
 With CASE_CONTROL=1 the terminal has a token."""

@@ -1,6 +1,6 @@
 """Input: a Go and a Python client reach three nodes only through the TLS passthrough port of deploy/haproxy.cfg. The node that holds their
 connections is then cut off from its peers. HAProxy marks it as down, and the other two nodes serve. Each client writes again, with a timeout of 20 s.
-Expected: the writes commit, because a majority is connected and every new connection leads to it (CLIENT-5, CORE-15, docs/proxies.md).
+Expected: the writes commit, because a majority is connected and every new connection leads to it (CLIENT-5, CORE-15, docs/operations/proxies.md).
 Actual: the node answers 503 and keeps the connection open. Both clients send every retry on that connection, and time out.
 
 With CASE_CONTROL=1 that node is killed instead, which closes the connections. The case needs go and haproxy."""

@@ -1,6 +1,6 @@
 """Input: a terminal has a downlink of 600 kbit/s, shaped with tc in a private network namespace, which needs root.
 After some small reads, the Python client reads a value of 300 KB from five TLS nodes. One copy takes 4.2 s, the attempt timeout is 5 s and the timeout 8 s.
-Expected: the read succeeds, because the transfer fits the attempt timeout (docs/client.md#failover-and-hedging).
+Expected: the read succeeds, because the transfer fits the attempt timeout (docs/reference/client.md#failover-and-hedging).
 Actual: the copies that the call compares take so much of the link that the leading one times out. With a timeout of 30 s, most retries do too.
 
 With CASE_CONTROL=1 the cluster has one node, so there is no second copy."""

@@ -1,5 +1,5 @@
 """Input: an outbox has sent 5 entries, and has 5 pending ones. One byte of its first entry, which is acknowledged, is damaged. Opening fails, and the operator
-follows docs/outbox.md#when-an-outbox-stops: "To accept the loss, delete outbox.synced".
+follows docs/reference/outbox.md#when-an-outbox-stops: "To accept the loss, delete outbox.synced".
 Expected: the outbox opens.
 Actual: it fails with the same error, since any later append proves that the record was synced. No documented step opens it or sends its 5 intact entries.
 

@@ -1,6 +1,6 @@
 """Input: three proxies add one token to the requests of clients that have no credential. Node 3 is cut off, and the token passes from "gate" to "gate-2".
 8 s later, 24 new Python clients, whose endpoints are the three proxies, each write once. The links are then restored, and each client writes again.
-Expected: every write commits. A new credential works at once on every node (docs/security.md), and no client has written as "gate".
+Expected: every write commits. A new credential works at once on every node (docs/operations/security.md), and no client has written as "gate".
 Actual: a client that starts at node 3 gets unauthenticated, with the outcome unknown, for every write until it is recreated. Its first query for the name is the
 empty POST with "Ledger-Principal: ?", which node 3 answers from its outdated principals.
 

@@ -2,7 +2,7 @@
 
 Input: an unprivileged scanner has an outbox on ext4 with default options, and has sent its entries. A file of root fills the volume,
 including the reserved blocks. One append fails, and the file is deleted. The scanner appends and flushes again.
-Expected: that append succeeds, since a full disk only fails the append (docs/outbox.md#when-an-outbox-stops).
+Expected: that append succeeds, since a full disk only fails the append (docs/reference/outbox.md#when-an-outbox-stops).
 Actual: the compaction in place truncates the log to 0 bytes and cannot allocate a block again. Every later call fails until the outbox is reopened.
 
 With CASE_CONTROL=1 the volume is not filled. The case needs root, unshare, a loop device and mkfs.ext4."""

@@ -1,6 +1,6 @@
 """Input: a terminal has one endpoint, a 1 Mbit/s uplink and a timeout of 4 s. It sends a row of 320 KB and a small one, which the link carries in 2.6 s.
 It runs the import three times, and a Python program that opens an outbox with those entries and flushes it three times.
-Expected: both finish, since the whole batch fits the timeout and the attempt timeout (docs/import.md#running-it-again).
+Expected: both finish, since the whole batch fits the timeout and the attempt timeout (docs/reference/import.md#running-it-again).
 Actual: the client cancels the batch after half of the timeout, and its first row does not fit the other half. Every run fails in that way.
 
 With CASE_CONTROL=1 the small row is left out, so the request is no batch and keeps its whole timeout."""

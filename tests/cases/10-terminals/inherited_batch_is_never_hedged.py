@@ -1,7 +1,7 @@
 """Input: a terminal prefers one of three healthy nodes. Its uplink to that node carries 10 kB/s, and the other two links are fast.
 A Go program opens an outbox with one entry of 100 KB, flushes it with a context deadline of 5 s, and exits, as from a timer.
 The first run crashes in its result handler, which leaves the batch unfinished. Four more runs follow.
-Expected: a later run hedges to another node and delivers the result (docs/client.md#failover-and-hedging, docs/outbox.md#after-a-crash).
+Expected: a later run hedges to another node and delivers the result (docs/reference/client.md#failover-and-hedging, docs/reference/outbox.md#after-a-crash).
 Actual: the unfinished batch lowers the link limit, which disables hedging, although one entry cannot be divided.
 Every run sends only to the preferred node and times out, so the outbox stays blocked.
 

@@ -1,6 +1,6 @@
 """Input: a terminal has a downlink of 40 kbit/s with a queue of five packets, shaped with tc in a private network namespace, which needs root.
 After some small reads, the Python client reads a value of 80 KB from five TLS nodes. One copy takes about 17 s, and the timeout is 30 s.
-Expected: the read succeeds, because its response keeps arriving (docs/client.md#failover-and-hedging).
+Expected: the read succeeds, because its response keeps arriving (docs/reference/client.md#failover-and-hedging).
 Actual: in most runs, one TLS record takes longer than the attempt timeout, so the arriving copy is canceled, and the call times out.
 
 With CASE_CONTROL=1 the client does not hedge, and its attempt timeout is 30 s."""

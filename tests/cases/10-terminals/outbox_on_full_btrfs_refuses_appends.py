@@ -1,6 +1,6 @@
 """Input: an offline scanner has its outbox on btrfs with mixed block groups and 5 MiB free. It appends entries of 20 kB until an append fails.
 It then sends its backlog, and appends ten more. This runs with the Python client and with the Go client.
-Expected: those appends succeed, because the file shrinks once the backlog is sent (docs/outbox.md#costs).
+Expected: those appends succeed, because the file shrinks once the backlog is sent (docs/reference/outbox.md#costs).
 Actual: the rename of the compaction finds no metadata space, so the log keeps its size, and appends fail until other space is freed.
 
 CASE_CONTROL=1 uses ext4. The case needs root, unshare, a loop device, mkfs.btrfs, mkfs.ext4 and go."""

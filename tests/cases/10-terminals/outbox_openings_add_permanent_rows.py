@@ -1,5 +1,5 @@
 """Input: a terminal opens its outbox 10 times, and each time sends a backlog of 100 entries that overwrite the same key.
-Expected: each opening has one undated client ID, and so one permanent row (docs/guarantees.md states that limit).
+Expected: each opening has one undated client ID, and so one permanent row (docs/reference/guarantees.md states that limit).
 Actual: each opening had 32, and with principals as many claims.
 
 With CASE_CONTROL=1 each opening sends one entry."""

@@ -1,6 +1,6 @@
 """Input: a running outbox has sent entries through the only node that its terminal reaches. The link between that follower and the leader is cut, so it
 relays its writes. The terminal appends an entry, and is offline for 11 s before it sends it.
-Expected: the entry commits through the relay, as with commit 1ef112a (docs/failure-detection.md#relaying).
+Expected: the entry commits through the relay, as with commit 1ef112a (docs/internals/failure-detection.md#relaying).
 Actual: the header Ledger-Match-Principals makes the node do a linearizable read, which it cannot. The entry, and all behind it, wait until the link
 is repaired. In a restored ledger, Ledger-Match-Tags does the same to every entry of any age.
 

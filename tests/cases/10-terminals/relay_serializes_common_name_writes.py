@@ -1,6 +1,6 @@
 """Input: every peer link has a delay of 50 ms in each direction, and the link between a follower and the leader is cut, so the follower relays.
 300 terminals that only a common name authenticates each send one write to that follower at the same time, with a timeout of 2 s.
-Expected: every write commits (docs/failure-detection.md, "Relaying").
+Expected: every write commits (docs/internals/failure-detection.md, "Relaying").
 Actual: most are refused. Each write fetches the principals from the relay, and holds one of the node's few slots for remote reads for two round trips.
 
 With CASE_CONTROL=1 the certificate is pinned instead."""

@@ -1,6 +1,6 @@
 """Input: the link between a follower and the leader is cut, so the follower relays. A certificate that "gates" (write on every key) admitted by its
 common name is pinned to "gate-7", which has only write on container/. 8 s later the certificate writes the key customs/release through that follower.
-Expected: 403 or 503. A pinned certificate takes precedence over its common name, and a new credential works at once on every node (docs/security.md).
+Expected: 403 or 503. A pinned certificate takes precedence over its common name, and a new credential works at once on every node (docs/operations/security.md).
 Actual: the write commits as "gates", for as long as the link is cut. The leader checks only whether the record of "gates" has changed.
 
 With CASE_CONTROL=1 no link is cut."""

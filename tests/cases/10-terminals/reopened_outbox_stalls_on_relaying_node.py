@@ -1,6 +1,6 @@
 """Input: a terminal reaches only one follower. The link between that follower and the leader is cut, so it relays its writes.
 The terminal's program restarts, opens its outbox, appends an entry and sends it.
-Expected: the entry commits through the relay, as a plain write of the same client does (docs/failure-detection.md#relaying).
+Expected: the entry commits through the relay, as a plain write of the same client does (docs/internals/failure-detection.md#relaying).
 Actual: the outbox first sends a linearizable GET /v1/whoami, which that node refuses. The entry waits until the link is repaired.
 
 With CASE_CONTROL=1 the outbox stays open across the cut."""

@@ -1,6 +1,6 @@
 """Input: the link between a follower and the leader is cut, so the follower relays. A principal is revoked. 12 s later its token sends GET /v1/whoami to that
 follower, with the header "Ledger-Principal: *".
-Expected: 401 or 503, since a revoked credential reads for at most 5 s (docs/security.md#what-revocation-guarantees).
+Expected: 401 or 503, since a revoked credential reads for at most 5 s (docs/operations/security.md#what-revocation-guarantees).
 Actual: 200 with the principal's grants and credential hashes, for as long as the link is cut.
 
 With CASE_CONTROL=1 the request lacks the header."""

@@ -1,4 +1,4 @@
-"""Input: a program appends ten additions and, as docs/outbox.md#after-a-crash says, continues its input after the status's last reference at each start.
+"""Input: a program appends ten additions and, as docs/reference/outbox.md#after-a-crash says, continues its input after the status's last reference at each start.
 It crashes while it handles result 8. One byte of entry 10 is damaged, the operator deletes outbox.synced, and the program starts again.
 Expected: the additions 1 through 9, whose records are intact, execute once.
 Actual: the placeholder of entry 10 makes last_reference empty, as in a new outbox. The program appends its whole input again, and every addition executes twice.

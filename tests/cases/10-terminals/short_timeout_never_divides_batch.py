@@ -1,6 +1,6 @@
 """Input: a terminal has a 1 Mbit/s uplink and a timeout of 5 s. It flushes a Python outbox with 40 entries of 20 KB three times, and runs an import of 40 such
 rows three times. The link carries one entry in 0.2 s.
-Expected: the client divides its batches, and both make progress (docs/client.md#failover-and-hedging).
+Expected: the client divides its batches, and both make progress (docs/reference/client.md#failover-and-hedging).
 Actual: only an attempt timeout, also 5 s, lowers the size limit, and the call's deadline comes first. Each flush or run sends the whole batch again, without a result.
 
 With CASE_CONTROL=1 the timeout is 10 s."""

@@ -1,5 +1,5 @@
 """Input: each sync of one follower of three takes 20 s. A certificate that only its common name authenticates sends three writes to that follower.
-Expected: each commits within its timeout of 3 s. If a follower's disk is slow, its writes are not affected (docs/failure-detection.md).
+Expected: each commits within its timeout of 3 s. If a follower's disk is slow, its writes are not affected (docs/internals/failure-detection.md).
 Actual: they get 503, while the admin's token commits through the same node. The check for a pin waits until the node has applied the log.
 
 With CASE_CONTROL=1 the certificate is pinned instead. The case needs strace."""

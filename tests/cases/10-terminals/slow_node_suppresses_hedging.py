@@ -1,7 +1,7 @@
 """Input: the link of one of three nodes carries 100 kB/s towards the client, and the other two are fast.
 The Go client (ledgerkv get) and the Python client each read a value of 500 kB twelve times, with a timeout of 4 s.
 The slow node is the nearest by 40 ms, so its first bytes arrive before those of a hedge.
-Expected: every read succeeds, because a hedge gets the value from a fast node (docs/client.md#failover-and-hedging).
+Expected: every read succeeds, because a hedge gets the value from a fast node (docs/reference/client.md#failover-and-hedging).
 Actual: the slow node's attempt is the only receiver, so no hedge starts or each is dropped, and the read times out.
 
 With CASE_CONTROL=1 the link of that node stops completely, and the hedge succeeds."""

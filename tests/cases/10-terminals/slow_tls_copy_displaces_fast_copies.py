@@ -1,6 +1,6 @@
 """Input: a terminal with a downlink of 120 kB/s reads a value of 500 kB from five TLS nodes, with the default timeouts of both clients.
 One copy takes 4.2 s. The link of the first node that has sent 250 kB slows to 7 kB/s, and the other four nodes stay fast.
-Expected: the read succeeds, because a copy that is over twice as fast as the leading one is not dropped (docs/client.md#failover-and-hedging).
+Expected: the read succeeds, because a copy that is over twice as fast as the leading one is not dropped (docs/reference/client.md#failover-and-hedging).
 Actual: both clients time out after 30 s. They count a TLS record of 16 KiB in the interval in which it ends, so the slow copy
 seems fast every 2.3 s. Each copy from a fast node is then dropped, and the attempt timeout of the slow one restarts.
 

@@ -1,7 +1,7 @@
 """A transfer of the leadership to a distant voter causes elections until the command times out.
 
 Input: three idle voters without any fault. The round trip between node 3 and the others takes 200 ms. The operator runs `member transfer-leader 3`.
-Expected: the command "makes that voter the leader" (docs/membership.md), as docs/guides/sites.md advises after each failover.
+Expected: the command "makes that voter the leader" (docs/operations/membership.md), as docs/guides/sites.md advises after each failover.
 Actual: node 1 or 2 starts another election each time before node 3 is established. The term rises by about 40, and the command fails after 10 s.
 CASE_CONTROL=1 adds no delay."""
 import os

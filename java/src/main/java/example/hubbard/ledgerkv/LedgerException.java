@@ -23,7 +23,7 @@ public final class LedgerException extends IOException {
     this.details = details.toString();
   }
 
-  /** Returns one of the API's codes, or one of those that docs/java.md adds. */
+  /** Returns one of the API's codes, or one of those that docs/reference/java.md adds. */
   public String getCode() {
     return code;
   }

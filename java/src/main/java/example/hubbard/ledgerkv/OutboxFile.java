@@ -21,7 +21,7 @@ import okio.BufferedSource;
 import okio.Okio;
 
 /**
- * The checksummed records of outbox.log, and the marker that says how much of it was synced. docs/writing-a-client.md has the format.
+ * The checksummed records of outbox.log, and the marker that says how much of it was synced. docs/reference/writing-a-client.md has the format.
  *
  * <p>It uses RandomAccessFile, because an interrupt would close a channel.
  */

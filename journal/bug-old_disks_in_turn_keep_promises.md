@@ -1,3 +1,0 @@
-# What holds with old disks in turn
-
-The case `old_disks_in_turn_keep_promises` shows no bug. It replaces [a case outside the fault model](bug-old_disks_in_turn_lower_min_vote_position.md), and asserts the three histories of [journal 166](166-old-disks-in-turn.md) that have a right answer.

@@ -1,0 +1,9 @@
+# An unreadable WAL segment beside a damaged delta stops writes (open)
+
+Case: `unreadable_segment_beside_damaged_delta_stops_writes`. It was known as a limit of [the drop of an unreadable segment](unreadable_segment_beside_missing_manifest_stops_writes.md), and a model developer reproduced it.
+
+**How it shows.** A summarized segment was unreadable, and a delta of the same node had an inverted byte. With one voter down and one lagging, no write committed for the 20 s of the case. A damaged base was not tried.
+
+**Cause.** A node drops such a segment only after it has verified its snapshot files, since the segment may otherwise be the only source for the lagging peer. It closes its replica and waits for a peer instead.
+
+**Fix.** None was attempted, because the case was written just before the release.
