@@ -79,3 +79,25 @@ The other runs were trials of the tool at 2,000 to 6,000/s, or of the bug below.
 
 One copy of the log is 460 bytes per handoff, or 110 Mbit/s, so a link of 150 has 40 to spare. A site that was away for ten minutes needs 28 minutes at all of that, and 34 at 80%.
 While site b is down, its terminals add 143 bytes per commit from b to c, and node 5 forwards their writes to the leader.
+
+## The table that the manual had
+
+    scripts/measure-sites ./ledgerkv --binary ledgerkv-0.2.0 --flags='--data-dir /dev/shm' CASE
+
+Each case adds its flags to the command above, and the script prints the whole command. These are single runs of the plain driver on a 32 vCPU AMD EPYC virtual machine, with data on tmpfs. Times are in milliseconds.
+**Only the rows without a dagger or a star are valid runs.** A dagger marks a proxy lag of 1.05 to 2.14 ms at the p99. A star marks a run in which the machine's host also withheld much CPU time, so it shows the behaviour and not the speed.
+
+| Case | Added flags | Target | Result |
+|---|---|---|---|
+| `calm` | | p99 of 16 at the leader's site, and 28 at any | Requests 20 / 53, waits 34 / 159. Site b falls 12,000 versions a second behind |
+| `calm` | `--link mbit=250` | | Requests 19 / 34, waits 32 / 74. No lag |
+| `leader-lost`\* | `--outage 1` | Gap of 100, p99 of 50, one election | Gap 3,900, one election, and 17,000 commits a second |
+| `follower-lost`† | `--outage 5`, here with `--outage-kind kill` for 30 s | The same | Gap 8,500, one election, and 13,000 commits a second |
+| `leader-site-lost`\* | `--outage a` | The same | Gap 210, one election; no usable p99 |
+| `leader-site-lost`† | `--outage a --link mbit=250` | | Gap 90, one election; requests 43, waits 103 |
+| `follower-site-lost`\* | `--outage b` | The same | Gap 16, no election; requests 67, waits 122 |
+| `site-returns`\* | `--outage b --outage-duration 30s` | 80% of the spare bandwidth, and 1.5 times the calm p99 | Never catches up: the lag grows from 1.0 to 1.7 million versions in 60 s |
+| `site-returns-late` | `--outage b --outage-duration 10m` | The same | Not run, since the shorter outage already never ends |
+| `stalls`† | `--stall 100ms` | No refusal and no election | 4,200 refusals in seven stalls, and no election; waits 3,800 |
+| `distant` | `--link rtt=40ms`, here with `--duration 12s` | p99 of 52 at the leader's site | Requests 51, waits 151 |
+| `best-site`\* | `--terminal-sites a --outage a --outage-duration 2s` | It leads within 10 s | Site c still leads 32 s after the catch-up |

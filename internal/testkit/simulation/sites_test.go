@@ -80,7 +80,7 @@ func TestUnsentMessagesEndWithTheirSender(t *testing.T) {
 	require.Equal(t, []int{1000}, deliveredSizes)
 }
 
-// TestSiteLiveness requires the targets of docs/performance-across-sites.md, at a lower rate and bandwidth.
+// TestSiteLiveness requires the targets of docs/performance.md#across-sites, at a lower rate and bandwidth.
 func TestSiteLiveness(t *testing.T) {
 	if !*checksSiteLiveness {
 		t.Skip("KNOWN_ISSUES.md lists these failures; -site-liveness runs the test")
