@@ -53,7 +53,10 @@ func TestGuaranteesCiteExistingTests(t *testing.T) {
 			namesByPackage[packageName] = append(namesByPackage[packageName], string(match[1]))
 		}
 	}
-	citations := testCitationPattern.FindAllStringSubmatch(readProse(t, "../docs/reference/guarantees.md"), -1)
+	var citations [][]string
+	for _, page := range findRepositoryFiles(t, "docs/reference/guarantees.md", "docs/*/rejoin.md", "docs/internals/storage-faults.md") {
+		citations = append(citations, testCitationPattern.FindAllStringSubmatch(readProse(t, page), -1)...)
+	}
 	require.NotEmpty(t, citations)
 	for _, citation := range citations {
 		packageName, prefix := cmp.Or(citation[1], "simulation"), citation[2]

@@ -23,9 +23,9 @@ func TestGuidesPrintTheDocumentedOutput(t *testing.T) {
 	const blockSeparator = "END OF BLOCK"
 	ctx := newContext(t)
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
-	for _, name := range []string{"offline-scanner", "secondary-index", "consistent-report", "customs-hold", "custody-at-a-time"} {
-		t.Run(name, func(t *testing.T) {
-			page, err := os.ReadFile(filepath.Join("..", "docs", "guides", name+".md"))
+	for _, name := range []string{"tutorial", "guides/offline-scanner", "guides/secondary-index", "guides/consistent-report", "guides/customs-hold", "guides/custody-at-a-time"} {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			page, err := os.ReadFile(filepath.Join("..", "docs", name+".md"))
 			require.NoError(t, err)
 			directory := t.TempDir()
 			require.NoError(t, os.Symlink(cluster.GetConfigDirectory(), filepath.Join(directory, "cluster")))

@@ -7,6 +7,6 @@
 - **Fix:** the mismatch replaces any earlier reason in the damage marker, and forbids the local rebuild, also after a restart. [The catch-up](unconfirmed_copy_returns_detected_forgery.md) had the same gap.
 - **Tests:** the case of this name, also with `CASE_VARIANT=stopped`; `node/TestManifestMismatchForbidsTheLocalRebuild` and its two mutations. `engine/TestEachDamagedByteOfAnOpenTableIsARejectedBlock` checks that one damaged byte of a table's tail causes no mismatch.
 - **Cost:** the `MANIFEST` has one hash for all tables, so an accident that replaces a table with another valid one is treated alike, except for [one swap](swapped_tables_with_voter_down_stop_writes.md). An only voter then needs `ledgerkv recover`, and another node needs a peer that does not lag.
-- **What remains:** the node [never detects the mismatch](damaged_table_hides_forged_table.md) if another table or the `MANIFEST` fails to open. It then trusts the rewritten delta, as [the guarantees](../../docs/reference/guarantees.md#comparing-the-state) say.
+- **What remains:** the node [never detects the mismatch](damaged_table_hides_forged_table.md) if another table or the `MANIFEST` fails to open. It then trusts the rewritten delta, as [the guarantees](../../docs/internals/storage-faults.md#comparing-the-state) say.
 
 **How it ended.** The [lists of hashes](../decisions/164-table-hashes.md) replaced this fix and its Go tests. The case still passes, and `store/TestRebuildUsesNoReplacedFileWhateverElseIsDamaged` covers the new rule.

@@ -15,7 +15,7 @@
 
 ## Runs
 
-300 clusters on 40 machines, 188,775 tx/s offered, times in ms. Each of the three sessions had other machines. [docs/operations/fleet.md](../../docs/operations/fleet.md#300-clusters-on-40-machines) has the commands.
+300 clusters on 40 machines, 188,775 tx/s offered, times in ms. Each of the three sessions had other machines. [docs/operations/fleet.md](../../docs/internals/fleet.md#300-clusters-on-40-machines) has the commands.
 
 | Session and build | Window | p99 of the median cluster | Of the worst | Elections | Note |
 |---|---|---|---|---|---|

@@ -5,7 +5,7 @@ These four pages were the manual's performance pages until it got a single one. 
 ## Performance
 
 This page has the figures of the production profile on one host. Other pages have those of faults and heavy neighbours, of CPU time and the highest rates,
-of separate machines and a 200 GB state, and of [300 clusters](../../docs/operations/fleet.md#300-clusters-on-40-machines).
+of separate machines and a 200 GB state, and of [300 clusters](../../docs/internals/fleet.md#300-clusters-on-40-machines).
 
 ### Method
 
@@ -97,7 +97,7 @@ A rolling upgrade from 0.1.0 to commit 098cfe0, with a small state (`--rate 3000
 
 ### Figures of release 0.1.0
 
-The two-hour soak ([journal/42](42-soak.md)), other workloads ([journal/52](52-other-workloads.md)), start-up with many chunks ([journal/27](27-pruning.md)) and [300 clusters on one host](../../docs/operations/fleet.md#many-clusters-on-one-host)
+The two-hour soak ([journal/42](42-soak.md)), other workloads ([journal/52](52-other-workloads.md)), start-up with many chunks ([journal/27](27-pruning.md)) and [300 clusters on one host](../../docs/internals/fleet.md#many-clusters-on-one-host)
 were last measured with 0.1.0.
 
 ## Performance under faults and beside heavy work
@@ -162,7 +162,7 @@ The targets are a p99 of 15 for the terminals, and half of the neighbour's rate 
 | `full-scans` | 5.7 (5.1-5.9) | 79 (73-79) | 11 | 73 |
 | `ledger-downloads` | 7.8 (7.6-8.0) | 84 (83-85) | 31 | 116 |
 
-`hot-key-history` is slower than in 0.1.0: 293,000 items a second against 1,615,000. The probable cause is that each read is now [authenticated](../../docs/reference/history.md#authentication).
+`hot-key-history` is slower than in 0.1.0: 293,000 items a second against 1,615,000. The probable cause is that each read is now [authenticated](../../docs/internals/history.md#authentication).
 
 ### Missed targets
 
@@ -252,7 +252,7 @@ A large state needs more; see performance.md. Where several busy clusters satura
 
 ## Performance between machines
 
-This page has the figures of one cluster on separate machines, and of one node with 200 GB. performance.md has those of one host, and [fleet.md](../../docs/operations/fleet.md#300-clusters-on-40-machines) those of 300 clusters.
+This page has the figures of one cluster on separate machines, and of one node with 200 GB. performance.md has those of one host, and [fleet.md](../../docs/internals/fleet.md#300-clusters-on-40-machines) those of 300 clusters.
 
 ### Method
 

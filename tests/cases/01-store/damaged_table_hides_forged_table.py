@@ -2,7 +2,7 @@
 
 Input: the only voter stops. In one table, the term of a row is raised, with valid checksums, tags and hash tree. The last byte of another table,
 which no snapshot file links to, is inverted. With CASE_VARIANT=manifest, that of the MANIFEST is inverted instead.
-Expected: the committed transaction ID, or an error (docs/reference/guarantees.md#comparing-the-state).
+Expected: the committed transaction ID, or an error (docs/internals/storage-faults.md#comparing-the-state).
 Actual: the MANIFEST has one hash for all tables, which is compared only if they all open. The node answers with the altered transaction ID.
 CASE_CONTROL=1 inverts no byte."""
 import os

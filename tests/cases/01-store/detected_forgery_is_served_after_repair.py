@@ -4,7 +4,7 @@ Input: in one table, the term of a row is raised, with valid checksums, tags and
   single (default): the only voter runs during the edit.
   stopped: node 2 of three is stopped during the edit. Node 1 is down, and node 3 is behind the WAL of node 2.
   copied: as stopped, but node 2 runs, and node 3 copies the delta before any read of the row. See unconfirmed_copy_returns_detected_forgery.
-Expected: the committed transaction ID, or an error (docs/reference/guarantees.md#comparing-the-state, docs/internals/recovery.md#rebuild).
+Expected: the committed transaction ID, or an error (docs/internals/storage-faults.md#comparing-the-state, docs/internals/recovery.md#rebuild).
 Actual: the node logs that the table is not the file that the MANIFEST lists, and then answers with the altered transaction ID.
 CASE_CONTROL=1 leaves the hash tree unchanged, so that the delta fails its verification."""
 import os

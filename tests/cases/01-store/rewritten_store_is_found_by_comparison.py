@@ -3,7 +3,7 @@
 Input: three nodes. Node 2 stops. In one of its tables, the term of a row is raised, with valid checksums, tags and hash tree, and the same
 state digest. Every hash of a table or a delta is removed, as in a store of an earlier release. Node 2 starts.
 Expected: the other nodes never return the altered transaction ID. Node 2 finds that they have another state, rebuilds its store, and then
-returns only the committed ID, also after a restart (docs/reference/guarantees.md#comparing-the-state).
+returns only the committed ID, also after a restart (docs/internals/storage-faults.md#comparing-the-state).
 CASE_CONTROL=1 alters no row, and node 2 must then rebuild nothing."""
 import os
 import time

@@ -2,7 +2,7 @@
 
 Input: the only voter stops. In one delta, the term of a row is raised, with valid checksums, tags and hash tree. The store keeps an unaltered copy
 of that table. Two other tables of the store exchange their names.
-Expected: the committed transaction ID, or an error (docs/reference/guarantees.md#comparing-the-state).
+Expected: the committed transaction ID, or an error (docs/internals/storage-faults.md#comparing-the-state).
 Actual: the hash in the MANIFEST covers no such delta, so the swap counts as ordinary damage. The node answers with the altered transaction ID.
 CASE_CONTROL=1 swaps no tables."""
 import os

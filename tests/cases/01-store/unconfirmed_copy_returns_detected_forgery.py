@@ -2,7 +2,7 @@
 
 Input: node 1 of three is down, and node 3 is behind the WAL of node 2. A table of the running node 2 is rewritten with valid checksums, tags
 and hash tree. Node 3 starts and copies the delta that links to that table before any read of the row.
-Expected: the committed transaction ID, or an error (docs/reference/guarantees.md#comparing-the-state).
+Expected: the committed transaction ID, or an error (docs/internals/storage-faults.md#comparing-the-state).
 Actual: node 2 detects the edit, catches up from node 3 with its own delta, and answers with the altered transaction ID.
 CASE_CONTROL=1 leaves the hash tree unchanged, so that the delta fails its verification."""
 import harness

@@ -1,6 +1,6 @@
 """Input: one node with an archive. A write is archived in an increment. During an outage of the archive its chunk is sealed, and then that record is damaged.
 The archive returns, and the operator sets accept_loss_through to the end of that chunk, which cannot be repaired.
-Expected: the increment stays, since increments "are deleted once the chunk is archived" (docs/operations/archive.md#the-newest-records), and it has the last copy of the write.
+Expected: the increment stays, since increments "are deleted once the chunk is archived" (docs/internals/archive.md#the-newest-records), and it has the last copy of the write.
 Actual: the node skips the chunk, counts it as archived, and deletes the increment. "restore --to" of the write succeeded before, and now fails.
 CASE_CONTROL=1 damages no chunk."""
 import os

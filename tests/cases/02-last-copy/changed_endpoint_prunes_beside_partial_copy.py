@@ -2,7 +2,7 @@
 
 Input: one node has pruned more than 1,800 chunks, and retains others. It stops, and its bucket is copied to a second server, apart from
 the last pruned chunk. It starts with that endpoint, the same bucket and prefix, and a local retention of 0.
-Expected: it prunes nothing, and raises an alarm (docs/operations/archive.md#checks).
+Expected: it prunes nothing, and raises an alarm (docs/internals/archive.md#checks).
 Actual: it keeps the result of the first server's listing, and prunes until its inspections reach the missing chunk.
 CASE_CONTROL=1 gives the copy another prefix."""
 import os

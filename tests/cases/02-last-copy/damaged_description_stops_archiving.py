@@ -1,7 +1,7 @@
 """One damaged byte in the archive's archive.json stops the archiving until an operator removes the file.
 
 Input: one node with an archive. While it is stopped, the first byte of LEDGER_ID/archive.json is inverted. An unreadable block there has the same effect.
-Expected: later writes are archived, since that object is "a copy of trust.json that nothing relies on" (docs/operations/archive.md#objects), and the node has its content.
+Expected: later writes are archived, since that object is "a copy of trust.json that nothing relies on" (docs/internals/archive.md#objects), and the node has its content.
 Actual: each check of the location fails with an alarm, restorable_version is 0, and nothing more is archived.
 CASE_CONTROL=1 deletes the object instead, and the node stores it again."""
 import os

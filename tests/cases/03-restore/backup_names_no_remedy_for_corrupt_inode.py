@@ -1,7 +1,7 @@
 """A backup that fails at a corrupt inode does not say how to continue.
 
 Input: that of backup_never_repairs_corrupt_inode. Then e2fsck repairs the image, and the backup is repeated.
-Expected: the error names fsck (docs/operations/backup.md#checks-of-the-location), and the next run makes the location restorable.
+Expected: the error names fsck (docs/internals/backup.md#checks-of-the-location), and the next run makes the location restorable.
 Actual: the error only says that a rename failed.
 The case needs root, unshare, a loop device and e2fsprogs. CASE_CONTROL=1 leaves out the damage."""
 import subprocess

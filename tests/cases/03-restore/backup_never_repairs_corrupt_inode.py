@@ -1,7 +1,7 @@
 """One object with a corrupt inode fails every later backup to its location.
 
 Input: a backup in a directory on an ext4 image, where the inode of the newest sealed chunk is zeroed. The cluster commits more rows, and is backed up.
-Expected: such a file is damaged, so the run copies the chunk again (docs/operations/backup.md#checks-of-the-location), and the location is restorable.
+Expected: such a file is damaged, so the run copies the chunk again (docs/internals/backup.md#checks-of-the-location), and the location is restorable.
 Actual: ext4 refuses to rename the file with EUCLEAN, so each run fails, and the location stays unrestorable.
 The case needs root, unshare, a loop device, mkfs.ext4 and debugfs. CASE_CONTROL=1 deletes the chunk instead."""
 import harness

@@ -2,7 +2,7 @@
 
 Input: a backup in a directory on a btrfs image, which returns EIO for a block with a wrong checksum, as any file system does for a bad sector.
 One byte of the newest sealed chunk is inverted in the image. The cluster commits more rows, and is backed up twice.
-Expected: the run copies the damaged chunk again (docs/operations/backup.md#checks-of-the-location), and the location restores the new rows.
+Expected: the run copies the damaged chunk again (docs/internals/backup.md#checks-of-the-location), and the location restores the new rows.
 Actual: each run fails with "stored bytes are unreadable" before it stores anything, and the location stays unrestorable.
 The case needs root, unshare, a loop device and mkfs.btrfs. CASE_CONTROL=1 inverts the same byte through the file instead."""
 import harness

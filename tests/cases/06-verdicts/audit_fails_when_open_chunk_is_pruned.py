@@ -1,7 +1,7 @@
 """An audit of a running node's directory and its archive reports a failed check, although both are intact.
 
 Input: one node with an archive. "audit export DATA/ledger --archive" starts, and its output is read only after the node has sealed, archived and pruned the open chunk.
-Expected: exit status 0, since the directory of a running node is valid (docs/operations/audit.md#running-and-killed-nodes), and the archive supplies the pruned chunks.
+Expected: exit status 0, since the directory of a running node is valid (docs/internals/audit.md#running-and-killed-nodes), and the archive supplies the pruned chunks.
 Actual: exit status 1 with "stat .../N.open: no such file or directory". A slow "audit verify" fails in the same way.
 CASE_CONTROL=1 has a local_retention that keeps the sealed chunk."""
 import os

@@ -2,7 +2,7 @@
 
 Input: three voters with links of 50 ms, and learner 4 near leader 1. All nodes lose power when the handover that promotes node 4
 has reached only that node. Node 1 stays down. The operator runs "rejoin --confirm-no-disk-restored".
-Expected: nodes 2, 3 and 4, whose disks are intact, accept writes (docs/reference/guarantees.md#resuming-without-the-missing-nodes).
+Expected: nodes 2, 3 and 4, whose disks are intact, accept writes (docs/operations/rejoin.md#resuming-without-the-missing-nodes).
 Actual: nodes 2 and 3 adopt the end of node 4's log as their minimum vote position. Node 4 is still a learner in Raft, so it does not
 campaign, and its open replica answers no log request. Lowering the position needs an answer from node 1.
 --control or CASE_CONTROL=1 delays the power loss until the promotion is complete."""
