@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/audit"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -36,9 +36,9 @@ type compareReport struct {
 	OK bool `json:"ok"`
 	*audit.CompareResult
 	// SignedVersion is the last common version that a majority signed. It is nil if no signature was checked.
-	SignedVersion *ledger.Version            `json:"signed_version,omitempty"`
-	Attestations  *archive.AttestationReport `json:"attestations,omitempty"`
-	Error         *compareFailure            `json:"error,omitempty"`
+	SignedVersion *ledger.Version                 `json:"signed_version,omitempty"`
+	Attestations  *archiveaudit.AttestationReport `json:"attestations,omitempty"`
+	Error         *compareFailure                 `json:"error,omitempty"`
 }
 
 type compareFailure struct {

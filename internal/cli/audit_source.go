@@ -14,6 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -59,7 +60,7 @@ func (f *archiveFlags) openSource(ctx context.Context, arguments []string, genes
 	return source, err
 }
 
-func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesis *ledger.Genesis) (*archive.AuditSource, error) {
+func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesis *ledger.Genesis) (*archiveaudit.Source, error) {
 	if err := checkLocationLevel(f.location); err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func (f *archiveFlags) openArchive(ctx context.Context, directory string, genesi
 	if err != nil && (genesis == nil || !isLost) {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
-	source := archive.NewWithAncestors(bucket, cmp.Or(genesis, stored)).NewAuditSource(ctx, location.String())
+	source := archiveaudit.NewSource(ctx, archive.NewWithAncestors(bucket, cmp.Or(genesis, stored)), location.String())
 	source.RejectsForeignFiles, source.Genesis = true, genesis
 	return source, nil
 }

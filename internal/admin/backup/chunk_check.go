@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -91,7 +92,7 @@ func (c *chunkCheck) isComplete() bool {
 }
 
 func (c *chunkCheck) getCopy(ctx context.Context, chunk archive.StoredChunk) chunkCopy {
-	return newChunkCopy(c.destination.NewAuditSource(ctx, ""), chunk.Name)
+	return newChunkCopy(archiveaudit.NewSource(ctx, c.destination.Archive, ""), chunk.Name)
 }
 
 // checkPrecedingChunk handles the chunk or the gap before c.next. Unless readsContent is

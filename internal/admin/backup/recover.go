@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -177,7 +178,7 @@ func (r *recovery) listArchive(ctx context.Context) error {
 // A different path proves nothing, because a mount point can change, and a survivor can lack its progress file.
 func (r *recovery) describeArchiveUse(ctx context.Context) (string, error) {
 	for _, directory := range r.Directories {
-		isUsed, err := archive.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, r.parent.archiveLocation)
+		isUsed, err := archiver.HasUsedLocation(retryingFileSystem{vfs.Default}, directory, r.parent.archiveLocation)
 		if isUsed {
 			return "the archive of " + directory, nil
 		} else if ignoreNotExist(err) != nil {
@@ -198,7 +199,7 @@ func (r *recovery) describeArchiveUse(ctx context.Context) (string, error) {
 func (r *recovery) hasSurvivorUsed(location string) bool {
 	parsed, err := objectstore.ParseLocation(location)
 	return err == nil && slices.ContainsFunc(r.Directories, func(directory string) bool {
-		return archive.HasUsedLocationAndEndpoint(retryingFileSystem{vfs.Default}, directory, parsed)
+		return archiver.HasUsedLocationAndEndpoint(retryingFileSystem{vfs.Default}, directory, parsed)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -70,7 +71,7 @@ func (s *storedLedger) loadNewestTail() error {
 }
 
 func (s *storedLedger) listChunks(ctx context.Context) error {
-	chunks := s.archive.NewAuditSource(ctx, "")
+	chunks := archiveaudit.NewSource(ctx, s.archive, "")
 	chunks.Genesis = s.genesis
 	tails, err := s.archive.ListTails(ctx)
 	if s.isBackup = len(tails) > 0; err != nil {
@@ -102,7 +103,7 @@ func newStoredCopy(name ledger.ChunkName, lastVersion ledger.Version, location s
 	}}
 }
 
-func newChunkCopy(chunks *archive.AuditSource, name ledger.ChunkName) chunkCopy {
+func newChunkCopy(chunks *archiveaudit.Source, name ledger.ChunkName) chunkCopy {
 	return newStoredCopy(name, name.LastVersion, "chunk "+name.String(), func() (*io.SectionReader, error) { return chunks.OpenChunk(name) })
 }
 

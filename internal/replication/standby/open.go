@@ -13,6 +13,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -151,7 +152,7 @@ func (f *Follower) selectBase(ctx context.Context, source *archive.Archive) (arc
 
 // copyBaseChunk starts the ledger with the chunk of the snapshot record, through that record. The earlier chunks count as pruned.
 func (f *Follower) copyBaseChunk(ctx context.Context, source *archive.Archive, statement ledger.StateStatement) (err error) {
-	archived, version := source.NewAuditSource(ctx, ""), statement.ID.Version
+	archived, version := archiveaudit.NewSource(ctx, source, ""), statement.ID.Version
 	archived.Genesis = f.genesis
 	names, err := archived.ListChunks(version)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -65,7 +66,7 @@ func (f *Follower) pruneChunks(ctx context.Context) error {
 	names := chunks.ListSealedChunks()
 	lastPrunable := min(ledger.Version(f.sharedVersion.Load()), f.writer.Store.GetLastPrunableVersion())
 	retainedCount := int(min(f.options.RetentionBytes/f.genesis.ChunkSizeBytes, int64(len(names))))
-	archived := f.options.Archive.NewAuditSource(ctx, "")
+	archived := archiveaudit.NewSource(ctx, f.options.Archive, "")
 	for _, name := range names[:len(names)-retainedCount] {
 		// The report of a held node has promised its successor the later chunks.
 		if name.LastVersion >= lastPrunable || f.isHeld.Load() {

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -31,7 +32,7 @@ const uploadMemoryDivisor = 10
 // archiveService connects the archiver to the node. It is nil without an [archive] section.
 type archiveService struct {
 	node     *Node
-	archiver *archive.Archiver
+	archiver *archiver.Archiver
 	bucket   objectstore.Bucket
 	// stopping ends the reads of pruned chunks when the node begins to stop, so that draining does not wait for them.
 	stopping         context.Context
@@ -54,15 +55,15 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	counting := newCountingBucket(bucket)
 	bucket, s.bucket, s.traffic = counting, counting, counting
 	scrubLimiter := newLimiter(n.config.ScrubBytesPerSecond)
-	limiters := map[archive.Transfer]byteLimiter{
-		archive.TransferChunk:       n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
-		archive.TransferIncrement:   n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
-		archive.TransferSnapshot:    n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
-		archive.TransferPrune:       n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
-		archive.TransferAttestation: n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
-		archive.TransferScrub:       scrubLimiter,
+	limiters := map[archiver.Transfer]byteLimiter{
+		archiver.TransferChunk:       n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
+		archiver.TransferIncrement:   n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
+		archiver.TransferSnapshot:    n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
+		archiver.TransferPrune:       n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
+		archiver.TransferAttestation: n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
+		archiver.TransferScrub:       scrubLimiter,
 	}
-	s.archiver = archive.NewArchiver(archive.Options{
+	s.archiver = archiver.NewArchiver(archiver.Options{
 		Bucket:              bucket,
 		Location:            settings.Location.String(),
 		Endpoint:            settings.Location.ResolveEndpoint(),
@@ -82,7 +83,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 			bytesPerSecond = min(bytesPerSecond, float64(settings.TransferBytesPerSecond))
 			scrubLimiter.SetLimit(rate.Limit(max(bytesPerSecond, float64(n.config.ScrubBytesPerSecond))))
 		},
-		NewThrottle: func(ctx context.Context, transfer archive.Transfer) pacing.Throttle {
+		NewThrottle: func(ctx context.Context, transfer archiver.Transfer) pacing.Throttle {
 			return newThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
 		},
 		Logger: n.logger,
@@ -103,8 +104,8 @@ func (n *Node) getPruneRate(growthBytesPerSecond float64) float64 {
 	return pacing.FollowLedger(growthBytesPerSecond)
 }
 
-func (s *archiveService) describeReplica(current *instance) archive.Replica {
-	return archive.Replica{
+func (s *archiveService) describeReplica(current *instance) archiver.Replica {
+	return archiver.Replica{
 		Chunks:               current.replica.GetChunks(),
 		Store:                current.replica.GetStore(),
 		GetCheckpointVersion: func() ledger.Version { return current.getStatus().Checkpoint.Version },

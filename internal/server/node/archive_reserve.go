@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
@@ -60,7 +60,7 @@ func (s *archiveService) reclaimSpace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.archiver.ReclaimSpace(ctx, archive.Replica{
+	s.archiver.ReclaimSpace(ctx, archiver.Replica{
 		Chunks:               chunks,
 		GetCheckpointVersion: func() ledger.Version { return state.CheckpointVersion },
 		GetClusterVersion:    n.GetClusterVersion,

@@ -23,6 +23,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -93,7 +94,7 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 		// The caller would add records to its location that its own release cannot restore.
 		return nil, fmt.Errorf("%w: the cluster version is %d, and the caller reads at most %d", service.ErrOutdatedBackupCommand, plan.ClusterVersion, maxClusterVersion)
 	}
-	staging := archive.Staging{
+	staging := archiver.Staging{
 		FS: s.node.fileSystem, DataDirectory: s.node.options.DataDirectory, Genesis: plan.Genesis, NodeID: s.node.config.NodeID,
 		Directory: filepath.Join(s.node.options.DataDirectory, datadir.BackupDirectoryName, plan.LeaseID),
 	}
@@ -123,7 +124,7 @@ func (s *backupService) PlanBackup(ctx context.Context, maxClusterVersion ledger
 }
 
 // stagePlan links the newest snapshot through signedVersion, and adds it and its chunk header to plan.
-func (s *backupService) stagePlan(ctx context.Context, current *instance, staging archive.Staging, plan *archive.BackupPlan,
+func (s *backupService) stagePlan(ctx context.Context, current *instance, staging archiver.Staging, plan *archive.BackupPlan,
 	signedVersion ledger.Version, selection archive.SnapshotSelection,
 ) (err error) {
 	// No record has the outcomes that a restore inherited.
@@ -150,7 +151,7 @@ func (s *backupService) stagePlan(ctx context.Context, current *instance, stagin
 }
 
 // stageSnapshot returns the zero Snapshot if the node retains none through lastVersion.
-func stageSnapshot(staging archive.Staging, committed *store.Store, lastVersion ledger.Version, selection archive.SnapshotSelection, acceptsFlushPoint bool) (staged archive.Snapshot, err error) {
+func stageSnapshot(staging archiver.Staging, committed *store.Store, lastVersion ledger.Version, selection archive.SnapshotSelection, acceptsFlushPoint bool) (staged archive.Snapshot, err error) {
 	if selection == archive.SelectOldest {
 		staged, err = staging.StageOldestSnapshot(committed, lastVersion)
 	}

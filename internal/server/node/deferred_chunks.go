@@ -13,7 +13,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -60,17 +60,17 @@ func (n *Node) attachChunkReader(ctx context.Context, current *instance) {
 
 // getSurveyReads returns the archive reads that the readiness check and the copy share. Each decision of the copy
 // discards them, so that the next one rests on new reads.
-func (i *instance) getSurveyReads() *archive.VerifiedChunks {
+func (i *instance) getSurveyReads() *archiver.VerifiedChunks {
 	for {
 		if verified := i.surveyReads.Load(); verified != nil {
 			return verified
 		}
-		i.surveyReads.CompareAndSwap(nil, new(archive.VerifiedChunks))
+		i.surveyReads.CompareAndSwap(nil, new(archiver.VerifiedChunks))
 	}
 }
 
 // surveyPeers requires a majority, so that the deferred chunks survive the loss of any minority of disks.
-func (m *maintainer) surveyPeers(ctx context.Context, verified *archive.VerifiedChunks) *catchup.Survey {
+func (m *maintainer) surveyPeers(ctx context.Context, verified *archiver.VerifiedChunks) *catchup.Survey {
 	members := m.members.list()
 	var peerIDs []ledger.NodeID
 	for _, member := range members {

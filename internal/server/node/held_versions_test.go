@@ -12,7 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -44,7 +44,7 @@ func TestDeclarationsFromBeforeARestoreAreIgnored(t *testing.T) {
 
 func TestOnlyALostMemberGivesUpAnAcceptedLoss(t *testing.T) {
 	n, current := &Node{config: &config.Config{Genesis: &ledger.Genesis{}}}, new(instance)
-	n.archive = &archiveService{archiver: archive.NewArchiver(archive.Options{Genesis: n.config.Genesis, AcceptedLossVersion: 100, FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})}
+	n.archive = &archiveService{archiver: archiver.NewArchiver(archiver.Options{Genesis: n.config.Genesis, AcceptedLossVersion: 100, FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})}
 	current.unreachableSince.Store(ledger.NodeID(2), time.Now().Add(time.Hour))
 	current.unreachableSince.Store(ledger.NodeID(3), time.Now().Add(-membership.SilentMemberTimeout))
 	for id, expected := range map[ledger.NodeID]ledger.Version{1: 1, 2: 1, 3: 101} {

@@ -18,7 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/history"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/wal"
@@ -49,7 +49,7 @@ type instance struct {
 	inboxBytes atomic.Int64
 	// hasConfirmedCopies is set once the deferred chunks have passed a catchup.CopyCheck.
 	hasConfirmedCopies atomic.Bool
-	surveyReads        atomic.Pointer[archive.VerifiedChunks]
+	surveyReads        atomic.Pointer[archiver.VerifiedChunks]
 	// unreachableSince maps a ledger.NodeID to a time.Time, for isLost.
 	unreachableSince   sync.Map
 	interruptedRemoval atomic.Pointer[interruptedRemoval]

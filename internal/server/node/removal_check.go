@@ -10,7 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -37,7 +37,7 @@ func (n *Node) getAcceptedLossVersion() ledger.Version {
 }
 
 // newCopyCheck returns the check for the members memberIDs, which may include this node. It skips the archived chunks in verified, which may be nil.
-func (n *Node) newCopyCheck(current *instance, memberIDs []ledger.NodeID, requiredCount int, verified *archive.VerifiedChunks) catchup.CopyCheck {
+func (n *Node) newCopyCheck(current *instance, memberIDs []ledger.NodeID, requiredCount int, verified *archiver.VerifiedChunks) catchup.CopyCheck {
 	check := catchup.CopyCheck{RequiredCount: requiredCount, FirstAvailableVersion: n.config.Genesis.GetFirstAvailableVersion(), AcceptedLossVersion: n.getAcceptedLossVersion()}
 	for _, id := range memberIDs {
 		check.Members = append(check.Members, n.newMember(current, id, current.isLost))
@@ -80,7 +80,7 @@ type removal struct {
 	isLost func(ledger.NodeID) bool
 	// isDiskLost is the operator's statement that a lost member has no chunks.
 	isDiskLost bool
-	verified   *archive.VerifiedChunks
+	verified   *archiver.VerifiedChunks
 }
 
 // checkRemoval decides every removal and replacement. It fails unless each chunk that
@@ -106,7 +106,7 @@ func (n *Node) checkRemoval(ctx context.Context, current *instance, r removal) e
 type interruptedRemoval struct {
 	removedID ledger.NodeID
 	expiresAt time.Time
-	verified  *archive.VerifiedChunks
+	verified  *archiver.VerifiedChunks
 }
 
 // checkRequestedRemoval runs on the node that received an operator's request, within its timeout, so under any leader.
@@ -117,7 +117,7 @@ func (n *Node) checkRequestedRemoval(ctx context.Context, current *instance, mem
 	ctx, cancel := context.WithTimeout(ctx, time.Until(getDeadline(ctx))/100*removalCheckPercent)
 	defer cancel()
 	requested := removal{
-		members: members, leavingIDs: []ledger.NodeID{removedID}, last: current.replica.GetChunks().GetLastSealedVersion(), isDiskLost: isDiskLost, verified: new(archive.VerifiedChunks),
+		members: members, leavingIDs: []ledger.NodeID{removedID}, last: current.replica.GetChunks().GetLastSealedVersion(), isDiskLost: isDiskLost, verified: new(archiver.VerifiedChunks),
 	}
 	if earlier := current.interruptedRemoval.Load(); earlier != nil && earlier.removedID == removedID && time.Now().Before(earlier.expiresAt) {
 		requested.verified = earlier.verified

@@ -1,19 +1,6 @@
-// Package archive keeps a ledger's sealed chunks and periodic snapshots in an
-// objectstore.Bucket. Archive reads and writes the objects; Archiver is the
-// background work of one node. docs/operations/archive.md has the layout.
-//
-// Invariants:
-//  1. Only chunks that a majority-signed checkpoint covers are archived, so a
-//     diverged replica cannot claim a name.
-//  2. A local chunk is deleted only just after this node has read its archived copy, and
-//     found the content that its own attestation describes.
-//  3. A byte read for the node is used only after the chunk store has authenticated it.
-//  4. No commit, start or shutdown waits for the archive. Its lag only lowers the rate of bulk writes.
-//  5. A node adds only to an archive that ends with its own history, and prunes
-//     only while its listings show every earlier record.
-//  6. Work is scheduled by the monotonic clock. A stored wall time can make it
-//     early, and never late by more than one interval.
-//  7. A new chunk appears only after its predecessor.
+// Package archive is the format of an archive or a backup. It names, encodes, writes and reads a ledger's chunks,
+// increments, attestations, handovers and snapshots in an objectstore.Bucket, and starts no background work.
+// Package archiver fills a cluster's archive, and package archiveaudit presents one to an auditor.
 package archive
 
 import (
@@ -33,10 +20,10 @@ import (
 )
 
 const (
-	// formatVersion covers the object names and every JSON object.
-	formatVersion = 1
+	// FormatVersion covers the object names and every JSON object.
+	FormatVersion = 1
 
-	descriptionName    = "archive.json"
+	DescriptionName    = "archive.json"
 	handoverDirectory  = "handovers"
 	maxJSONObjectBytes = 64 << 20
 )
@@ -51,10 +38,10 @@ var ledgerIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // Archive is the part of a bucket that belongs to one ledger. It is safe for concurrent use.
 type Archive struct {
-	bucket   objectstore.Bucket
+	Bucket   objectstore.Bucket
 	ledgerID string
-	// isOwn is set for a running node. Its cluster writes no format that it cannot read, so an unknown format version is damage.
-	isOwn bool
+	// IsOwn is set for a running node. Its cluster writes no format that it cannot read, so an unknown format version is damage.
+	IsOwn bool
 	// These are set by EnableChunkRanges.
 	writesRanges, compressesEveryChunk atomic.Bool
 	hasLayoutMarker                    atomic.Bool
@@ -62,7 +49,7 @@ type Archive struct {
 
 // New returns the archive of ledgerID. It performs no I/O.
 func New(bucket objectstore.Bucket, ledgerID string) *Archive {
-	return &Archive{bucket: bucket, ledgerID: ledgerID}
+	return &Archive{Bucket: bucket, ledgerID: ledgerID}
 }
 
 // ListLedgerIDs returns the first limit ledgers that bucket holds.
@@ -86,11 +73,11 @@ func ListLedgerIDs(ctx context.Context, bucket objectstore.Bucket, limit int) (l
 
 // IsLedgerDirectory reports whether a local directory is the part of an archive or a backup that holds one ledger.
 func IsLedgerDirectory(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, descriptionName))
+	_, err := os.Stat(filepath.Join(directory, DescriptionName))
 	return err == nil && ledgerIDPattern.MatchString(filepath.Base(directory))
 }
 
-func (a *Archive) getName(elements ...string) string {
+func (a *Archive) GetObjectName(elements ...string) string {
 	return a.ledgerID + "/" + path.Join(elements...)
 }
 
@@ -106,14 +93,14 @@ type description struct {
 // with objectstore.ErrNotFound if nothing of the ledger is archived.
 func (a *Archive) ReadGenesis(ctx context.Context) (*ledger.Genesis, error) {
 	var stored description
-	if err := a.readJSON(ctx, a.getName(descriptionName), &stored); err != nil {
+	if err := a.readJSON(ctx, a.GetObjectName(DescriptionName), &stored); err != nil {
 		return nil, err
 	}
 	if stored.Genesis == nil || stored.Genesis.LedgerID != a.ledgerID {
-		return nil, fmt.Errorf("%w: %s does not describe that ledger", ErrDamaged, a.getName(descriptionName))
+		return nil, fmt.Errorf("%w: %s does not describe that ledger", ErrDamaged, a.GetObjectName(DescriptionName))
 	}
 	if err := stored.Genesis.Validate(); err != nil {
-		return stored.Genesis, fmt.Errorf("%w: object %q: %w", ErrDamaged, a.getName(descriptionName), err)
+		return stored.Genesis, fmt.Errorf("%w: object %q: %w", ErrDamaged, a.GetObjectName(DescriptionName), err)
 	}
 	return stored.Genesis, nil
 }
@@ -124,50 +111,50 @@ func (a *Archive) Initialize(ctx context.Context, genesis *ledger.Genesis) error
 }
 
 func (a *Archive) createDescription(ctx context.Context, created description) error {
-	created.FormatVersion = formatVersion
-	return ignoreExists(a.createJSON(ctx, a.getName(descriptionName), created))
+	created.FormatVersion = FormatVersion
+	return IgnoreExists(a.CreateJSON(ctx, a.GetObjectName(DescriptionName), created))
 }
 
-func ignoreExists(err error) error {
+func IgnoreExists(err error) error {
 	if errors.Is(err, objectstore.ErrExists) {
 		return nil
 	}
 	return err
 }
 
-// markMissingAsDamage is for an object that must exist.
-func markMissingAsDamage(err error) error {
+// MarkMissingAsDamage is for an object that must exist.
+func MarkMissingAsDamage(err error) error {
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }
 
-func (a *Archive) createJSON(ctx context.Context, name string, value any) error {
+func (a *Archive) CreateJSON(ctx context.Context, name string, value any) error {
 	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return objectstore.CreateSmallObject(ctx, a.bucket, name, append(content, '\n'))
+	return objectstore.CreateSmallObject(ctx, a.Bucket, name, append(content, '\n'))
 }
 
 // readJSON repeats a failed read for a command. A node repeats its whole task instead.
 func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
 	var content []byte
 	readContent := func() (err error) {
-		content, err = objectstore.ReadSmallObject(ctx, a.bucket, name, maxJSONObjectBytes)
+		content, err = objectstore.ReadSmallObject(ctx, a.Bucket, name, maxJSONObjectBytes)
 		return err
 	}
 	var err error
-	if a.isOwn {
+	if a.IsOwn {
 		err = readContent()
 	} else {
-		err = retryRequest(ctx, readContent)
+		err = RetryRequest(ctx, readContent)
 	}
 	if err != nil {
 		return err
 	}
-	if err := decodeVersionedJSON(content, value); errors.Is(err, errUnsupportedFormat) && !a.isOwn {
+	if err := DecodeVersionedJSON(content, value); errors.Is(err, errUnsupportedFormat) && !a.IsOwn {
 		return fmt.Errorf("parse object %q: %w", name, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: parse object %q: %w", ErrDamaged, name, err)
@@ -175,8 +162,8 @@ func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
 	return nil
 }
 
-// decodeVersionedJSON reads the version first, because a newer format may have other fields.
-func decodeVersionedJSON(content []byte, value any) error {
+// DecodeVersionedJSON reads the version first, because a newer format may have other fields.
+func DecodeVersionedJSON(content []byte, value any) error {
 	var envelope struct {
 		FormatVersion int `json:"format_version"`
 	}
@@ -185,8 +172,8 @@ func decodeVersionedJSON(content []byte, value any) error {
 	}
 	if envelope.FormatVersion == 0 {
 		return errors.New("format version is 0 or missing")
-	} else if envelope.FormatVersion != formatVersion {
-		return fmt.Errorf("%w: format version is %d, this release supports %d", errUnsupportedFormat, envelope.FormatVersion, formatVersion)
+	} else if envelope.FormatVersion != FormatVersion {
+		return fmt.Errorf("%w: format version is %d, this release supports %d", errUnsupportedFormat, envelope.FormatVersion, FormatVersion)
 	}
 	return json.Unmarshal(content, value)
 }
@@ -196,14 +183,14 @@ type handoverObject struct {
 	ledger.Handover
 }
 
-func (a *Archive) getHandoverName(index int) string {
-	return a.getName(handoverDirectory, fmt.Sprintf("%06d.json", index+1))
+func (a *Archive) GetHandoverName(index int) string {
+	return a.GetObjectName(handoverDirectory, fmt.Sprintf("%06d.json", index+1))
 }
 
 // WriteHandovers archives chain from index first on, so that the attestations of later members can be verified.
 func (a *Archive) WriteHandovers(ctx context.Context, chain []ledger.Handover, first int) error {
 	for index := first; index < len(chain); index++ {
-		if err := ignoreExists(a.createJSON(ctx, a.getHandoverName(index), handoverObject{formatVersion, chain[index]})); err != nil {
+		if err := IgnoreExists(a.CreateJSON(ctx, a.GetHandoverName(index), handoverObject{FormatVersion, chain[index]})); err != nil {
 			return err
 		}
 	}
@@ -212,7 +199,7 @@ func (a *Archive) WriteHandovers(ctx context.Context, chain []ledger.Handover, f
 
 // LoadVerifier returns the keys of genesis, and those that the archived handovers prove.
 func (a *Archive) LoadVerifier(ctx context.Context, genesis *ledger.Genesis) (*ledger.Verifier, error) {
-	chain, err := a.readHandovers(ctx)
+	chain, err := a.ReadHandovers(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -223,11 +210,11 @@ func (a *Archive) LoadVerifier(ctx context.Context, genesis *ledger.Genesis) (*l
 	return verifier, nil
 }
 
-// readHandovers verifies nothing.
-func (a *Archive) readHandovers(ctx context.Context) (chain []ledger.Handover, err error) {
+// ReadHandovers verifies nothing.
+func (a *Archive) ReadHandovers(ctx context.Context) (chain []ledger.Handover, err error) {
 	for err == nil {
 		var stored handoverObject
-		if err = a.readJSON(ctx, a.getHandoverName(len(chain)), &stored); errors.Is(err, objectstore.ErrNotFound) {
+		if err = a.readJSON(ctx, a.GetHandoverName(len(chain)), &stored); errors.Is(err, objectstore.ErrNotFound) {
 			return chain, nil
 		}
 		chain = append(chain, ledger.Handover{Record: stored.Record, Checkpoint: stored.Checkpoint})

@@ -15,44 +15,44 @@ import (
 )
 
 const (
-	attestationDirectory = "attestations"
+	AttestationDirectory = "attestations"
 	// lookupObjectCount attestations are considered for one lookup.
 	lookupObjectCount = 16
 )
 
-// attestationKey names one node's attestation of the chunk that ends at lastVersion.
-type attestationKey struct {
-	lastVersion ledger.Version
-	nodeID      ledger.NodeID
+// AttestationKey names one node's attestation of the chunk that ends at lastVersion.
+type AttestationKey struct {
+	LastVersion ledger.Version
+	NodeID      ledger.NodeID
 }
 
-// getAttestationStem sorts by last version, so the first attestation after the
+// GetAttestationStem sorts by last version, so the first attestation after the
 // stem of any version is that of its chunk.
-func (a *Archive) getAttestationStem(version ledger.Version) string {
-	return a.getRangeStem(attestationDirectory, version)
+func (a *Archive) GetAttestationStem(version ledger.Version) string {
+	return a.getRangeStem(AttestationDirectory, version)
 }
 
-func (a *Archive) getAttestationName(key attestationKey) string {
-	return fmt.Sprintf("%s.node-%d", a.getAttestationStem(key.lastVersion), key.nodeID)
+func (a *Archive) GetAttestationName(key AttestationKey) string {
+	return fmt.Sprintf("%s.node-%d", a.GetAttestationStem(key.LastVersion), key.NodeID)
 }
 
-func (a *Archive) parseAttestationName(name string) (attestationKey, bool) {
+func (a *Archive) ParseAttestationName(name string) (AttestationKey, bool) {
 	versionText, nodeText, _ := strings.Cut(path.Base(name), ".node-")
 	// A number that does not parse fails the comparison.
 	version, _ := strconv.ParseUint(versionText, 10, 64)
 	nodeID, _ := strconv.ParseUint(nodeText, 10, 64)
-	key := attestationKey{ledger.Version(version), ledger.NodeID(nodeID)}
-	return key, a.getAttestationName(key) == name
+	key := AttestationKey{ledger.Version(version), ledger.NodeID(nodeID)}
+	return key, a.GetAttestationName(key) == name
 }
 
-func (a *Archive) readAttestation(ctx context.Context, verifier *ledger.Verifier, key attestationKey) (*ledger.ChunkAttestation, error) {
-	name := a.getAttestationName(key)
+func (a *Archive) ReadAttestation(ctx context.Context, verifier *ledger.Verifier, key AttestationKey) (*ledger.ChunkAttestation, error) {
+	name := a.GetAttestationName(key)
 	var encoded strings.Builder
-	if err := a.bucket.ReadObject(ctx, name, 0, ledger.MaxAttestationBytes+1, &encoded); err != nil {
-		return nil, markMissingAsDamage(err)
+	if err := a.Bucket.ReadObject(ctx, name, 0, ledger.MaxAttestationBytes+1, &encoded); err != nil {
+		return nil, MarkMissingAsDamage(err)
 	}
-	attestation, err := verifier.OpenAttestation(key.nodeID, []byte(encoded.String()))
-	if err == nil && attestation.Name.LastVersion != key.lastVersion {
+	attestation, err := verifier.OpenAttestation(key.NodeID, []byte(encoded.String()))
+	if err == nil && attestation.Name.LastVersion != key.LastVersion {
 		err = fmt.Errorf("it describes chunk %s", attestation.Name)
 	}
 	if err != nil {
@@ -61,12 +61,12 @@ func (a *Archive) readAttestation(ctx context.Context, verifier *ledger.Verifier
 	return attestation, nil
 }
 
-// findAttestation returns the first valid attestation of a chunk that ends at or after version, or nil.
-func (a *Archive) findAttestation(ctx context.Context, verifier *ledger.Verifier, version ledger.Version) (*ledger.ChunkAttestation, error) {
-	objects, err := a.bucket.ListObjects(ctx, a.getName(attestationDirectory), a.getAttestationStem(version), lookupObjectCount)
+// FindAttestation returns the first valid attestation of a chunk that ends at or after version, or nil.
+func (a *Archive) FindAttestation(ctx context.Context, verifier *ledger.Verifier, version ledger.Version) (*ledger.ChunkAttestation, error) {
+	objects, err := a.Bucket.ListObjects(ctx, a.GetObjectName(AttestationDirectory), a.GetAttestationStem(version), lookupObjectCount)
 	for _, object := range objects {
-		if key, isValid := a.parseAttestationName(object.Name); isValid {
-			if attestation, err := a.readAttestation(ctx, verifier, key); !errors.Is(err, ErrDamaged) {
+		if key, isValid := a.ParseAttestationName(object.Name); isValid {
+			if attestation, err := a.ReadAttestation(ctx, verifier, key); !errors.Is(err, ErrDamaged) {
 				return attestation, err
 			}
 		}
@@ -74,19 +74,19 @@ func (a *Archive) findAttestation(ctx context.Context, verifier *ledger.Verifier
 	return nil, err
 }
 
-func getAttestedDigest(attestation *ledger.ChunkAttestation) objectstore.Digest {
+func GetAttestedDigest(attestation *ledger.ChunkAttestation) objectstore.Digest {
 	return objectstore.Digest{SizeBytes: attestation.SizeBytes, SHA256: attestation.SHA256}
 }
 
-// copyVerifiedObject copies an object to output, and fails with ErrDamaged unless it has the expected digest.
-func (a *Archive) copyVerifiedObject(ctx context.Context, name string, expected objectstore.Digest, output io.Writer) error {
+// CopyVerifiedObject copies an object to output, and fails with ErrDamaged unless it has the expected digest.
+func (a *Archive) CopyVerifiedObject(ctx context.Context, name string, expected objectstore.Digest, output io.Writer) error {
 	content := objectstore.NewDigestWriter()
-	if err := a.bucket.ReadObject(ctx, name, 0, expected.SizeBytes+1, io.MultiWriter(content, output)); err != nil {
-		return markMissingAsDamage(err)
+	if err := a.Bucket.ReadObject(ctx, name, 0, expected.SizeBytes+1, io.MultiWriter(content, output)); err != nil {
+		return MarkMissingAsDamage(err)
 	}
-	return compareDigests(name, content.GetDigest(), expected)
+	return CompareDigests(name, content.GetDigest(), expected)
 }
 
-func (a *Archive) verifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle pacing.Throttle) error {
-	return a.compareChunk(ctx, attestation.Name, getAttestedDigest(attestation), throttle)
+func (a *Archive) VerifyChunk(ctx context.Context, attestation *ledger.ChunkAttestation, throttle pacing.Throttle) error {
+	return a.CompareChunk(ctx, attestation.Name, GetAttestedDigest(attestation), throttle)
 }

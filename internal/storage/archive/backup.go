@@ -46,13 +46,13 @@ const (
 
 // NewBackupPlan returns a plan without versions or snapshot.
 func NewBackupPlan(genesis *ledger.Genesis, leaseID string) *BackupPlan {
-	return &BackupPlan{FormatVersion: formatVersion, Genesis: genesis, LeaseID: leaseID}
+	return &BackupPlan{FormatVersion: FormatVersion, Genesis: genesis, LeaseID: leaseID}
 }
 
 // ParseBackupPlan decodes a plan. It authenticates nothing.
 func ParseBackupPlan(content []byte) (*BackupPlan, error) {
 	plan := &BackupPlan{}
-	err := decodeVersionedJSON(content, plan)
+	err := DecodeVersionedJSON(content, plan)
 	if err == nil && plan.Genesis == nil {
 		err = errors.New("field genesis is missing")
 	}
@@ -83,13 +83,13 @@ func (p *BackupPlan) GetFileID(index int) string {
 func (a *Archive) IsWrittenByNodes(ctx context.Context) (bool, error) {
 	// An archive can briefly have chunks alone, between the removal of its increments and its first attestation.
 	var stored description
-	if err := a.readJSON(ctx, a.getName(descriptionName), &stored); objectstore.IsRequestFailure(err) {
+	if err := a.readJSON(ctx, a.GetObjectName(DescriptionName), &stored); objectstore.IsRequestFailure(err) {
 		return false, err
 	} else if err == nil && stored.IsWrittenByNodes {
 		return true, nil
 	}
-	for _, directory := range []string{incrementDirectory, attestationDirectory} {
-		if objects, err := a.bucket.ListObjects(ctx, a.getName(directory), "", 1); err != nil || len(objects) > 0 {
+	for _, directory := range []string{IncrementDirectory, AttestationDirectory} {
+		if objects, err := a.Bucket.ListObjects(ctx, a.GetObjectName(directory), "", 1); err != nil || len(objects) > 0 {
 			return len(objects) > 0, err
 		}
 	}
@@ -98,11 +98,11 @@ func (a *Archive) IsWrittenByNodes(ctx context.Context) (bool, error) {
 
 // createVerifiedObject stores content, unless it exists, and reads it back.
 func (a *Archive) createVerifiedObject(ctx context.Context, name string, content []byte) error {
-	return retryRequest(ctx, func() error {
-		if err := ignoreExists(objectstore.CreateSmallObject(ctx, a.bucket, name, content)); err != nil {
+	return RetryRequest(ctx, func() error {
+		if err := IgnoreExists(objectstore.CreateSmallObject(ctx, a.Bucket, name, content)); err != nil {
 			return err
 		}
-		return a.copyVerifiedObject(ctx, name, objectstore.Digest{SizeBytes: int64(len(content)), SHA256: sha256.Sum256(content)}, io.Discard)
+		return a.CopyVerifiedObject(ctx, name, objectstore.Digest{SizeBytes: int64(len(content)), SHA256: sha256.Sum256(content)}, io.Discard)
 	})
 }
 
@@ -111,19 +111,19 @@ func (a *Archive) WriteChunk(ctx context.Context, name ledger.ChunkName, content
 	return a.writeVerifiedChunk(ctx, name, newMemorySource(content))
 }
 
-func (a *Archive) writeVerifiedChunk(ctx context.Context, name ledger.ChunkName, source contentSource) error {
-	return retryRequest(ctx, func() error {
-		digest, err := a.createChunk(ctx, name, source, nil)
+func (a *Archive) writeVerifiedChunk(ctx context.Context, name ledger.ChunkName, source ContentSource) error {
+	return RetryRequest(ctx, func() error {
+		digest, err := a.CreateChunk(ctx, name, source, nil)
 		if err != nil {
 			return err
 		}
-		return a.compareChunk(ctx, name, digest, nil)
+		return a.CompareChunk(ctx, name, digest, nil)
 	})
 }
 
 // WriteSnapshot completes a snapshot whose files are stored, unless a concurrent backup has completed that version.
 func (a *Archive) WriteSnapshot(ctx context.Context, stored Snapshot) error {
-	err := a.createVerifiedJSON(ctx, a.getSnapshotName(stored.GetVersion()), stored)
+	err := a.createVerifiedJSON(ctx, a.GetSnapshotName(stored.GetVersion()), stored)
 	if errors.Is(err, ErrDamaged) {
 		_, err = a.ReadSnapshot(ctx, stored.GetVersion())
 	}
@@ -132,7 +132,7 @@ func (a *Archive) WriteSnapshot(ctx context.Context, stored Snapshot) error {
 
 // ExpireSnapshots deletes all but the newest keptCount snapshots, at least 2.
 func (d Destination) ExpireSnapshots(ctx context.Context, keptCount int) error {
-	return retryRequest(ctx, func() error { return d.expireSnapshots(ctx, keptCount) })
+	return RetryRequest(ctx, func() error { return d.ExpireSnapshots(ctx, keptCount) })
 }
 
 func (a *Archive) createVerifiedJSON(ctx context.Context, name string, value any) error {

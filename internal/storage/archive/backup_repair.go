@@ -14,11 +14,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// damagedDirectory keeps the objects that a backup has replaced. Nothing reads it.
-const damagedDirectory = "damaged"
+// DamagedDirectory keeps the objects that a backup has replaced. Nothing reads it.
+const DamagedDirectory = "damaged"
 
 // Destination is an Archive to which the backup command writes. Unlike a node,
-// it replaces a damaged object, after copying that to damagedDirectory.
+// it replaces a damaged object, after copying that to DamagedDirectory.
 type Destination struct {
 	*Archive
 	// ReportRepair receives a description of each damaged object.
@@ -28,13 +28,13 @@ type Destination struct {
 // errReadableAgain ends a run whose verdict on an object was a transient read error.
 var errReadableAgain = errors.New("the read error was transient, so the object stays; repeat the command")
 
-// Quarantine moves an object, if it exists, to damagedDirectory. Its failure is never ErrDamaged.
+// Quarantine moves an object, if it exists, to DamagedDirectory. Its failure is never ErrDamaged.
 func (d Destination) Quarantine(ctx context.Context, name string, cause error) error {
 	var evidenceName string
-	err := retryRequest(ctx, func() error {
+	err := RetryRequest(ctx, func() error {
 		content := objectstore.NewDigestWriter()
-		if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, content); isConfirmedUnreadable(err) {
-			evidenceName = d.getName(damagedDirectory, fmt.Sprintf("%s.unreadable-%d", strings.TrimPrefix(name, d.getName()), time.Now().UnixNano()))
+		if err := d.Bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, content); isConfirmedUnreadable(err) {
+			evidenceName = d.GetObjectName(DamagedDirectory, fmt.Sprintf("%s.unreadable-%d", strings.TrimPrefix(name, d.GetObjectName()), time.Now().UnixNano()))
 			return d.moveUnreadableObject(ctx, name, evidenceName)
 		} else if err != nil {
 			return err
@@ -42,11 +42,11 @@ func (d Destination) Quarantine(ctx context.Context, name string, cause error) e
 			return errReadableAgain
 		}
 		digest := content.GetDigest()
-		evidenceName = d.getName(damagedDirectory, fmt.Sprintf("%s.%.8x", strings.TrimPrefix(name, d.getName()), digest.SHA256[:]))
-		if err := ignoreExists(d.bucket.CreateObject(ctx, evidenceName, d.openObject(ctx, name, digest.SizeBytes), digest)); err != nil {
+		evidenceName = d.GetObjectName(DamagedDirectory, fmt.Sprintf("%s.%.8x", strings.TrimPrefix(name, d.GetObjectName()), digest.SHA256[:]))
+		if err := IgnoreExists(d.Bucket.CreateObject(ctx, evidenceName, d.openObject(ctx, name, digest.SizeBytes), digest)); err != nil {
 			return err
 		}
-		return d.bucket.DeleteObject(ctx, name)
+		return d.Bucket.DeleteObject(ctx, name)
 	})
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
@@ -63,13 +63,13 @@ func (d Destination) Quarantine(ctx context.Context, name string, cause error) e
 // moveUnreadableObject keeps the object itself, of which a copy would lack bytes. It requires
 // that the object is still unreadable after a new one was read, since every read fails in an outage.
 func (d Destination) moveUnreadableObject(ctx context.Context, name, evidenceName string) error {
-	if err := probeReads(ctx, d.bucket, d.ledgerID); err != nil {
+	if err := probeReads(ctx, d.Bucket, d.ledgerID); err != nil {
 		return err
 	}
-	if err := d.bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, io.Discard); !isConfirmedUnreadable(err) {
+	if err := d.Bucket.ReadObject(ctx, name, 0, objectstore.ToEnd, io.Discard); !isConfirmedUnreadable(err) {
 		return cmp.Or(err, errReadableAgain)
 	}
-	return d.bucket.MoveObject(ctx, name, evidenceName)
+	return d.Bucket.MoveObject(ctx, name, evidenceName)
 }
 
 // replaceDamaged calls write, and again after a Quarantine if the object holds other bytes.
@@ -90,7 +90,7 @@ func (d Destination) RepairChunk(ctx context.Context, name ledger.ChunkName, con
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	writeContent := newMemorySource(content)
-	// createChunk reads its whole source before it creates the object.
+	// CreateChunk reads its whole source before it creates the object.
 	source := func(output io.Writer) (objectstore.Digest, error) {
 		digest, err := writeContent(output)
 		if err := waitForPredecessor(); err != nil {
@@ -108,10 +108,10 @@ func (d Destination) RepairChunk(ctx context.Context, name ledger.ChunkName, con
 // RepairDescription stores genesis. A valid description with other content is replaced
 // only if isTrusted, since it is otherwise what a node's trust.json is compared with.
 func (d Destination) RepairDescription(ctx context.Context, genesis *ledger.Genesis, isTrusted bool) error {
-	name := d.getName(descriptionName)
+	name := d.GetObjectName(DescriptionName)
 	return d.replaceDamaged(ctx, name, func() error {
 		var stored description
-		if err := retryRequest(ctx, func() error { return d.createDescription(ctx, description{Genesis: genesis}) }); err != nil {
+		if err := RetryRequest(ctx, func() error { return d.createDescription(ctx, description{Genesis: genesis}) }); err != nil {
 			return err
 		}
 		if err := d.readJSON(ctx, name, &stored); err != nil {
@@ -131,8 +131,8 @@ func (d Destination) RepairDescription(ctx context.Context, genesis *ledger.Gene
 // RepairHandovers stores chain.
 func (d Destination) RepairHandovers(ctx context.Context, chain []ledger.Handover) error {
 	for index := range chain {
-		if err := d.replaceDamaged(ctx, d.getHandoverName(index), func() error {
-			return d.createVerifiedJSON(ctx, d.getHandoverName(index), handoverObject{formatVersion, chain[index]})
+		if err := d.replaceDamaged(ctx, d.GetHandoverName(index), func() error {
+			return d.createVerifiedJSON(ctx, d.GetHandoverName(index), handoverObject{FormatVersion, chain[index]})
 		}); err != nil {
 			return err
 		}
@@ -142,10 +142,10 @@ func (d Destination) RepairHandovers(ctx context.Context, chain []ledger.Handove
 
 // QuarantineSnapshot withdraws the snapshot of version. Its files may serve other snapshots, and stay.
 func (d Destination) QuarantineSnapshot(ctx context.Context, version ledger.Version, cause error) error {
-	return d.Quarantine(ctx, d.getSnapshotName(version), cause)
+	return d.Quarantine(ctx, d.GetSnapshotName(version), cause)
 }
 
 // QuarantineSnapshotFile is Quarantine for the object of file.
 func (d Destination) QuarantineSnapshotFile(ctx context.Context, file SnapshotFile, cause error) error {
-	return d.Quarantine(ctx, d.getSnapshotFileName(file), cause)
+	return d.Quarantine(ctx, d.GetSnapshotFileName(file), cause)
 }

@@ -44,15 +44,15 @@ func (r BackupRun) NewSuccessor(genesis *ledger.Genesis, first, last ledger.Vers
 	return next
 }
 
-func (a *Archive) getRunName(run BackupRun) string {
-	return a.getName(runDirectory, fmt.Sprintf(runNameFormat, run.LastVersion, run.Number))
+func (a *Archive) GetRunName(run BackupRun) string {
+	return a.GetObjectName(runDirectory, fmt.Sprintf(runNameFormat, run.LastVersion, run.Number))
 }
 
 // listObjects returns a directory of bounded size.
 func (a *Archive) listObjects(ctx context.Context, directory string) (objects []objectstore.Object, err error) {
-	err = retryRequest(ctx, func() error {
+	err = RetryRequest(ctx, func() error {
 		objects = nil
-		for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(directory), "") {
+		for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(directory), "") {
 			if err != nil {
 				return err
 			}
@@ -67,7 +67,7 @@ func (a *Archive) listRuns(ctx context.Context) (runs []BackupRun, err error) {
 	objects, err := a.listObjects(ctx, runDirectory)
 	for _, object := range objects {
 		run := BackupRun{ModifiedAt: object.ModifiedAt}
-		if _, err := fmt.Sscanf(path.Base(object.Name), runNameFormat, &run.LastVersion, &run.Number); err == nil && a.getRunName(run) == object.Name {
+		if _, err := fmt.Sscanf(path.Base(object.Name), runNameFormat, &run.LastVersion, &run.Number); err == nil && a.GetRunName(run) == object.Name {
 			runs = append(runs, run)
 		}
 	}
@@ -81,13 +81,13 @@ func (a *Archive) ReadLastRun(ctx context.Context) (BackupRun, error) {
 		return BackupRun{}, err
 	}
 	run := runs[len(runs)-1]
-	if err := a.readJSON(ctx, a.getRunName(run), &run); err == nil || objectstore.IsRequestFailure(err) {
+	if err := a.readJSON(ctx, a.GetRunName(run), &run); err == nil || objectstore.IsRequestFailure(err) {
 		return run, err
 	}
 	// The content is damaged. An earlier record still shows that the location had the whole history.
 	run = runs[len(runs)-1]
 	for _, earlier := range runs[:len(runs)-1] {
-		if err := a.readJSON(ctx, a.getRunName(earlier), &earlier); objectstore.IsRequestFailure(err) {
+		if err := a.readJSON(ctx, a.GetRunName(earlier), &earlier); objectstore.IsRequestFailure(err) {
 			return run, err
 		} else if err == nil {
 			run.FullHistoryVersion = max(run.FullHistoryVersion, earlier.FullHistoryVersion)
@@ -98,12 +98,12 @@ func (a *Archive) ReadLastRun(ctx context.Context) (BackupRun, error) {
 
 // WriteRun records run, unless a concurrent run has taken its name, and deletes older records.
 func (a *Archive) WriteRun(ctx context.Context, run BackupRun) error {
-	run.FormatVersion = formatVersion
-	writeErr := retryRequest(ctx, func() error { return ignoreExists(a.createJSON(ctx, a.getRunName(run), run)) })
+	run.FormatVersion = FormatVersion
+	writeErr := RetryRequest(ctx, func() error { return IgnoreExists(a.CreateJSON(ctx, a.GetRunName(run), run)) })
 	runs, err := a.listRuns(ctx)
 	for _, superseded := range runs[:max(len(runs)-keptRunCount, 0)] {
 		// A bucket may forbid deletions, which costs only space.
-		_ = a.bucket.DeleteObject(ctx, a.getRunName(superseded))
+		_ = a.Bucket.DeleteObject(ctx, a.GetRunName(superseded))
 	}
 	return errors.Join(writeErr, err)
 }

@@ -26,8 +26,8 @@ func getStatementDirectory(stored Snapshot) string {
 
 // AddStatement stores signed.Statement beside the description of that snapshot.
 func (d Destination) AddStatement(ctx context.Context, signed Snapshot) error {
-	name := d.getName(getStatementDirectory(signed), fmt.Sprintf("%x.json", sha256.Sum256([]byte(signed.Statement))))
-	return d.replaceDamaged(ctx, name, func() error { return d.createVerifiedJSON(ctx, name, statementObject{formatVersion, signed.Statement}) })
+	name := d.GetObjectName(getStatementDirectory(signed), fmt.Sprintf("%x.json", sha256.Sum256([]byte(signed.Statement))))
+	return d.replaceDamaged(ctx, name, func() error { return d.createVerifiedJSON(ctx, name, statementObject{FormatVersion, signed.Statement}) })
 }
 
 // SelectStatement returns stored with a statement that verifier accepts, or unchanged if the location has none.

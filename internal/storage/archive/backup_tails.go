@@ -25,7 +25,7 @@ type Tail struct {
 }
 
 func (a *Archive) getTailName(first, last ledger.Version) string {
-	return a.getName(tailDirectory, fmt.Sprintf(tailNameFormat, last, first))
+	return a.GetObjectName(tailDirectory, fmt.Sprintf(tailNameFormat, last, first))
 }
 
 // ListTails returns the tails in ascending order of their last version.
@@ -43,9 +43,9 @@ func (a *Archive) ListTails(ctx context.Context) (tails []Tail, err error) {
 
 // OpenTail returns the unverified content of tail.
 func (a *Archive) OpenTail(ctx context.Context, tail Tail) *io.SectionReader {
-	content, err := a.openRetryingContent(ctx, tail.ObjectName, tail.SizeBytes)
+	content, err := a.OpenRetryingContent(ctx, tail.ObjectName, tail.SizeBytes)
 	if err != nil {
-		return io.NewSectionReader(failedObject{markMissingAsDamage(err)}, 0, tail.SizeBytes)
+		return io.NewSectionReader(failedObject{MarkMissingAsDamage(err)}, 0, tail.SizeBytes)
 	}
 	return content
 }
@@ -61,7 +61,7 @@ func (f failedObject) ReadAt([]byte, int64) (int, error) {
 
 // openObject returns the stored bytes. It reads ahead, and repeats failed requests.
 func (a *Archive) openObject(ctx context.Context, name string, sizeBytes int64) *io.SectionReader {
-	object := &chunkObject{ctx: ctx, archive: a, tailName: name, sizeBytes: sizeBytes, segments: &recentItems[segment]{maxCount: readAheadSegments + 2}}
+	object := &ChunkObject{ctx: ctx, archive: a, tailName: name, SizeBytes: sizeBytes, segments: &recentItems[segment]{maxCount: ReadAheadSegments + 2}}
 	return io.NewSectionReader(retryingObject{object}, 0, sizeBytes)
 }
 
@@ -69,12 +69,12 @@ func (a *Archive) openObject(ctx context.Context, name string, sizeBytes int64) 
 func (d Destination) WriteTail(ctx context.Context, first, last ledger.Version, content []byte) error {
 	name := d.getTailName(first, last)
 	return d.replaceDamaged(ctx, name, func() error {
-		return retryRequest(ctx, func() error {
-			digest, err := d.createContent(ctx, name, first, newMemorySource(content), nil)
-			if ignoreExists(err) != nil {
+		return RetryRequest(ctx, func() error {
+			digest, err := d.CreateContent(ctx, name, first, newMemorySource(content), nil)
+			if IgnoreExists(err) != nil {
 				return err
 			}
-			return d.copyVerifiedContent(ctx, name, digest, io.Discard, nil)
+			return d.CopyVerifiedContent(ctx, name, digest, io.Discard, nil)
 		})
 	})
 }
@@ -84,7 +84,7 @@ func (a *Archive) ExpireTails(ctx context.Context) error {
 	tails, err := a.ListTails(ctx)
 	for _, superseded := range tails[:max(len(tails)-keptTailCount, 0)] {
 		// A bucket may forbid deletions, which costs only space.
-		_ = a.bucket.DeleteObject(ctx, superseded.ObjectName)
+		_ = a.Bucket.DeleteObject(ctx, superseded.ObjectName)
 	}
 	return err
 }

@@ -19,11 +19,11 @@ func (d Destination) IsUpgraded(ctx context.Context, version ledger.ClusterVersi
 	names := []string{getUpgradeMarkerName(version)}
 	if version == ledger.ClusterVersion2 {
 		// Release 0.2.0 wrote no marker beside this one.
-		names = append(names, layoutMarkerName)
+		names = append(names, LayoutMarkerName)
 	}
 	for _, name := range names {
-		if err := retryRequest(ctx, func() error {
-			_, err := d.bucket.GetObjectSize(ctx, d.getName(name))
+		if err := RetryRequest(ctx, func() error {
+			_, err := d.Bucket.GetObjectSize(ctx, d.GetObjectName(name))
 			return err
 		}); !errors.Is(err, objectstore.ErrNotFound) {
 			return err == nil, err
@@ -34,5 +34,5 @@ func (d Destination) IsUpgraded(ctx context.Context, version ledger.ClusterVersi
 
 // MarkUpgraded makes IsUpgraded report true for version.
 func (d Destination) MarkUpgraded(ctx context.Context, version ledger.ClusterVersion) error {
-	return d.createVerifiedObject(ctx, d.getName(getUpgradeMarkerName(version)), nil)
+	return d.createVerifiedObject(ctx, d.GetObjectName(getUpgradeMarkerName(version)), nil)
 }

@@ -18,19 +18,19 @@ import (
 
 // This file alone names, writes and lists the objects of sealed chunks.
 //
-// Layout 1 has every chunk directly in chunkDirectory. Layout 2 has those from
-// firstRangeVersion on in a tree of version ranges. An archive changes its layout
+// Layout 1 has every chunk directly in ChunkDirectory. Layout 2 has those from
+// FirstRangeVersion on in a tree of version ranges. An archive changes its layout
 // in place, so readers accept each chunk under either name.
 const (
-	chunkDirectory = "ledger"
-	// rangeDirectory sorts after every chunk name.
-	rangeDirectory    = chunkDirectory + "/ranges"
-	firstRangeVersion = 100_000
-	// Layout 2 compresses chunks of minLargeChunkBytes or more also before firstRangeVersion, where a bulk load can put a hundred million keys.
-	minLargeChunkBytes = 8 << 20
-	// layoutMarkerName is an empty object that precedes the first chunk of layout 2. Release 0.1.0 takes it
+	ChunkDirectory = "ledger"
+	// RangeDirectory sorts after every chunk name.
+	RangeDirectory    = ChunkDirectory + "/ranges"
+	FirstRangeVersion = 100_000
+	// Layout 2 compresses chunks of MinLargeChunkBytes or more also before FirstRangeVersion, where a bulk load can put a hundred million keys.
+	MinLargeChunkBytes = 8 << 20
+	// LayoutMarkerName is an empty object that precedes the first chunk of layout 2. Release 0.1.0 takes it
 	// for an open chunk after a gap, and so fails instead of restoring only the chunks of layout 1.
-	layoutMarkerName = tailDirectory + "/needs-a-newer-reader-09223372036854775807.open"
+	LayoutMarkerName = tailDirectory + "/needs-a-newer-reader-09223372036854775807.open"
 )
 
 // StoredChunk is the object of a sealed chunk.
@@ -46,7 +46,7 @@ type StoredChunk struct {
 // EnableChunkRanges selects layout 2, with compression, for new objects. Release 0.1.0 cannot read
 // them, so the caller has seen cluster version 2.
 func (a *Archive) EnableChunkRanges(chunkSizeBytes int64) {
-	a.compressesEveryChunk.Store(chunkSizeBytes >= minLargeChunkBytes)
+	a.compressesEveryChunk.Store(chunkSizeBytes >= MinLargeChunkBytes)
 	a.writesRanges.Store(true)
 }
 
@@ -54,20 +54,20 @@ func (a *Archive) EnableChunkRanges(chunkSizeBytes int64) {
 // directory covers 10,000 versions, and the two levels above it 1,000 directories each.
 func (a *Archive) getRangeStem(directory string, version ledger.Version) string {
 	digits := fmt.Sprintf("%020d", version)
-	return a.getName(directory, digits[:10], digits[10:13], digits[13:16], digits)
+	return a.GetObjectName(directory, digits[:10], digits[10:13], digits[13:16], digits)
 }
 
 // listChunkObjectNames returns the possible names of a chunk, that of the newest layout first.
 func (a *Archive) listChunkObjectNames(name ledger.ChunkName) []string {
-	flatName := a.getName(chunkDirectory, name.String())
-	if name.FirstVersion < firstRangeVersion {
+	flatName := a.GetObjectName(ChunkDirectory, name.String())
+	if name.FirstVersion < FirstRangeVersion {
 		return []string{flatName}
 	}
-	return []string{path.Join(path.Dir(a.getRangeStem(rangeDirectory, name.FirstVersion)), name.String()), flatName}
+	return []string{path.Join(path.Dir(a.getRangeStem(RangeDirectory, name.FirstVersion)), name.String()), flatName}
 }
 
-// useChunkObject calls use with each possible name of a chunk, until one exists.
-func (a *Archive) useChunkObject(name ledger.ChunkName, use func(objectName string) error) (err error) {
+// UseChunkObject calls use with each possible name of a chunk, until one exists.
+func (a *Archive) UseChunkObject(name ledger.ChunkName, use func(objectName string) error) (err error) {
 	for _, objectName := range a.listChunkObjectNames(name) {
 		if err = use(objectName); !errors.Is(err, objectstore.ErrNotFound) {
 			break
@@ -78,23 +78,23 @@ func (a *Archive) useChunkObject(name ledger.ChunkName, use func(objectName stri
 
 // FindChunk fails with objectstore.ErrNotFound if the archive lacks the chunk.
 func (a *Archive) FindChunk(ctx context.Context, name ledger.ChunkName) (stored StoredChunk, err error) {
-	err = a.useChunkObject(name, func(objectName string) error {
-		sizeBytes, err := a.bucket.GetObjectSize(ctx, objectName)
+	err = a.UseChunkObject(name, func(objectName string) error {
+		sizeBytes, err := a.Bucket.GetObjectSize(ctx, objectName)
 		stored = StoredChunk{Name: name, ObjectName: objectName, SizeBytes: sizeBytes}
 		return err
 	})
 	return stored, err
 }
 
-// compareChunk fails with ErrDamaged unless the archived chunk has the expected digest.
-func (a *Archive) compareChunk(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest, throttle pacing.Throttle) error {
-	return a.useChunkObject(name, func(objectName string) error {
-		return a.copyVerifiedContent(ctx, objectName, expected, io.Discard, throttle)
+// CompareChunk fails with ErrDamaged unless the archived chunk has the expected digest.
+func (a *Archive) CompareChunk(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest, throttle pacing.Throttle) error {
+	return a.UseChunkObject(name, func(objectName string) error {
+		return a.CopyVerifiedContent(ctx, objectName, expected, io.Discard, throttle)
 	})
 }
 
-// getChunkObjectName returns the name under which a new chunk is written.
-func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
+// GetChunkObjectName returns the name under which a new chunk is written.
+func (a *Archive) GetChunkObjectName(name ledger.ChunkName) string {
 	names := a.listChunkObjectNames(name)
 	if a.writesRanges.Load() {
 		return names[0]
@@ -102,39 +102,39 @@ func (a *Archive) getChunkObjectName(name ledger.ChunkName) string {
 	return names[len(names)-1]
 }
 
-func (a *Archive) isRangedName(objectName string) bool {
-	return strings.HasPrefix(objectName, a.getName(rangeDirectory))
+func (a *Archive) IsRangedName(objectName string) bool {
+	return strings.HasPrefix(objectName, a.GetObjectName(RangeDirectory))
 }
 
-// createChunk reads source, uploads it unless the chunk exists, and returns its digest.
-func (a *Archive) createChunk(ctx context.Context, name ledger.ChunkName, source contentSource, throttle pacing.Throttle) (objectstore.Digest, error) {
+// CreateChunk reads source, uploads it unless the chunk exists, and returns its digest.
+func (a *Archive) CreateChunk(ctx context.Context, name ledger.ChunkName, source ContentSource, throttle pacing.Throttle) (objectstore.Digest, error) {
 	if _, err := a.FindChunk(ctx, name); err == nil {
 		return source(io.Discard)
 	} else if !errors.Is(err, objectstore.ErrNotFound) {
 		return objectstore.Digest{}, err
 	}
-	digest, err := a.uploadChunk(ctx, name, a.newUpload(name.FirstVersion, source), throttle)
-	return digest, ignoreExists(err)
+	digest, err := a.UploadChunk(ctx, name, a.NewUpload(name.FirstVersion, source), throttle)
+	return digest, IgnoreExists(err)
 }
 
-// uploadChunk returns the digest of the content, also with objectstore.ErrExists.
-func (a *Archive) uploadChunk(ctx context.Context, name ledger.ChunkName, upload *objectUpload, throttle pacing.Throttle) (objectstore.Digest, error) {
-	objectName := a.getChunkObjectName(name)
+// UploadChunk returns the digest of the content, also with objectstore.ErrExists.
+func (a *Archive) UploadChunk(ctx context.Context, name ledger.ChunkName, upload *ObjectUpload, throttle pacing.Throttle) (objectstore.Digest, error) {
+	objectName := a.GetChunkObjectName(name)
 	upload.isCompressed = upload.isCompressed || a.compressesEveryChunk.Load()
-	if (upload.isCompressed || a.isRangedName(objectName)) && !a.hasLayoutMarker.Load() {
-		if err := ignoreExists(objectstore.CreateSmallObject(ctx, a.bucket, a.getName(layoutMarkerName), nil)); err != nil {
+	if (upload.isCompressed || a.IsRangedName(objectName)) && !a.hasLayoutMarker.Load() {
+		if err := IgnoreExists(objectstore.CreateSmallObject(ctx, a.Bucket, a.GetObjectName(LayoutMarkerName), nil)); err != nil {
 			return objectstore.Digest{}, err
 		}
 		a.hasLayoutMarker.Store(true)
 	}
-	return upload.createObject(ctx, a.bucket, objectName, throttle)
+	return upload.createObject(ctx, a.Bucket, objectName, throttle)
 }
 
 // IterateChunks yields the sealed chunks that start at or after version from,
 // each once, in the order of their names. An error is the last element.
 func (a *Archive) IterateChunks(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
-		for stored, err := range a.iterateChunkDirectory(ctx, from) {
+		for stored, err := range a.IterateChunkDirectory(ctx, from) {
 			if (err != nil || stored.Name.IsSealed()) && !yield(stored, err) {
 				return
 			}
@@ -142,8 +142,8 @@ func (a *Archive) IterateChunks(ctx context.Context, from ledger.Version) iter.S
 	}
 }
 
-// iterateChunkDirectory is IterateChunks, and also yields the objects that are no chunks, with a zero Name.
-func (a *Archive) iterateChunkDirectory(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
+// IterateChunkDirectory is IterateChunks, and also yields the objects that are no chunks, with a zero Name.
+func (a *Archive) IterateChunkDirectory(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
 		// The layouts interleave where a lost chunk was uploaded again.
 		getNextRanged, stop := iter.Pull2(a.iterateRangedChunks(ctx, from))
@@ -167,25 +167,25 @@ func (a *Archive) iterateChunkDirectory(ctx context.Context, from ledger.Version
 
 func (a *Archive) iterateFlatChunks(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
-		rangePrefix, hasRanges := a.getName(rangeDirectory)+"/", false
-		for stored, err := range a.iterateChunkObjects(ctx, chunkDirectory, a.getName(chunkDirectory, fmt.Sprintf("%020d", from))) {
+		rangePrefix, hasRanges := a.GetObjectName(RangeDirectory)+"/", false
+		for stored, err := range a.iterateChunkObjects(ctx, ChunkDirectory, a.GetObjectName(ChunkDirectory, fmt.Sprintf("%020d", from))) {
 			if hasRanges = strings.HasPrefix(stored.ObjectName, rangePrefix); hasRanges || !yield(stored, err) {
 				break
 			}
 		}
 		if hasRanges {
-			a.iterateChunkObjects(ctx, chunkDirectory, rangePrefix+"~")(yield)
+			a.iterateChunkObjects(ctx, ChunkDirectory, rangePrefix+"~")(yield)
 		}
 	}
 }
 
 func (a *Archive) iterateRangedChunks(ctx context.Context, from ledger.Version) iter.Seq2[StoredChunk, error] {
-	return a.iterateChunkObjects(ctx, rangeDirectory, a.getRangeStem(rangeDirectory, from))
+	return a.iterateChunkObjects(ctx, RangeDirectory, a.getRangeStem(RangeDirectory, from))
 }
 
 func (a *Archive) iterateChunkObjects(ctx context.Context, directory, startAfter string) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
-		for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(directory), startAfter) {
+		for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(directory), startAfter) {
 			stored := StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes, ModifiedAt: object.ModifiedAt, Revision: object.Revision}
 			if !yield(stored, err) {
 				return
@@ -202,9 +202,9 @@ func (a *Archive) parseChunkObjectName(objectName string) ledger.ChunkName {
 	return ledger.ChunkName{}
 }
 
-// findLastChunk returns the last chunk that starts before version limit, or the zero
+// FindLastChunk returns the last chunk that starts before version limit, or the zero
 // StoredChunk. The number of listings is logarithmic in its distance from version hint.
-func (a *Archive) findLastChunk(ctx context.Context, hint, limit ledger.Version) (last StoredChunk, err error) {
+func (a *Archive) FindLastChunk(ctx context.Context, hint, limit ledger.Version) (last StoredChunk, err error) {
 	const probeChunkCount = 500
 	for low, high, from := ledger.Version(0), limit, min(hint, limit-1); low < high; from = low + min((high-low)/2, low) {
 		count := 0

@@ -15,15 +15,15 @@ import (
 )
 
 const (
-	segmentBytes = chunkzip.SegmentBytes
-	// readAheadSegments are fetched in one request once as many were read sequentially.
-	readAheadSegments = 32
+	SegmentBytes = chunkzip.SegmentBytes
+	// ReadAheadSegments are fetched in one request once as many were read sequentially.
+	ReadAheadSegments = 32
 	// A shorter run than minSequentialSegments may be one record, and starts no read-ahead.
 	minSequentialSegments = 8
 )
 
 var (
-	segmentBuffers  = sync.Pool{New: func() any { return new([segmentBytes]byte) }}
+	segmentBuffers  = sync.Pool{New: func() any { return new([SegmentBytes]byte) }}
 	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
@@ -36,14 +36,14 @@ type segment struct {
 	content []byte
 }
 
-// chunkObject is an io.ReaderAt over the uncompressed content of an object.
-type chunkObject struct {
+// ChunkObject is an io.ReaderAt over the uncompressed content of an object.
+type ChunkObject struct {
 	ctx     context.Context
 	archive *Archive
 	name    ledger.ChunkName
 	// tailName is the name of any object other than a sealed chunk, and otherwise empty.
 	tailName  string
-	sizeBytes int64
+	SizeBytes int64
 	segments  *recentItems[segment]
 	// encodings is nil if the stored bytes are read, whatever they start with.
 	encodings *recentItems[cachedEncoding]
@@ -55,45 +55,45 @@ type cachedEncoding struct {
 	objectEncoding
 }
 
-// openContent returns the unverified content of a chunk, a tail or an increment of storedBytes.
-func (a *Archive) openContent(ctx context.Context, objectName string, storedBytes int64) (*chunkObject, error) {
-	object := &chunkObject{
-		ctx: ctx, archive: a, tailName: objectName, sizeBytes: storedBytes,
-		segments: &recentItems[segment]{maxCount: readAheadSegments + 2}, encodings: &recentItems[cachedEncoding]{maxCount: 1},
+// OpenContent returns the unverified content of a chunk, a tail or an increment of storedBytes.
+func (a *Archive) OpenContent(ctx context.Context, objectName string, storedBytes int64) (*ChunkObject, error) {
+	object := &ChunkObject{
+		ctx: ctx, archive: a, tailName: objectName, SizeBytes: storedBytes,
+		segments: &recentItems[segment]{maxCount: ReadAheadSegments + 2}, encodings: &recentItems[cachedEncoding]{maxCount: 1},
 	}
 	encoding, err := object.getEncoding()
 	if encoding.index != nil {
-		object.sizeBytes = encoding.index.ContentBytes
+		object.SizeBytes = encoding.index.ContentBytes
 	}
 	return object, err
 }
 
-// openRetryingContent is openContent for long work. It repeats failed requests.
-func (a *Archive) openRetryingContent(ctx context.Context, objectName string, storedBytes int64) (content *io.SectionReader, err error) {
-	err = retryRequest(ctx, func() error {
-		object, err := a.openContent(ctx, objectName, storedBytes)
-		content = io.NewSectionReader(retryingObject{object}, 0, object.sizeBytes)
+// OpenRetryingContent is OpenContent for long work. It repeats failed requests.
+func (a *Archive) OpenRetryingContent(ctx context.Context, objectName string, storedBytes int64) (content *io.SectionReader, err error) {
+	err = RetryRequest(ctx, func() error {
+		object, err := a.OpenContent(ctx, objectName, storedBytes)
+		content = io.NewSectionReader(retryingObject{object}, 0, object.SizeBytes)
 		return err
 	})
 	return content, err
 }
 
-// readContentEnd returns the last lengthBytes of the content of an object; fewer if it is shorter.
-func (a *Archive) readContentEnd(ctx context.Context, objectName string, storedBytes int64, lengthBytes int) ([]byte, error) {
-	object, err := a.openContent(ctx, objectName, storedBytes)
+// ReadContentEnd returns the last lengthBytes of the content of an object; fewer if it is shorter.
+func (a *Archive) ReadContentEnd(ctx context.Context, objectName string, storedBytes int64, lengthBytes int) ([]byte, error) {
+	object, err := a.OpenContent(ctx, objectName, storedBytes)
 	if err != nil {
 		return nil, err
 	}
-	end := make([]byte, min(int64(lengthBytes), object.sizeBytes))
-	_, err = object.ReadAt(end, object.sizeBytes-int64(len(end)))
+	end := make([]byte, min(int64(lengthBytes), object.SizeBytes))
+	_, err = object.ReadAt(end, object.SizeBytes-int64(len(end)))
 	return end, err
 }
 
-func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	lastIndex := int((offset + int64(len(buffer)) - 1) / segmentBytes)
+func (c *ChunkObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	lastIndex := int((offset + int64(len(buffer)) - 1) / SegmentBytes)
 	for count < len(buffer) {
 		position := offset + int64(count)
-		if position >= c.sizeBytes {
+		if position >= c.SizeBytes {
 			return count, io.EOF
 		}
 		copiedBytes, err := c.copySegment(buffer[count:], position, lastIndex)
@@ -107,15 +107,15 @@ func (c *chunkObject) ReadAt(buffer []byte, offset int64) (count int, err error)
 	return count, nil
 }
 
-func (c *chunkObject) useCachedSegment(index int, use func(segment)) bool {
+func (c *ChunkObject) useCachedSegment(index int, use func(segment)) bool {
 	return c.segments.useItem(func(cached segment) bool { return cached.index == index && cached.chunk == c.name }, use)
 }
 
-func (c *chunkObject) isOwnEncoding(cached cachedEncoding) bool {
+func (c *ChunkObject) isOwnEncoding(cached cachedEncoding) bool {
 	return cached.chunk == c.name
 }
 
-func (c *chunkObject) getEncoding() (encoding objectEncoding, err error) {
+func (c *ChunkObject) getEncoding() (encoding objectEncoding, err error) {
 	if c.encodings == nil {
 		return objectEncoding{objectName: c.tailName}, nil
 	} else if cached, found := c.encodings.findItem(c.isOwnEncoding); found {
@@ -134,8 +134,8 @@ func (c *chunkObject) getEncoding() (encoding objectEncoding, err error) {
 
 // copySegment copies from position to the end of its segment. It also fetches the
 // segments through lastIndex, and more the longer the reads have been sequential.
-func (c *chunkObject) copySegment(buffer []byte, position int64, lastIndex int) (copiedBytes int, _ error) {
-	index, offset := int(position/segmentBytes), position%segmentBytes
+func (c *ChunkObject) copySegment(buffer []byte, position int64, lastIndex int) (copiedBytes int, _ error) {
+	index, offset := int(position/SegmentBytes), position%SegmentBytes
 	if c.useCachedSegment(index, func(cached segment) { copiedBytes = copy(buffer, cached.content[offset:]) }) {
 		return copiedBytes, nil
 	}
@@ -143,10 +143,10 @@ func (c *chunkObject) copySegment(buffer []byte, position int64, lastIndex int) 
 	if c.useCachedSegment(index-1, func(previous segment) { runLength = previous.runLength }) && runLength >= minSequentialSegments {
 		count = max(count, runLength)
 	}
-	count = min(count, readAheadSegments)
+	count = min(count, ReadAheadSegments)
 	contents, err := c.fetchSegments(index, count)
 	if len(contents) == 0 && isConfirmedUnreadable(err) {
-		return c.copyReadableBytes(buffer[:min(int64(len(buffer)), segmentBytes-offset, c.sizeBytes-position)], position, err)
+		return c.copyReadableBytes(buffer[:min(int64(len(buffer)), SegmentBytes-offset, c.SizeBytes-position)], position, err)
 	}
 	if len(contents) == 0 && errors.Is(err, ErrDamaged) && c.encodings != nil {
 		// A repair may have stored the same content in another encoding.
@@ -158,39 +158,39 @@ func (c *chunkObject) copySegment(buffer []byte, position int64, lastIndex int) 
 	}
 	copiedBytes = copy(buffer, contents[0][offset:])
 	for step, content := range contents {
-		if evicted := c.segments.addItem(segment{chunk: c.name, index: index + step, runLength: runLength + step + 1, content: content}); cap(evicted.content) == segmentBytes {
-			segmentBuffers.Put((*[segmentBytes]byte)(evicted.content[:segmentBytes]))
+		if evicted := c.segments.addItem(segment{chunk: c.name, index: index + step, runLength: runLength + step + 1, content: content}); cap(evicted.content) == SegmentBytes {
+			segmentBuffers.Put((*[SegmentBytes]byte)(evicted.content[:SegmentBytes]))
 		}
 	}
 	return copiedBytes, nil
 }
 
 // copyReadableBytes reads a part of a segment whose fetch failed with cause. Only the blocks of an uncompressed one are independent.
-func (c *chunkObject) copyReadableBytes(buffer []byte, position int64, cause error) (int, error) {
+func (c *ChunkObject) copyReadableBytes(buffer []byte, position int64, cause error) (int, error) {
 	encoding, err := c.getEncoding()
 	if err != nil || encoding.index != nil || encoding.firstBlockErr != nil && position < iofault.BlockBytes {
 		return 0, cause
 	}
 	var received bytes.Buffer
-	err = c.archive.bucket.ReadObject(c.ctx, encoding.objectName, position, int64(len(buffer)), &received)
+	err = c.archive.Bucket.ReadObject(c.ctx, encoding.objectName, position, int64(len(buffer)), &received)
 	if err == nil && received.Len() < len(buffer) {
 		err = cause
 	}
-	return copy(buffer, received.Bytes()), markMissingAsDamage(err)
+	return copy(buffer, received.Bytes()), MarkMissingAsDamage(err)
 }
 
 // fetchSegments returns, with an error, the segments before the damaged one.
-func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ error) {
+func (c *ChunkObject) fetchSegments(first, count int) (contents [][]byte, _ error) {
 	encoding, err := c.getEncoding()
 	if err != nil {
-		return nil, markMissingAsDamage(err)
+		return nil, MarkMissingAsDamage(err)
 	} else if first == 0 && encoding.firstBlockErr != nil {
 		return nil, encoding.firstBlockErr
 	}
-	start, end := int64(first)*segmentBytes, min(int64(first+count)*segmentBytes, c.sizeBytes)
+	start, end := int64(first)*SegmentBytes, min(int64(first+count)*SegmentBytes, c.SizeBytes)
 	storedStart, storedEnd := start, end
-	if index := encoding.index; index != nil && index.ContentBytes != c.sizeBytes {
-		return nil, fmt.Errorf("%w: object %q holds %d bytes, expected %d", ErrDamaged, encoding.objectName, index.ContentBytes, c.sizeBytes)
+	if index := encoding.index; index != nil && index.ContentBytes != c.SizeBytes {
+		return nil, fmt.Errorf("%w: object %q holds %d bytes, expected %d", ErrDamaged, encoding.objectName, index.ContentBytes, c.SizeBytes)
 	} else if index != nil {
 		storedStart, storedEnd = index.GetSegmentOffset(first), index.GetSegmentOffset(first+count)
 	}
@@ -198,23 +198,36 @@ func (c *chunkObject) fetchSegments(first, count int) (contents [][]byte, _ erro
 	defer responseBuffers.Put(received)
 	received.Reset()
 	received.Grow(int(storedEnd - storedStart))
-	readErr := c.archive.bucket.ReadObject(c.ctx, encoding.objectName, storedStart, storedEnd-storedStart, received)
+	readErr := c.archive.Bucket.ReadObject(c.ctx, encoding.objectName, storedStart, storedEnd-storedStart, received)
 	if readErr != nil && !isConfirmedUnreadable(readErr) {
-		return nil, markMissingAsDamage(readErr)
+		return nil, MarkMissingAsDamage(readErr)
 	}
-	for stored := received.Bytes(); start < end; start += segmentBytes {
-		content := segmentBuffers.Get().(*[segmentBytes]byte)[:min(segmentBytes, end-start)]
+	for stored := received.Bytes(); start < end; start += SegmentBytes {
+		content := segmentBuffers.Get().(*[SegmentBytes]byte)[:min(SegmentBytes, end-start)]
 		switch {
 		case encoding.index != nil:
-			if content, stored, err = encoding.index.CutSegment(content, int(start/segmentBytes), stored); err != nil {
+			if content, stored, err = encoding.index.CutSegment(content, int(start/SegmentBytes), stored); err != nil {
 				return contents, cmp.Or(readErr, markCorruptAsDamage(encoding.objectName, err))
 			}
 		case len(stored) < len(content):
-			return contents, cmp.Or(readErr, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, encoding.objectName, end, c.sizeBytes))
+			return contents, cmp.Or(readErr, fmt.Errorf("%w: object %q ends before offset %d, expected %d bytes", ErrDamaged, encoding.objectName, end, c.SizeBytes))
 		default:
 			stored = stored[copy(content, stored):]
 		}
 		contents = append(contents, content)
 	}
 	return contents, nil
+}
+
+type retryingObject struct {
+	object *ChunkObject
+}
+
+func (r retryingObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	// The section reader never reads past the end, so every error is a failure.
+	err = RetryRequest(r.object.ctx, func() (err error) {
+		count, err = r.object.ReadAt(buffer, offset)
+		return err
+	})
+	return count, err
 }

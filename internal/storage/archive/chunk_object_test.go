@@ -8,16 +8,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
 func TestConcurrentReadsNeverSeeAReusedSegment(t *testing.T) {
-	c := newTestCluster(t, 4096, 1)
-	content := make([]byte, 20*segmentBytes+5)
-	_, _ = c.random.Read(content)
-	upload := objectUpload{source: newMemorySource(content), isCompressed: true, maxPageCount: maxUploadPageCount}
-	_, err := upload.createObject(t.Context(), c.bucket, "object", nil)
+	bucket := openTestBucket(t, t.TempDir())
+	archived := New(bucket, "id")
+	content := make([]byte, 20*SegmentBytes+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	upload := ObjectUpload{source: newMemorySource(content), isCompressed: true, maxPageCount: MaxUploadPageCount}
+	_, err := upload.createObject(t.Context(), bucket, "object", nil)
 	require.NoError(t, err)
-	object, err := c.nodes[0].archive.openContent(t.Context(), "object", 0)
+	object, err := archived.OpenContent(t.Context(), "object", 0)
 	require.NoError(t, err)
 	object.segments.maxCount = 6
 	var readers sync.WaitGroup
@@ -25,7 +28,7 @@ func TestConcurrentReadsNeverSeeAReusedSegment(t *testing.T) {
 		readers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range 200 {
-				actual := make([]byte, 1+random.IntN(3*segmentBytes))
+				actual := make([]byte, 1+random.IntN(3*SegmentBytes))
 				offset := random.IntN(len(content) - len(actual) + 1)
 				_, err := object.ReadAt(actual, int64(offset))
 				assert.NoError(t, err)
@@ -34,4 +37,10 @@ func TestConcurrentReadsNeverSeeAReusedSegment(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+func openTestBucket(t *testing.T, directory string) objectstore.Bucket {
+	bucket, err := objectstore.Open(objectstore.Location{Directory: directory}, objectstore.Options{})
+	require.NoError(t, err)
+	return bucket
 }

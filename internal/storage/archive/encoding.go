@@ -31,7 +31,7 @@ type objectEncoding struct {
 
 // shouldCompress applies to a new object whose records start at version first. Compression is a part of layout 2.
 func (a *Archive) shouldCompress(first ledger.Version) bool {
-	return first >= firstRangeVersion && a.writesRanges.Load()
+	return first >= FirstRangeVersion && a.writesRanges.Load()
 }
 
 func markCorruptAsDamage(objectName string, err error) error {
@@ -43,7 +43,7 @@ func markCorruptAsDamage(objectName string, err error) error {
 
 func (a *Archive) readEncoding(ctx context.Context, objectName string) (objectEncoding, error) {
 	encoding, prefix := objectEncoding{objectName: objectName}, new(bytes.Buffer)
-	readErr := a.bucket.ReadObject(ctx, objectName, 0, indexReadBytes, prefix)
+	readErr := a.Bucket.ReadObject(ctx, objectName, 0, indexReadBytes, prefix)
 	if readErr != nil && !isConfirmedUnreadable(readErr) {
 		return encoding, readErr
 	}
@@ -58,7 +58,7 @@ func (a *Archive) readEncoding(ctx context.Context, objectName string) (objectEn
 		return encoding, readErr
 	}
 	if err == nil && indexBytes > indexReadBytes && prefix.Len() == indexReadBytes {
-		err = a.bucket.ReadObject(ctx, objectName, indexReadBytes, int64(indexBytes-indexReadBytes), prefix)
+		err = a.Bucket.ReadObject(ctx, objectName, indexReadBytes, int64(indexBytes-indexReadBytes), prefix)
 	}
 	if err == nil {
 		encoding.index, err = chunkzip.ParseIndex(prefix.Bytes())
@@ -67,23 +67,23 @@ func (a *Archive) readEncoding(ctx context.Context, objectName string) (objectEn
 }
 
 func (a *Archive) readChunkEncoding(ctx context.Context, name ledger.ChunkName) (encoding objectEncoding, err error) {
-	err = a.useChunkObject(name, func(objectName string) (err error) {
+	err = a.UseChunkObject(name, func(objectName string) (err error) {
 		encoding, err = a.readEncoding(ctx, objectName)
 		return err
 	})
 	return encoding, err
 }
 
-// declaresContent reports whether a chunk's object is compressed, has the size that
+// DeclaresContent reports whether a chunk's object is compressed, has the size that
 // its index gives, and declares the expected content. It reads no segment.
-func (a *Archive) declaresContent(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest) (bool, error) {
+func (a *Archive) DeclaresContent(ctx context.Context, name ledger.ChunkName, expected objectstore.Digest) (bool, error) {
 	stored, err := a.FindChunk(ctx, name)
 	if err != nil {
-		return false, ignoreDamage(markMissingAsDamage(err))
+		return false, IgnoreDamage(MarkMissingAsDamage(err))
 	}
 	encoding, err := a.readEncoding(ctx, stored.ObjectName)
 	index := encoding.index
-	return index != nil && index.GetObjectSize() == stored.SizeBytes && index.ContentBytes == expected.SizeBytes && index.ContentSHA256 == expected.SHA256, ignoreDamage(err)
+	return index != nil && index.GetObjectSize() == stored.SizeBytes && index.ContentBytes == expected.SizeBytes && index.ContentSHA256 == expected.SHA256, IgnoreDamage(err)
 }
 
 // copyContent fails with ErrDamaged if an object is malformed, or has more than maxBytes of content. throttle receives the stored bytes.
@@ -96,23 +96,23 @@ func (a *Archive) copyContent(ctx context.Context, objectName string, maxBytes i
 		return nil
 	})
 	decompressor := chunkzip.NewDecompressor(io.MultiWriter(checkLimit, output))
-	err := a.bucket.ReadObject(ctx, objectName, 0, objectstore.ToEnd, io.MultiWriter(throttle, decompressor))
+	err := a.Bucket.ReadObject(ctx, objectName, 0, objectstore.ToEnd, io.MultiWriter(throttle, decompressor))
 	if err == nil {
 		err = decompressor.Close()
 	}
 	return markCorruptAsDamage(objectName, err)
 }
 
-// copyVerifiedContent is copyVerifiedObject for an object that may be compressed.
-func (a *Archive) copyVerifiedContent(ctx context.Context, objectName string, expected objectstore.Digest, output io.Writer, throttle pacing.Throttle) error {
+// CopyVerifiedContent is CopyVerifiedObject for an object that may be compressed.
+func (a *Archive) CopyVerifiedContent(ctx context.Context, objectName string, expected objectstore.Digest, output io.Writer, throttle pacing.Throttle) error {
 	content := objectstore.NewDigestWriter()
 	if err := a.copyContent(ctx, objectName, expected.SizeBytes, io.MultiWriter(content, output), throttle); err != nil {
-		return markMissingAsDamage(err)
+		return MarkMissingAsDamage(err)
 	}
-	return compareDigests(objectName, content.GetDigest(), expected)
+	return CompareDigests(objectName, content.GetDigest(), expected)
 }
 
-func compareDigests(objectName string, actual, expected objectstore.Digest) error {
+func CompareDigests(objectName string, actual, expected objectstore.Digest) error {
 	if actual != expected {
 		return fmt.Errorf("%w: object %q differs: read %s, expected %s", ErrDamaged, objectName, actual, expected)
 	}
@@ -122,9 +122,9 @@ func compareDigests(objectName string, actual, expected objectstore.Digest) erro
 // SalvageContent returns content from offset, with zeros in place of each unreadable block
 // and of each segment that does not decompress, and the first error.
 func SalvageContent(content *io.SectionReader, offset int64) (salvaged []byte, firstErr error) {
-	const maxDamagedBytes = 1024 * segmentBytes
+	const maxDamagedBytes = 1024 * SegmentBytes
 	for damagedBytes := 0; offset < content.Size() && damagedBytes < maxDamagedBytes; {
-		part := make([]byte, min(segmentBytes-offset%segmentBytes, content.Size()-offset))
+		part := make([]byte, min(SegmentBytes-offset%SegmentBytes, content.Size()-offset))
 		count, err := content.ReadAt(part, offset)
 		isUnreadable := errors.Is(err, objectstore.ErrUnreadable)
 		if isUnreadable {

@@ -15,17 +15,17 @@ import (
 )
 
 const (
-	uploadPageBytes = 256 << 10
-	// maxUploadPageCount pages hold a chunk of the default size that does not compress.
-	maxUploadPageCount = 260
+	UploadPageBytes = 256 << 10
+	// MaxUploadPageCount pages hold a chunk of the default size that does not compress.
+	MaxUploadPageCount = 260
 )
 
-var uploadPages = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, uploadPageBytes)) }}
+var uploadPages = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, UploadPageBytes)) }}
 
-// contentSource writes the same content at each call, and returns its digest.
-type contentSource func(output io.Writer) (objectstore.Digest, error)
+// ContentSource writes the same content at each call, and returns its digest.
+type ContentSource func(output io.Writer) (objectstore.Digest, error)
 
-func newMemorySource(content []byte) contentSource {
+func newMemorySource(content []byte) ContentSource {
 	digest := objectstore.Digest{SizeBytes: int64(len(content)), SHA256: sha256.Sum256(content)}
 	return func(output io.Writer) (objectstore.Digest, error) {
 		_, err := output.Write(content)
@@ -33,39 +33,39 @@ func newMemorySource(content []byte) contentSource {
 	}
 }
 
-// objectUpload encodes content for a bucket, which needs the digest of the stored bytes before
+// ObjectUpload encodes content for a bucket, which needs the digest of the stored bytes before
 // the first of them. It reads its source once if they fit into maxPageCount pages, and otherwise again for each use.
-type objectUpload struct {
-	source       contentSource
+type ObjectUpload struct {
+	source       ContentSource
 	isCompressed bool
 	maxPageCount int
-	// beforeLastByte delays the appearance of the object, and its error prevents it.
-	beforeLastByte barrier
+	// BeforeLastByte delays the appearance of the object, and its error prevents it.
+	BeforeLastByte UploadBarrier
 
 	pages         []*bytes.Buffer
 	hasOverflowed bool
 }
 
-// createContent stores the records from version first, and returns the digest of the content, also with objectstore.ErrExists.
-func (a *Archive) createContent(ctx context.Context, objectName string, first ledger.Version, source contentSource, throttle pacing.Throttle) (objectstore.Digest, error) {
-	return a.newUpload(first, source).createObject(ctx, a.bucket, objectName, throttle)
+// CreateContent stores the records from version first, and returns the digest of the content, also with objectstore.ErrExists.
+func (a *Archive) CreateContent(ctx context.Context, objectName string, first ledger.Version, source ContentSource, throttle pacing.Throttle) (objectstore.Digest, error) {
+	return a.NewUpload(first, source).createObject(ctx, a.Bucket, objectName, throttle)
 }
 
-func (a *Archive) newUpload(first ledger.Version, source contentSource) *objectUpload {
-	return &objectUpload{source: source, isCompressed: a.shouldCompress(first), maxPageCount: maxUploadPageCount}
+func (a *Archive) NewUpload(first ledger.Version, source ContentSource) *ObjectUpload {
+	return &ObjectUpload{source: source, isCompressed: a.shouldCompress(first), maxPageCount: MaxUploadPageCount}
 }
 
-// barrier is an empty io.Reader that blocks until the function returns. A nil barrier does not block.
-type barrier func() error
+// UploadBarrier is an empty io.Reader that blocks until the function returns. A nil barrier does not block.
+type UploadBarrier func() error
 
-func (b barrier) Read([]byte) (int, error) {
+func (b UploadBarrier) Read([]byte) (int, error) {
 	if b == nil {
 		return 0, io.EOF
 	}
 	return 0, cmp.Or(b(), io.EOF)
 }
 
-func (u *objectUpload) createObject(ctx context.Context, bucket objectstore.Bucket, objectName string, throttle pacing.Throttle) (objectstore.Digest, error) {
+func (u *ObjectUpload) createObject(ctx context.Context, bucket objectstore.Bucket, objectName string, throttle pacing.Throttle) (objectstore.Digest, error) {
 	defer u.releasePages()
 	content, index, err := u.encodeContent(u)
 	stored := content
@@ -82,11 +82,11 @@ func (u *objectUpload) createObject(ctx context.Context, bucket objectstore.Buck
 	producer.Go(func() { writer.CloseWithError(u.copyObject(index, io.MultiWriter(throttle, writer))) })
 	defer producer.Wait()
 	defer reader.CloseWithError(nil)
-	return content, bucket.CreateObject(ctx, objectName, io.MultiReader(io.LimitReader(reader, stored.SizeBytes-1), u.beforeLastByte, reader), stored)
+	return content, bucket.CreateObject(ctx, objectName, io.MultiReader(io.LimitReader(reader, stored.SizeBytes-1), u.BeforeLastByte, reader), stored)
 }
 
 // encodeContent writes what follows the index, which is empty for an uncompressed object.
-func (u *objectUpload) encodeContent(output io.Writer) (content objectstore.Digest, encodedIndex []byte, err error) {
+func (u *ObjectUpload) encodeContent(output io.Writer) (content objectstore.Digest, encodedIndex []byte, err error) {
 	if !u.isCompressed {
 		content, err = u.source(output)
 		return content, nil, err
@@ -102,7 +102,7 @@ func (u *objectUpload) encodeContent(output io.Writer) (content objectstore.Dige
 	return content, index.EncodeIndex(), nil
 }
 
-func (u *objectUpload) copyObject(encodedIndex []byte, output io.Writer) (err error) {
+func (u *ObjectUpload) copyObject(encodedIndex []byte, output io.Writer) (err error) {
 	if u.isCompressed {
 		_, err = output.Write(encodedIndex)
 	}
@@ -116,7 +116,7 @@ func (u *objectUpload) copyObject(encodedIndex []byte, output io.Writer) (err er
 }
 
 // Write keeps data in the pages until they overflow.
-func (u *objectUpload) Write(data []byte) (int, error) {
+func (u *ObjectUpload) Write(data []byte) (int, error) {
 	for remainder := data; len(remainder) > 0 && !u.hasOverflowed; {
 		switch count := len(u.pages); {
 		case count > 0 && u.pages[count-1].Available() > 0:
@@ -133,7 +133,7 @@ func (u *objectUpload) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (u *objectUpload) releasePages() {
+func (u *ObjectUpload) releasePages() {
 	for _, page := range u.pages {
 		page.Reset()
 		uploadPages.Put(page)

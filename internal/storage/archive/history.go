@@ -26,37 +26,37 @@ const maxSkippedChunkCount = 16
 // later handover and snapshot; a root commits to every earlier record. compare
 // fails with ErrOtherHistory if the ledger has another root at that version, or ends before it.
 func (a *Archive) CheckHistory(ctx context.Context, genesis *ledger.Genesis, compare func(ledger.Checkpoint) error) error {
-	check := historyCheck{Archive: a, genesis: genesis, compare: compare}
-	_, err := check.compareEnd(ctx, 0, math.MaxUint64)
-	return cmp.Or(check.descriptionFailure, err)
+	check := HistoryCheck{Archive: a, Genesis: genesis, CompareRoot: compare}
+	_, err := check.CompareEnd(ctx, 0, math.MaxUint64)
+	return cmp.Or(check.DescriptionFailure, err)
 }
 
-// historyCheck passes over a damaged object, which says nothing about the history.
-type historyCheck struct {
+// HistoryCheck passes over a damaged object, which says nothing about the history.
+type HistoryCheck struct {
 	*Archive
-	genesis *ledger.Genesis
-	compare func(ledger.Checkpoint) error
-	// matchedVersion is the highest version whose root was equal.
-	matchedVersion ledger.Version
-	hasDescription bool
-	// descriptionFailure is ErrDamaged for a malformed description, and ErrOtherHistory for one with another trust.json.
-	descriptionFailure error
-	// damagedChunks holds the last chunks that were passed over.
-	damagedChunks map[ledger.ChunkName]error
+	Genesis     *ledger.Genesis
+	CompareRoot func(ledger.Checkpoint) error
+	// MatchedVersion is the highest version whose root was equal.
+	MatchedVersion ledger.Version
+	HasDescription bool
+	// DescriptionFailure is ErrDamaged for a malformed description, and ErrOtherHistory for one with another trust.json.
+	DescriptionFailure error
+	// DamagedChunks holds the last chunks that were passed over.
+	DamagedChunks map[ledger.ChunkName]error
 }
 
-// compareEnd returns the last chunk that starts before version limit, which it expects at or after version hint.
-func (c *historyCheck) compareEnd(ctx context.Context, hint, limit ledger.Version) (ledger.ChunkName, error) {
+// CompareEnd returns the last chunk that starts before version limit, which it expects at or after version hint.
+func (c *HistoryCheck) CompareEnd(ctx context.Context, hint, limit ledger.Version) (ledger.ChunkName, error) {
 	stored, err := c.ReadGenesis(ctx)
-	if c.hasDescription = err == nil; err == nil && !bytes.Equal(stored.GetRecord().Payload, c.genesis.GetRecord().Payload) {
-		err = fmt.Errorf("%w: object %q has another trust.json", ErrOtherHistory, c.getName(descriptionName))
+	if c.HasDescription = err == nil; err == nil && !bytes.Equal(stored.GetRecord().Payload, c.Genesis.GetRecord().Payload) {
+		err = fmt.Errorf("%w: object %q has another trust.json", ErrOtherHistory, c.GetObjectName(DescriptionName))
 	}
-	if isAlarmCause(err) && !errors.Is(err, errUnsupportedFormat) {
-		c.hasDescription, c.descriptionFailure = true, err
+	if IsContentError(err) && !errors.Is(err, errUnsupportedFormat) {
+		c.HasDescription, c.DescriptionFailure = true, err
 	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return ledger.ChunkName{}, err
 	}
-	last, err := c.findLastChunk(ctx, hint, limit)
+	last, err := c.FindLastChunk(ctx, hint, limit)
 	if err == nil {
 		err = c.compareLastChunk(ctx, last)
 	}
@@ -69,35 +69,35 @@ func (c *historyCheck) compareEnd(ctx context.Context, hint, limit ledger.Versio
 	return last.Name, err
 }
 
-func (c *historyCheck) compareRoot(objectName string, stored ledger.Checkpoint) error {
-	if stored.Version <= c.matchedVersion {
+func (c *HistoryCheck) compareRoot(objectName string, stored ledger.Checkpoint) error {
+	if stored.Version <= c.MatchedVersion {
 		return nil
 	}
-	if err := c.compare(ledger.Checkpoint{Version: stored.Version, Root: stored.Root}); err != nil {
+	if err := c.CompareRoot(ledger.Checkpoint{Version: stored.Version, Root: stored.Root}); err != nil {
 		return fmt.Errorf("object %q: %w", objectName, err)
 	}
-	c.matchedVersion = stored.Version
+	c.MatchedVersion = stored.Version
 	return nil
 }
 
-func (c *historyCheck) compareLastChunk(ctx context.Context, last StoredChunk) error {
+func (c *HistoryCheck) compareLastChunk(ctx context.Context, last StoredChunk) error {
 	for skippedCount := 0; last.Name.IsSealed(); skippedCount++ {
 		end, err := c.readChunkTrailer(ctx, last)
 		switch {
 		case err == nil:
-			if err := c.compareRoot(last.ObjectName, end); !errors.Is(err, errAcceptedLoss) || skippedCount == maxSkippedChunkCount {
+			if err := c.compareRoot(last.ObjectName, end); !errors.Is(err, ErrAcceptedLoss) || skippedCount == maxSkippedChunkCount {
 				return ignoreAcceptedLoss(err)
 			}
 		case !errors.Is(err, ErrDamaged) || skippedCount == maxSkippedChunkCount:
 			return err
 		default:
-			if c.damagedChunks == nil {
-				c.damagedChunks = map[ledger.ChunkName]error{}
+			if c.DamagedChunks == nil {
+				c.DamagedChunks = map[ledger.ChunkName]error{}
 			}
-			c.damagedChunks[last.Name] = err
+			c.DamagedChunks[last.Name] = err
 		}
 		first := last.Name.FirstVersion
-		if last, err = c.findLastChunk(ctx, first-min(first, 2*(last.Name.LastVersion-first+1)), first); err != nil {
+		if last, err = c.FindLastChunk(ctx, first-min(first, 2*(last.Name.LastVersion-first+1)), first); err != nil {
 			return err
 		}
 	}
@@ -105,7 +105,7 @@ func (c *historyCheck) compareLastChunk(ctx context.Context, last StoredChunk) e
 }
 
 func (a *Archive) readChunkTrailer(ctx context.Context, stored StoredChunk) (ledger.Checkpoint, error) {
-	trailer, err := a.readContentEnd(ctx, stored.ObjectName, stored.SizeBytes, ledger.ChunkTrailerBytes)
+	trailer, err := a.ReadContentEnd(ctx, stored.ObjectName, stored.SizeBytes, ledger.ChunkTrailerBytes)
 	if err != nil {
 		return ledger.Checkpoint{}, err
 	}
@@ -116,9 +116,9 @@ func (a *Archive) readChunkTrailer(ctx context.Context, stored StoredChunk) (led
 	return end, nil
 }
 
-func (c *historyCheck) compareLastHandover(ctx context.Context) error {
+func (c *HistoryCheck) compareLastHandover(ctx context.Context) error {
 	var lastName string
-	for object, err := range objectstore.IterateObjects(ctx, c.bucket, c.getName(handoverDirectory), "") {
+	for object, err := range objectstore.IterateObjects(ctx, c.Bucket, c.GetObjectName(handoverDirectory), "") {
 		if err != nil {
 			return err
 		}
@@ -129,36 +129,36 @@ func (c *historyCheck) compareLastHandover(ctx context.Context) error {
 	}
 	var stored handoverObject
 	if err := c.readJSON(ctx, lastName, &stored); err != nil {
-		return ignoreDamage(err)
+		return IgnoreDamage(err)
 	}
 	// A note that does not parse has version 0, and CheckHandovers reports it.
-	checkpoint, _ := c.genesis.ParseNote([]byte(stored.Checkpoint))
+	checkpoint, _ := c.Genesis.ParseNote([]byte(stored.Checkpoint))
 	return c.confirmConflict(ctx, c.compareRoot(lastName, checkpoint), Snapshot{})
 }
 
-func (c *historyCheck) compareLastSnapshot(ctx context.Context) error {
+func (c *HistoryCheck) compareLastSnapshot(ctx context.Context) error {
 	versions, err := c.ListSnapshots(ctx)
-	if err != nil || len(versions) == 0 || versions[len(versions)-1] <= c.matchedVersion {
+	if err != nil || len(versions) == 0 || versions[len(versions)-1] <= c.MatchedVersion {
 		return err
 	}
 	stored, err := c.ReadSnapshot(ctx, versions[len(versions)-1])
 	if err != nil {
-		return ignoreDamage(markMissingAsDamage(err))
+		return IgnoreDamage(MarkMissingAsDamage(err))
 	}
 	checkpoint := ledger.Checkpoint{Version: stored.GetVersion()}
 	// A root that does not parse fails the comparison.
 	root, _ := hex.DecodeString(stored.Manifest.TreeRoot)
 	copy(checkpoint.Root[:], root)
-	return c.confirmConflict(ctx, c.compareRoot(c.getSnapshotName(checkpoint.Version), checkpoint), stored)
+	return c.confirmConflict(ctx, c.compareRoot(c.GetSnapshotName(checkpoint.Version), checkpoint), stored)
 }
 
 // confirmConflict returns conflict, unless the signatures show that the handovers or stored are damaged.
 // JSON objects have no checksum, so their damage would otherwise pass for another history.
-func (c *historyCheck) confirmConflict(ctx context.Context, conflict error, stored Snapshot) error {
+func (c *HistoryCheck) confirmConflict(ctx context.Context, conflict error, stored Snapshot) error {
 	if !errors.Is(conflict, ErrOtherHistory) {
 		return ignoreAcceptedLoss(conflict)
 	}
-	verifier, err := c.LoadVerifier(ctx, c.genesis)
+	verifier, err := c.LoadVerifier(ctx, c.Genesis)
 	if err == nil && stored.Statement != "" {
 		_, err = stored.OpenStatement(verifier)
 	}
@@ -170,7 +170,7 @@ func (c *historyCheck) confirmConflict(ctx context.Context, conflict error, stor
 	return cmp.Or(err, conflict)
 }
 
-func ignoreDamage(err error) error {
+func IgnoreDamage(err error) error {
 	if errors.Is(err, ErrDamaged) {
 		return nil
 	}
@@ -181,15 +181,30 @@ func ignoreDamage(err error) error {
 func (a *Archive) CheckHandovers(ctx context.Context, chain []ledger.Handover) error {
 	for index, expected := range chain {
 		var stored handoverObject
-		err := a.readJSON(ctx, a.getHandoverName(index), &stored)
+		err := a.readJSON(ctx, a.GetHandoverName(index), &stored)
 		if errors.Is(err, objectstore.ErrNotFound) {
 			err = a.WriteHandovers(ctx, chain[:index+1], index)
 		} else if err == nil && (!bytes.Equal(stored.Record, expected.Record) || stored.Checkpoint != expected.Checkpoint) {
-			err = fmt.Errorf("%w: object %q is not handover %d of this ledger", ErrDamaged, a.getHandoverName(index), index+1)
+			err = fmt.Errorf("%w: object %q is not handover %d of this ledger", ErrDamaged, a.GetHandoverName(index), index+1)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ErrAcceptedLoss ends a comparison with the archive that needs a lost chunk. An earlier object is compared instead.
+var ErrAcceptedLoss = errors.New("the local records are lost within accept_loss_through")
+
+func ignoreAcceptedLoss(err error) error {
+	if errors.Is(err, ErrAcceptedLoss) {
+		return nil
+	}
+	return err
+}
+
+// IsContentError distinguishes what is wrong with the content of the archive from a failure to reach it.
+func IsContentError(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, ErrOtherHistory)
 }

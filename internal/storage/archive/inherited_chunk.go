@@ -16,7 +16,7 @@ func (a *Archive) WriteInheritedChunk(ctx context.Context, name ledger.ChunkName
 	_, _ = writer.Write(content) // It never returns an error.
 	attestation := writer.BuildAttestation(name)
 	for _, signer := range signers {
-		if err := a.createVerifiedObject(ctx, a.getAttestationName(attestationKey{name.LastVersion, signer.GetNodeID()}), signer.SignAttestation(attestation)); err != nil {
+		if err := a.createVerifiedObject(ctx, a.GetAttestationName(AttestationKey{name.LastVersion, signer.GetNodeID()}), signer.SignAttestation(attestation)); err != nil {
 			return err
 		}
 	}

@@ -20,12 +20,12 @@ type Reader struct {
 	ctx         context.Context
 	archive     *Archive
 	getVerifier func() (*ledger.Verifier, error)
-	// onDamage, unless nil, receives each ErrDamaged with the last version of the chunk or gap.
-	onDamage func(ledger.Version, error)
+	// OnDamage, unless nil, receives each ErrDamaged with the last version of the chunk or gap.
+	OnDamage func(ledger.Version, error)
 	// lastDamagedVersion is the highest such version.
 	lastDamagedVersion atomic.Uint64
-	// mayUseAttestations, unless nil, can allow FindMajorityAttestation for a version.
-	mayUseAttestations func(ledger.Version) bool
+	// MayUseAttestations, unless nil, can allow FindMajorityAttestation for a version.
+	MayUseAttestations func(ledger.Version) bool
 
 	attestations recentItems[*ledger.ChunkAttestation]
 	encodings    recentItems[cachedEncoding]
@@ -41,15 +41,15 @@ func (a *Archive) NewReader(ctx context.Context, getVerifier func() (*ledger.Ver
 
 // OpenChunk returns the chunk that holds version.
 func (r *Reader) OpenChunk(version ledger.Version) (ledger.ChunkName, *io.SectionReader, error) {
-	attestation, err := r.getAttestation(version)
+	attestation, err := r.GetAttestation(version)
 	if err != nil {
 		return ledger.ChunkName{}, nil, err
 	}
-	object := &chunkObject{
-		ctx: r.ctx, archive: r.archive, name: attestation.Name, sizeBytes: attestation.SizeBytes, segments: &r.segments, encodings: &r.encodings,
+	object := &ChunkObject{
+		ctx: r.ctx, archive: r.archive, name: attestation.Name, SizeBytes: attestation.SizeBytes, segments: &r.segments, encodings: &r.encodings,
 		onError: func(err error) { r.reportIfDamaged(attestation.Name.LastVersion, err) },
 	}
-	return attestation.Name, io.NewSectionReader(object, 0, object.sizeBytes), nil
+	return attestation.Name, io.NewSectionReader(object, 0, object.SizeBytes), nil
 }
 
 // ReportDamage implements chunkstore.Archive.
@@ -61,13 +61,13 @@ func (r *Reader) ReportDamage(name ledger.ChunkName, err error) {
 }
 
 func (r *Reader) reportIfDamaged(version ledger.Version, err error) {
-	if r.onDamage != nil && errors.Is(err, ErrDamaged) {
+	if r.OnDamage != nil && errors.Is(err, ErrDamaged) {
 		r.lastDamagedVersion.Store(max(r.lastDamagedVersion.Load(), uint64(version)))
-		r.onDamage(version, err)
+		r.OnDamage(version, err)
 	}
 }
 
-func (r *Reader) getAttestation(version ledger.Version) (*ledger.ChunkAttestation, error) {
+func (r *Reader) GetAttestation(version ledger.Version) (*ledger.ChunkAttestation, error) {
 	attestation, found := r.attestations.findItem(func(cached *ledger.ChunkAttestation) bool {
 		return cached.Name.FirstVersion <= version && version <= cached.Name.LastVersion
 	})
@@ -78,10 +78,10 @@ func (r *Reader) getAttestation(version ledger.Version) (*ledger.ChunkAttestatio
 	if err != nil {
 		return nil, err
 	}
-	if attestation, err = r.archive.findAttestation(r.ctx, verifier, version); err != nil {
+	if attestation, err = r.archive.FindAttestation(r.ctx, verifier, version); err != nil {
 		return nil, err
 	}
-	if err := checkAttestationCovers(attestation, version); err != nil {
+	if err := CheckAttestationCovers(attestation, version); err != nil {
 		if attestation != nil {
 			version = max(version, attestation.Name.FirstVersion-1)
 		}
@@ -92,8 +92,8 @@ func (r *Reader) getAttestation(version ledger.Version) (*ledger.ChunkAttestatio
 	return attestation, nil
 }
 
-// checkAttestationCovers takes the result of findAttestation.
-func checkAttestationCovers(attestation *ledger.ChunkAttestation, version ledger.Version) error {
+// CheckAttestationCovers takes the result of FindAttestation.
+func CheckAttestationCovers(attestation *ledger.ChunkAttestation, version ledger.Version) error {
 	if attestation == nil || attestation.Name.FirstVersion > version || attestation.Name.LastVersion < version {
 		return fmt.Errorf("%w: no valid attestation covers version %d", ErrDamaged, version)
 	}

@@ -14,9 +14,9 @@ const (
 	firstRetryDelay = 250 * time.Millisecond
 )
 
-// retryRequest repeats request, with growing delays, while its failure may be
+// RetryRequest repeats request, with growing delays, while its failure may be
 // temporary. It is for the steps of long work, such as an audit.
-func retryRequest(ctx context.Context, request func() error) error {
+func RetryRequest(ctx context.Context, request func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := request()
 		isFinal := err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, objectstore.ErrNotFound)

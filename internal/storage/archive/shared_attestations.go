@@ -31,34 +31,34 @@ func (a *Archive) FindVerifiableEnd(ctx context.Context, verifier *ledger.Verifi
 		last = min(last, version)
 		return last
 	}
-	var previous attestationKey
-	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(attestationDirectory), a.getAttestationStem(first)) {
+	var previous AttestationKey
+	for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(AttestationDirectory), a.GetAttestationStem(first)) {
 		if err != nil {
 			return 0, cmp.Or(group.Wait(), err)
 		}
-		key, isValid := a.parseAttestationName(object.Name)
+		key, isValid := a.ParseAttestationName(object.Name)
 		if !isValid {
 			continue
-		} else if key.lastVersion > limitEnd(math.MaxUint64) {
+		} else if key.LastVersion > limitEnd(math.MaxUint64) {
 			break
 		}
-		checksChunk := key.lastVersion != previous.lastVersion
+		checksChunk := key.LastVersion != previous.LastVersion
 		previous = key
 		group.Go(func() error {
-			err := retryRequest(ctx, func() error {
-				switch attestation, err := a.readAttestation(ctx, verifier, key); {
+			err := RetryRequest(ctx, func() error {
+				switch attestation, err := a.ReadAttestation(ctx, verifier, key); {
 				case err != nil || !checksChunk:
 					return err
-				case key.lastVersion >= firstRead:
-					return a.verifyChunk(ctx, attestation, nil)
+				case key.LastVersion >= firstRead:
+					return a.VerifyChunk(ctx, attestation, nil)
 				default:
 					return a.checkChunkSize(ctx, attestation)
 				}
 			})
 			if errors.Is(err, ErrDamaged) {
-				limitEnd(key.lastVersion - 1)
+				limitEnd(key.LastVersion - 1)
 			}
-			return ignoreDamage(err)
+			return IgnoreDamage(err)
 		})
 	}
 	err := group.Wait()
@@ -69,9 +69,9 @@ func (a *Archive) FindVerifiableEnd(ctx context.Context, verifier *ledger.Verifi
 func (a *Archive) checkChunkSize(ctx context.Context, attestation *ledger.ChunkAttestation) error {
 	stored, err := a.FindChunk(ctx, attestation.Name)
 	if err != nil || stored.SizeBytes == attestation.SizeBytes {
-		return markMissingAsDamage(err)
+		return MarkMissingAsDamage(err)
 	}
-	if isDeclared, err := a.declaresContent(ctx, attestation.Name, getAttestedDigest(attestation)); err != nil || isDeclared {
+	if isDeclared, err := a.DeclaresContent(ctx, attestation.Name, GetAttestedDigest(attestation)); err != nil || isDeclared {
 		return err
 	}
 	return fmt.Errorf("%w: object %q has %d bytes, expected the content of %d bytes", ErrDamaged, stored.ObjectName, stored.SizeBytes, attestation.SizeBytes)

@@ -36,7 +36,7 @@ type sharedBucket struct {
 func (b *sharedBucket) getParentPath(name string) (string, bool) {
 	relative, isOwn := strings.CutPrefix(name, b.ledgerID+"/")
 	directory, _, _ := strings.Cut(relative, "/")
-	return b.parent.ledgerID + "/" + relative, isOwn && (directory == chunkDirectory || directory == attestationDirectory)
+	return b.parent.ledgerID + "/" + relative, isOwn && (directory == ChunkDirectory || directory == AttestationDirectory)
 }
 
 // parseLeadingVersion returns the version with which the name of every chunk and attestation starts.
@@ -56,7 +56,7 @@ func (b *sharedBucket) isSharedVersion(name string) bool {
 func (b *sharedBucket) ReadObject(ctx context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
 	err := b.Bucket.ReadObject(ctx, name, offset, lengthBytes, output)
 	if parentName, isShared := b.getParentPath(name); errors.Is(err, objectstore.ErrNotFound) && isShared && b.isSharedVersion(name) {
-		return b.parent.bucket.ReadObject(ctx, parentName, offset, lengthBytes, output)
+		return b.parent.Bucket.ReadObject(ctx, parentName, offset, lengthBytes, output)
 	}
 	return err
 }
@@ -65,7 +65,7 @@ func (b *sharedBucket) ReadObject(ctx context.Context, name string, offset, leng
 func (b *sharedBucket) GetObjectSize(ctx context.Context, name string) (int64, error) {
 	sizeBytes, err := b.Bucket.GetObjectSize(ctx, name)
 	if parentName, isShared := b.getParentPath(name); errors.Is(err, objectstore.ErrNotFound) && isShared && b.isSharedVersion(name) {
-		return b.parent.bucket.GetObjectSize(ctx, parentName)
+		return b.parent.Bucket.GetObjectSize(ctx, parentName)
 	}
 	return sizeBytes, err
 }
@@ -90,7 +90,7 @@ func (b *sharedBucket) ListObjects(ctx context.Context, directory, startAfter st
 // listSharedObjects returns the parent's objects under the child's names. Within one layout names sort by version, so it stops at the first later one.
 func (b *sharedBucket) listSharedObjects(ctx context.Context, directory, startAfter string, limit int) (shared []objectstore.Object, err error) {
 	for len(shared) < limit {
-		page, err := b.parent.bucket.ListObjects(ctx, directory, startAfter, limit)
+		page, err := b.parent.Bucket.ListObjects(ctx, directory, startAfter, limit)
 		for _, object := range page {
 			startAfter = object.Name
 			if version, isVersioned := parseLeadingVersion(object.Name); version > b.lastVersion {
@@ -110,15 +110,15 @@ func (b *sharedBucket) listSharedObjects(ctx context.Context, directory, startAf
 // FindAttestedEnd returns the last version through which the listed chunks follow version first-1 without a gap, and each has
 // an attestation. A node finds a chunk by that, and a cluster may have stopped between an upload and its attestations.
 func (a *Archive) FindAttestedEnd(ctx context.Context, first ledger.Version) (ledger.Version, error) {
-	readAttestation, stop := iter.Pull2(objectstore.IterateObjects(ctx, a.bucket, a.getName(attestationDirectory), a.getAttestationStem(first)))
+	readAttestation, stop := iter.Pull2(objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(AttestationDirectory), a.GetAttestationStem(first)))
 	defer stop()
 	last, attested := first-1, first-1
 	for stored, err := range a.IterateChunks(ctx, first) {
 		for hasMore := true; err == nil && hasMore && attested < stored.Name.LastVersion; {
 			var object objectstore.Object
 			object, err, hasMore = readAttestation()
-			if key, isValid := a.parseAttestationName(object.Name); isValid {
-				attested = key.lastVersion
+			if key, isValid := a.ParseAttestationName(object.Name); isValid {
+				attested = key.LastVersion
 			}
 		}
 		if err != nil || stored.Name.FirstVersion != last+1 || attested != stored.Name.LastVersion {

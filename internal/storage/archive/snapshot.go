@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	snapshotDirectory     = "snapshots"
-	snapshotFileDirectory = "snapshot-files"
+	SnapshotDirectory     = "snapshots"
+	SnapshotFileDirectory = "snapshot-files"
 	snapshotSuffix        = ".json"
 	directoryMode         = 0o750
 )
@@ -62,22 +62,22 @@ func (f SnapshotFile) getDigest() objectstore.Digest {
 	return objectstore.Digest{SizeBytes: f.SizeBytes, SHA256: f.SHA256}
 }
 
-func (a *Archive) getSnapshotName(version ledger.Version) string {
-	return a.getName(snapshotDirectory, fmt.Sprintf("%020d%s", version, snapshotSuffix))
+func (a *Archive) GetSnapshotName(version ledger.Version) string {
+	return a.GetObjectName(SnapshotDirectory, fmt.Sprintf("%020d%s", version, snapshotSuffix))
 }
 
-func (a *Archive) getSnapshotFileName(file SnapshotFile) string {
-	return a.getName(snapshotFileDirectory, fmt.Sprintf("%020d-%x", file.Generation, file.SHA256[:]))
+func (a *Archive) GetSnapshotFileName(file SnapshotFile) string {
+	return a.GetObjectName(SnapshotFileDirectory, fmt.Sprintf("%020d-%x", file.Generation, file.SHA256[:]))
 }
 
 // ListSnapshots returns the versions of the archived snapshots in ascending order.
 func (a *Archive) ListSnapshots(ctx context.Context) (versions []ledger.Version, err error) {
-	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(snapshotDirectory), "") {
+	for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(SnapshotDirectory), "") {
 		if err != nil {
 			return nil, err
 		}
 		version, _ := strconv.ParseUint(strings.TrimSuffix(path.Base(object.Name), snapshotSuffix), 10, 64)
-		if object.Name == a.getSnapshotName(ledger.Version(version)) {
+		if object.Name == a.GetSnapshotName(ledger.Version(version)) {
 			versions = append(versions, ledger.Version(version))
 		}
 	}
@@ -86,14 +86,14 @@ func (a *Archive) ListSnapshots(ctx context.Context) (versions []ledger.Version,
 
 // ReadSnapshot returns the snapshot of version. It authenticates nothing.
 func (a *Archive) ReadSnapshot(ctx context.Context, version ledger.Version) (stored Snapshot, err error) {
-	if err := a.readJSON(ctx, a.getSnapshotName(version), &stored); err != nil {
+	if err := a.readJSON(ctx, a.GetSnapshotName(version), &stored); err != nil {
 		return Snapshot{}, err
 	}
 	if stored.GetVersion() != version || stored.Manifest.LedgerID != a.ledgerID {
-		return Snapshot{}, fmt.Errorf("%w: object %q describes another snapshot", ErrDamaged, a.getSnapshotName(version))
+		return Snapshot{}, fmt.Errorf("%w: object %q describes another snapshot", ErrDamaged, a.GetSnapshotName(version))
 	}
 	if err := stored.validateFiles(); err != nil {
-		return Snapshot{}, fmt.Errorf("%w: object %q %w", ErrDamaged, a.getSnapshotName(version), err)
+		return Snapshot{}, fmt.Errorf("%w: object %q %w", ErrDamaged, a.GetSnapshotName(version), err)
 	}
 	return stored, nil
 }
@@ -121,7 +121,7 @@ func (s Snapshot) validateFiles() error {
 func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle pacing.Throttle) error {
 	for _, listed := range stored.Files {
 		filePath := fileSystem.PathJoin(directory, listed.Name)
-		if err := retryRequest(ctx, func() error { return a.downloadFile(ctx, listed, fileSystem, filePath, throttle) }); err != nil {
+		if err := RetryRequest(ctx, func() error { return a.downloadFile(ctx, listed, fileSystem, filePath, throttle) }); err != nil {
 			return fmt.Errorf("download %s: %w", listed.Name, err)
 		}
 	}
@@ -137,23 +137,23 @@ func (a *Archive) downloadFile(ctx context.Context, listed SnapshotFile, fileSys
 		return err
 	}
 	// A vfs.File may modify the slice that it is given, so it comes last.
-	err = a.copyVerifiedObject(ctx, a.getSnapshotFileName(listed), listed.getDigest(), io.MultiWriter(throttle, file))
+	err = a.CopyVerifiedObject(ctx, a.GetSnapshotFileName(listed), listed.getDigest(), io.MultiWriter(throttle, file))
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, fileSystem.PathDir(filePath)))
 }
 
-// expireSnapshots keeps the newest keptCount snapshots, at least 2, and deletes the other files.
+// ExpireSnapshots keeps the newest keptCount snapshots, at least 2, and deletes the other files.
 //
 // An upload in progress uses only the newest snapshot's files and new ones of
 // that generation, and is abandoned if another snapshot appears. Its files are
 // therefore spared here even if one appears just before it completes.
-func (a *Archive) expireSnapshots(ctx context.Context, keptCount int) error {
+func (a *Archive) ExpireSnapshots(ctx context.Context, keptCount int) error {
 	versions, err := a.ListSnapshots(ctx)
 	if err != nil || len(versions) < 2 {
 		return err
 	}
 	expiredCount := max(len(versions)-keptCount, 0)
 	for _, version := range versions[:expiredCount] {
-		if err := a.bucket.DeleteObject(ctx, a.getSnapshotName(version)); err != nil {
+		if err := a.Bucket.DeleteObject(ctx, a.GetSnapshotName(version)); err != nil {
 			return err
 		}
 	}
@@ -164,13 +164,13 @@ func (a *Archive) expireSnapshots(ctx context.Context, keptCount int) error {
 			return err
 		}
 		for _, file := range stored.Files {
-			isReferenced[a.getSnapshotFileName(file)] = true
+			isReferenced[a.GetSnapshotFileName(file)] = true
 		}
 	}
-	firstSparedName := a.getSnapshotFileName(SnapshotFile{Generation: versions[len(versions)-2]})
-	for object, err := range objectstore.IterateObjects(ctx, a.bucket, a.getName(snapshotFileDirectory), "") {
+	firstSparedName := a.GetSnapshotFileName(SnapshotFile{Generation: versions[len(versions)-2]})
+	for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(SnapshotFileDirectory), "") {
 		if err == nil && object.Name < firstSparedName && !isReferenced[object.Name] {
-			err = a.bucket.DeleteObject(ctx, object.Name)
+			err = a.Bucket.DeleteObject(ctx, object.Name)
 		}
 		if err != nil {
 			return err

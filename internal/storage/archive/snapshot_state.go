@@ -18,7 +18,7 @@ import (
 const (
 	mountDirectory = "snapshot"
 	// mountedSegmentCount covers the read-ahead of the deltas and levels that a scan merges.
-	mountedSegmentCount = 64 * (readAheadSegments + 2)
+	mountedSegmentCount = 64 * (ReadAheadSegments + 2)
 )
 
 // VerifySnapshotState compares the stored rows with the statement, as a restore does. Without a statement, it checks their state digest.
@@ -72,13 +72,13 @@ func (a *Archive) readSnapshotState(ctx context.Context, stored Snapshot, genesi
 // snapshotFS shows the objects of a snapshot as files. The embedded FS has an empty file for each.
 type snapshotFS struct {
 	vfs.FS
-	objects map[string]*chunkObject
+	objects map[string]*ChunkObject
 	// requestFailure is kept here, because the store takes a failed read for damage.
 	requestFailure atomic.Pointer[error]
 }
 
 func (a *Archive) mountSnapshot(ctx context.Context, stored Snapshot) (*snapshotFS, error) {
-	mounted := &snapshotFS{FS: vfs.NewMem(), objects: map[string]*chunkObject{}}
+	mounted := &snapshotFS{FS: vfs.NewMem(), objects: map[string]*ChunkObject{}}
 	segments := &recentItems[segment]{maxCount: mountedSegmentCount}
 	for index, listed := range stored.Files {
 		name := path.Join(mountDirectory, listed.Name)
@@ -93,7 +93,7 @@ func (a *Archive) mountSnapshot(ctx context.Context, stored Snapshot) (*snapshot
 			return mounted, err
 		}
 		cacheKey := ledger.ChunkName{FirstVersion: ledger.Version(index)}
-		mounted.objects[name] = &chunkObject{ctx: ctx, archive: a, name: cacheKey, tailName: a.getSnapshotFileName(listed), sizeBytes: listed.SizeBytes, segments: segments}
+		mounted.objects[name] = &ChunkObject{ctx: ctx, archive: a, name: cacheKey, tailName: a.GetSnapshotFileName(listed), SizeBytes: listed.SizeBytes, segments: segments}
 	}
 	return mounted, nil
 }
@@ -111,7 +111,7 @@ func (f *snapshotFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 func (f *snapshotFS) Stat(name string) (vfs.FileInfo, error) {
 	info, err := f.FS.Stat(name)
 	if object := f.objects[name]; object != nil {
-		info = objectInfo{info, object.sizeBytes}
+		info = objectInfo{info, object.SizeBytes}
 	}
 	return info, err
 }
@@ -128,13 +128,13 @@ func (i objectInfo) Size() int64 {
 type objectFile struct {
 	vfs.File
 	mounted *snapshotFS
-	object  *chunkObject
+	object  *ChunkObject
 	offset  int64
 }
 
 func (f *objectFile) Stat() (vfs.FileInfo, error) {
 	info, err := f.File.Stat()
-	return objectInfo{info, f.object.sizeBytes}, err
+	return objectInfo{info, f.object.SizeBytes}, err
 }
 
 func (f *objectFile) Read(buffer []byte) (int, error) {
@@ -144,7 +144,7 @@ func (f *objectFile) Read(buffer []byte) (int, error) {
 }
 
 func (f *objectFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := io.NewSectionReader(retryingObject{f.object}, 0, f.object.sizeBytes).ReadAt(buffer, offset)
+	count, err := io.NewSectionReader(retryingObject{f.object}, 0, f.object.SizeBytes).ReadAt(buffer, offset)
 	if err != nil && err != io.EOF { // A wrapped io.EOF is a broken connection.
 		f.mounted.requestFailure.Store(&err)
 	}

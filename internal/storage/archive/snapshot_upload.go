@@ -62,7 +62,7 @@ func (u *SnapshotUpload) ReuseFile(ctx context.Context, file *SnapshotFile) bool
 func (u *SnapshotUpload) UploadFile(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle pacing.Throttle) error {
 	file.Generation = u.generation
 	// One failed request must not discard hours of work.
-	return retryRequest(ctx, func() error { return u.uploadFileOnce(ctx, file, fileSystem, filePath, throttle) })
+	return RetryRequest(ctx, func() error { return u.uploadFileOnce(ctx, file, fileSystem, filePath, throttle) })
 }
 
 func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile, fileSystem vfs.FS, filePath string, throttle pacing.Throttle) error {
@@ -80,18 +80,18 @@ func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile,
 		return err
 	}
 	file.SHA256 = digest.GetDigest().SHA256
-	name := u.archive.getSnapshotFileName(*file)
+	name := u.archive.GetSnapshotFileName(*file)
 	if err = u.archive.VerifySnapshotFile(ctx, *file, throttle); !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	// The name holds the SHA-256, so no snapshot can use an object with other content.
 	if !errors.Is(err, objectstore.ErrNotFound) {
-		if deleteErr := u.archive.bucket.DeleteObject(ctx, name); deleteErr != nil {
+		if deleteErr := u.archive.Bucket.DeleteObject(ctx, name); deleteErr != nil {
 			return errors.Join(err, deleteErr)
 		}
 	}
-	err = u.archive.bucket.CreateObject(ctx, name, io.TeeReader(io.NewSectionReader(content, 0, file.SizeBytes), throttle), file.getDigest())
-	if ignoreExists(err) != nil {
+	err = u.archive.Bucket.CreateObject(ctx, name, io.TeeReader(io.NewSectionReader(content, 0, file.SizeBytes), throttle), file.getDigest())
+	if IgnoreExists(err) != nil {
 		return err
 	}
 	return u.archive.VerifySnapshotFile(ctx, *file, throttle)
@@ -99,5 +99,5 @@ func (u *SnapshotUpload) uploadFileOnce(ctx context.Context, file *SnapshotFile,
 
 // VerifySnapshotFile reads the object of file, and fails with ErrDamaged if it is missing or differs.
 func (a *Archive) VerifySnapshotFile(ctx context.Context, file SnapshotFile, throttle pacing.Throttle) error {
-	return a.copyVerifiedObject(ctx, a.getSnapshotFileName(file), file.getDigest(), throttle)
+	return a.CopyVerifiedObject(ctx, a.GetSnapshotFileName(file), file.getDigest(), throttle)
 }

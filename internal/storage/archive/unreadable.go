@@ -33,8 +33,8 @@ func ConfirmUnreadable(bucket objectstore.Bucket) objectstore.Bucket {
 	return &confirmingBucket{Bucket: bucket, unreadableBlocks: map[string][]int64{}}
 }
 
-// newProbingBucket is ConfirmUnreadable for a node, which acts on a verdict at once, and so must rule out an outage.
-func newProbingBucket(bucket objectstore.Bucket, ledgerID string) objectstore.Bucket {
+// NewProbingBucket is ConfirmUnreadable for a node, which acts on a verdict at once, and so must rule out an outage.
+func NewProbingBucket(bucket objectstore.Bucket, ledgerID string) objectstore.Bucket {
 	return &confirmingBucket{Bucket: bucket, probeDirectory: ledgerID, unreadableBlocks: map[string][]int64{}}
 }
 

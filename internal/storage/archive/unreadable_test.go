@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/chunkzip"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
-	"hubbard.example/ledgerkv/internal/testkit/tier"
 )
 
 // badRangeBucket has one object, whose bytes from badStart to badEnd are unreadable until recoveryTime, or always if that is zero.
@@ -48,7 +46,7 @@ func (b *badRangeBucket) salvageContent(t *testing.T) ([]byte, error) {
 }
 
 func newRandomContent() []byte {
-	content := make([]byte, 40*segmentBytes)
+	content := make([]byte, 40*SegmentBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	return content
 }
@@ -79,10 +77,10 @@ func TestUnreadableBlockCostsOneCompressedSegment(t *testing.T) {
 	require.NoError(t, err)
 	for _, segmentIndex := range []int64{0, 20} {
 		synctest.Test(t, func(t *testing.T) {
-			badStart := segmentIndex*segmentBytes + 2*iofault.BlockBytes
+			badStart := segmentIndex*SegmentBytes + 2*iofault.BlockBytes
 			bucket := &badRangeBucket{content: append(index.EncodeIndex(), segments.Bytes()...), badStart: badStart, badEnd: badStart + iofault.BlockBytes}
 			expected := slices.Clone(content)
-			clear(expected[segmentIndex*segmentBytes:][:segmentBytes])
+			clear(expected[segmentIndex*SegmentBytes:][:SegmentBytes])
 			actual, err := bucket.salvageContent(t)
 			require.True(t, isConfirmedUnreadable(err), err)
 			require.True(t, bytes.Equal(expected, actual), "readable segments are lost")
@@ -92,49 +90,9 @@ func TestUnreadableBlockCostsOneCompressedSegment(t *testing.T) {
 
 func TestTransientReadErrorIsNoDamage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bucket := &badRangeBucket{content: newRandomContent(), badStart: segmentBytes, badEnd: 2 * segmentBytes, recoveryTime: time.Now().Add(3 * time.Second)}
+		bucket := &badRangeBucket{content: newRandomContent(), badStart: SegmentBytes, badEnd: 2 * SegmentBytes, recoveryTime: time.Now().Add(3 * time.Second)}
 		var actual bytes.Buffer
-		require.NoError(t, ConfirmUnreadable(bucket).ReadObject(t.Context(), "tail", 7, 3*segmentBytes, &actual))
-		require.True(t, bytes.Equal(bucket.content[7:][:3*segmentBytes], actual.Bytes()), "the retry did not resume at the failed offset")
+		require.NoError(t, ConfirmUnreadable(bucket).ReadObject(t.Context(), "tail", 7, 3*SegmentBytes, &actual))
+		require.True(t, bytes.Equal(bucket.content[7:][:3*SegmentBytes], actual.Bytes()), "the retry did not resume at the failed offset")
 	})
-}
-
-// unreadablePrefixBucket fails each read of the objects whose names start with prefix.
-type unreadablePrefixBucket struct {
-	objectstore.Bucket
-	prefix string
-}
-
-func (b unreadablePrefixBucket) ReadObject(ctx context.Context, name string, offset, lengthBytes int64, output io.Writer) error {
-	if strings.HasPrefix(name, b.prefix) {
-		return objectstore.ErrUnreadable
-	}
-	return b.Bucket.ReadObject(ctx, name, offset, lengthBytes, output)
-}
-
-func TestNodeTakesOnlyASingleUnreadableObjectForDamage(t *testing.T) {
-	tier.SkipUnlessFull(t)
-	for _, isOutage := range []bool{false, true} {
-		t.Run(fmt.Sprint(isOutage), func(t *testing.T) {
-			t.Parallel()
-			c := newTestCluster(t, 4096, 600)
-			c.commitSnapshots(2)
-			node := c.nodes[0]
-			require.NoError(t, node.runUntilIdle(node.archiveChunks))
-			sealed := node.Chunks.ListSealedChunks()
-			bucket := unreadablePrefixBucket{Bucket: node.options.Bucket}
-			if !isOutage {
-				bucket.prefix = node.archive.getChunkObjectName(sealed[len(sealed)-1])
-			}
-			node.options.Bucket = bucket
-			node.restartArchiver()
-			if _, err := node.checkLocation(t.Context()); isOutage {
-				require.Empty(t, node.GetStatus().Alarms, "an outage is damage")
-				require.ErrorIs(t, err, objectstore.ErrUnreadable)
-			} else {
-				require.NoError(t, err)
-				node.requireAlarm("unreadable")
-			}
-		})
-	}
 }

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/stage"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 )
 
 // Costs attributes the work of the measured window. Bytes are per committed handoff and replica.
@@ -129,7 +129,7 @@ func computeCosts(increases metricValues, handoffCount float64, nodeCount int) (
 	}
 	costs.Written, costs.Read = listSources(writeSources, "writes"), listSources(readSources, "reads")
 	costs.Tasks = []SourceBytes{{"scrub", increases["ledgerkv_scrub_bytes_total"] / unitCount}}
-	for _, kind := range []archive.Transfer{archive.TransferChunk, archive.TransferAttestation, archive.TransferIncrement, archive.TransferSnapshot, archive.TransferPrune, archive.TransferScrub} {
+	for _, kind := range []archiver.Transfer{archiver.TransferChunk, archiver.TransferAttestation, archiver.TransferIncrement, archiver.TransferSnapshot, archiver.TransferPrune, archiver.TransferScrub} {
 		costs.Tasks = append(costs.Tasks, SourceBytes{"archive " + string(kind), increases["ledgerkv_archive_processed_bytes_total{kind="+string(kind)+"}"] / unitCount})
 	}
 	if costs.Lookups = computeLookupCosts(increases, handoffCount); costs.Lookups == nil {

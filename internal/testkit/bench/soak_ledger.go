@@ -14,7 +14,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -95,7 +95,7 @@ func hasUnexpectedAlarm(alarmCount int, alarms []string) bool {
 }
 
 func acceptsFutureLoss(alarms []string) bool {
-	return len(alarms) > 0 && strings.HasPrefix(alarms[0], archive.ErrFutureLossAccepted.Error())
+	return len(alarms) > 0 && strings.HasPrefix(alarms[0], archiver.ErrFutureLossAccepted.Error())
 }
 
 // listArchivedChunks returns the chunks that end after version after, through version through.

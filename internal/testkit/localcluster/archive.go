@@ -8,6 +8,7 @@ import (
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 )
 
@@ -15,7 +16,7 @@ import (
 type Archive struct {
 	*archive.Archive
 	// Chunks reads the archived chunks as an auditor does.
-	Chunks   *archive.AuditSource
+	Chunks   *archiveaudit.Source
 	Location objectstore.Location
 }
 
@@ -48,7 +49,7 @@ func (c *Cluster) openArchive(configDirectory string, options config.ArchiveOpti
 		return err
 	}
 	c.Archive = &Archive{Archive: archive.New(bucket, configuration.Genesis.LedgerID), Location: configuration.Archive.Location}
-	c.Archive.Chunks = c.Archive.NewAuditSource(context.Background(), c.Archive.Location.String())
+	c.Archive.Chunks = archiveaudit.NewSource(context.Background(), c.Archive.Archive, c.Archive.Location.String())
 	return nil
 }
 

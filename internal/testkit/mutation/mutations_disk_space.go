@@ -11,7 +11,7 @@ func init() {
 		newMutation("removed-table-waits-without-limit", "base/trash", "TestExcessOfRemovedTablesDoesNotAccumulate", "is not less than or equal to",
 			replaceText("base/trash/reuse.go", " && time.Since(file.removedAt).Abs() < maxReuseDelay", "")),
 		newMutation("discard-assumes-a-layout", "testkit/bench", "TestArchiveEndIsFoundAndChunksOfBothLayoutsAreDiscarded", "exists",
-			replaceText("storage/archive/discard.go", "stored.ObjectName", "a.getChunkObjectName(stored.Name)")),
+			replaceText("storage/archive/discard.go", "stored.ObjectName", "a.GetChunkObjectName(stored.Name)")),
 		newMutation("lower-tier-delays-nothing", "storage/engine", "TestBacklogOfALowerTierDelaysIngests", "run_count=",
 			replaceText("storage/engine/policy.go", "runCount > 1 {", "runCount < 0 {")),
 		newMutation("shared-table-counts-twice", "server/node", "TestRetainersCountEachReplacedTableOnce", "Not equal",

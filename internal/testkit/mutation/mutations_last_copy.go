@@ -3,13 +3,13 @@ package main
 import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
 func init() {
-	const archive, catchup, processes = "./internal/storage/archive", "./internal/replication/catchup", "./tests"
+	const archive, catchup, processes = "./internal/storage/archiver", "./internal/replication/catchup", "./tests"
 	register := func(name, packagePath, test, expectedFailure string, edits ...overlay.Replacement) {
 		registerMutations(mutation{name: "last-copy/" + name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure})
 	}
 	register("skip-without-reading-the-archive", processes, "TestSlowRebuildKeepsTheChunkThatTheArchiveHasLost", "has skipped the damaged chunk",
-		replaceText("storage/archive/deferred.go", "next <= versions.Last;", "false;"),
-		replaceText("storage/archive/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
+		replaceText("storage/archiver/deferred.go", "next <= versions.Last;", "false;"),
+		replaceText("storage/archiver/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
 	register("skip-what-a-peer-holds", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes", "has skipped the damaged chunk",
 		replaceText("server/node/deferred_chunks.go", "= survey.GetFirstHeldVersion()", "= survey.GetFirstHeldVersion() + last"))
 	register("ready-without-copies", processes, "TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies", "the next wipe would lose a chunk",
@@ -72,33 +72,33 @@ func init() {
 	register("queue-a-report-behind-the-archive", "./internal/server/node", "TestDamageReportCancelsARepairFromTheArchive", "waits for the archive",
 		replaceText("server/node/repair_online.go", "\t\t\t\tcancel()\n", ""))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
-		replaceText("storage/archive/pruner.go", "p.archive.verifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
+		replaceText("storage/archiver/pruner.go", "p.archive.VerifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
 	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
-		replaceText("storage/archive/pruner.go", "verifyChunk(objectstore.WithDurableReads(ctx),", "verifyChunk(ctx,"))
+		replaceText("storage/archiver/pruner.go", "archive.VerifyChunk(objectstore.WithDurableReads(ctx),", "archive.VerifyChunk(ctx,"))
 	register("prune-despite-a-report", archive, "TestAlarmForAPrunedChunkStopsEveryPruner", "prunes although node 3 has an alarm",
-		replaceText("storage/archive/pruner.go", "p.checkDamageReports(ctx)", "nil"))
+		replaceText("storage/archiver/pruner.go", "p.checkDamageReports(ctx)", "nil"))
 	register("forget-an-alarm", archive, "TestAlarmForAPrunedChunkOutlastsARestart", "the restart has cleared the alarm",
-		replaceText("storage/archive/progress.go", "version >= a.getFirstRequiredVersion()", "false"))
+		replaceText("storage/archiver/progress.go", "version >= a.getFirstRequiredVersion()", "false"))
 	register("forget-a-snapshot-alarm", archive, "TestAlarmForASnapshotFileOutlastsARestartAsAnotherRank", `does not contain "snapshot"`,
-		replaceText("storage/archive/scrubber.go", " && !s.getProgress().HasDamagedSnapshot", ""))
+		replaceText("storage/archiver/scrubber.go", " && !s.getProgress().HasDamagedSnapshot", ""))
 	register("overlook-a-gap", archive, "TestOutdatedLocationIsFilledAndNotExtended/by_another_node", "after a gap count as restorable",
-		replaceText("storage/archive/location_check.go", "} else if hasLostEnd {", "} else if hasLostEnd && false {"))
+		replaceText("storage/archiver/location_check.go", "} else if hasLostEnd {", "} else if hasLostEnd && false {"))
 	register("extend-across-a-gap", archive, "TestOutdatedLocationIsFilledAndNotExtended/by_this_node", "after a gap count as restorable",
-		replaceText("storage/archive/location_check.go", "} else if hasLostEnd {", "} else if hasLostEnd && false {"),
-		replaceText("storage/archive/location_check.go", "end.sealedVersion < known.ArchivedVersion", "false"),
-		replaceText("storage/archive/uploader.go", "max(u.getSealedVersion(), u.Chunks", "max(u.getSealedVersion(), u.getProgress().ArchivedVersion, u.Chunks"))
+		replaceText("storage/archiver/location_check.go", "} else if hasLostEnd {", "} else if hasLostEnd && false {"),
+		replaceText("storage/archiver/location_check.go", "end.sealedVersion < known.ArchivedVersion", "false"),
+		replaceText("storage/archiver/uploader.go", "max(u.getSealedVersion(), u.Chunks", "max(u.getSealedVersion(), u.getProgress().ArchivedVersion, u.Chunks"))
 	register("pass-over-a-truncated-chunk", archive, "TestTruncatedLastChunkRaisesAnAlarm", "the truncated chunk is passed over",
-		replaceText("storage/archive/history.go", "c.damagedChunks[last.Name] = err", ""))
+		replaceText("storage/archive/history.go", "c.DamagedChunks[last.Name] = err", ""))
 	register("count-a-deleted-increment", archive, "TestIncrementThatIsStoredDamagedIsNotRestorable/small", "counts as restorable",
-		replaceText("storage/archive/increment_writer.go", "max(stored.firstVersion-1, w.getSealedVersion())", "stored.lastVersion"))
+		replaceText("storage/archiver/increment_writer.go", "max(stored.FirstVersion-1, w.getSealedVersion())", "stored.LastVersion"))
 	register("no-read-back", archive, "TestIncrementThatIsStoredDamagedIsNotRestorable/large", "counts as restorable",
-		replaceText("storage/archive/increment_writer.go", "objectstore.ErrExists) || err == nil {", "objectstore.ErrExists) || err == nil && digest.SizeBytes <= 4<<20 {"))
+		replaceText("storage/archiver/increment_writer.go", "objectstore.ErrExists) || err == nil {", "objectstore.ErrExists) || err == nil && digest.SizeBytes <= 4<<20 {"))
 	register("excuse-a-format-version", archive, "TestSnapshotWithAnAlteredFormatVersionIsReplaced", "unsupported format",
-		replaceText("storage/archive/archive.go", " && !a.isOwn", ""))
+		replaceText("storage/archive/archive.go", " && !a.IsOwn", ""))
 	register("honor-an-abandoned-claim", archive, "TestClaimOfADisconnectedUploaderDelaysOnlyOneTurn", "holds back the snapshot",
-		replaceText("storage/archive/snapshotter.go", "isClaimed || isLive,", "true,"))
+		replaceText("storage/archiver/snapshotter.go", "isClaimed || isLive,", "true,"))
 	register("no-takeover-by-later-members", archive, "TestAnyMemberTakesOverFromUploadersThatAreBehind", "rank 2 waits for a stall",
-		replaceText("storage/archive/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
+		replaceText("storage/archiver/backlog.go", "b.lag > b.getDuration(min(", "rank == 1 && b.lag > b.getDuration(min("))
 	register("no-attested-tree", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "an intact chunk is unreadable",
 		replaceText("storage/chunkstore/authenticate.go", "s.findAttestedTree(size, mergeSize); found", "s.findAttestedTree(size, mergeSize); found && false"))
 	register("deferral-removes-the-pruned-roots", "./internal/storage/chunkstore", "TestPrunedRootsAreRemovedOnlyFromANewLedger", "the deferral removes",
@@ -111,13 +111,13 @@ func init() {
 		replaceText("storage/chunkstore/deferred.go", "s.detachDamagedFiles(start.GetFirstVersion())", "s.detachDamagedFiles(0)"))
 	register("omit-a-file-quarantined-by-an-earlier-release", "./internal/storage/chunkstore", "TestFileQuarantinedByAnEarlierReleaseIsListedIfItPrecedesTheLocalChunks", "versions of the old quarantined file",
 		replaceText("storage/chunkstore/detached_damaged.go", "s.genesis.GetFirstAvailableVersion(), s.GetFirstLocalVersion())", "0, 0)"))
-	register("release-damaged-file-on-an-attestation", "./internal/storage/archive", "TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory", "remain beside another history",
-		replaceText("storage/archive/pruner.go", "_, err := reader.verifyArchivedChunk(ctx, file.FirstVersion, func(ledger.ChunkName) {}); err == nil",
-			"attestation, err := reader.archive.NewReader(ctx, p.getVerifier).getAttestation(file.FirstVersion); err == nil && p.archive.verifyChunk(ctx, attestation, p.throttle) == nil"))
-	register("prune-on-an-own-attestation-alone", "./internal/storage/archive", "TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent", "beside other attested content",
-		replaceText("storage/archive/pruner.go", "getAttestedDigest(local) != getAttestedDigest(own)", "false"))
-	register("prune-an-unreadable-chunk-on-an-attestation", "./internal/storage/archive", "TestDamagedChunkIsPrunedOnlyIfItsArchivedCopyIsAuthentic", "retention of the damaged chunk",
-		replaceText("storage/archive/pruner.go", "reader.authenticateChunk(objectstore.WithDurableReads(ctx), own)", "reader.archive.verifyChunk(ctx, own, p.throttle)"))
+	register("release-damaged-file-on-an-attestation", "./internal/storage/archiver", "TestDetachedDamagedFileIsKeptIfItsArchivedChunkHasAnotherHistory", "remain beside another history",
+		replaceText("storage/archiver/pruner.go", "_, err := reader.verifyArchivedChunk(ctx, file.FirstVersion, func(ledger.ChunkName) {}); err == nil",
+			"attestation, err := reader.archive.NewReader(ctx, p.getVerifier).GetAttestation(file.FirstVersion); err == nil && p.archive.VerifyChunk(ctx, attestation, p.throttle) == nil"))
+	register("prune-on-an-own-attestation-alone", "./internal/storage/archiver", "TestChunkIsNotPrunedOnAnOwnAttestationOfOtherContent", "beside other attested content",
+		replaceText("storage/archiver/pruner.go", "archive.GetAttestedDigest(local) != archive.GetAttestedDigest(own)", "false"))
+	register("prune-an-unreadable-chunk-on-an-attestation", "./internal/storage/archiver", "TestDamagedChunkIsPrunedOnlyIfItsArchivedCopyIsAuthentic", "retention of the damaged chunk",
+		replaceText("storage/archiver/pruner.go", "reader.authenticateChunk(objectstore.WithDurableReads(ctx), own)", "reader.archive.VerifyChunk(ctx, own, p.throttle)"))
 	register("truncate-possibly-detached-range", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "end of the possibly detached range",
 		replaceText("replication/catchup/copy_check.go", "(member.PossiblyDetached, last)", "(member.PossiblyDetached, s.AcceptedLossVersion+1)"))
 	register("skip-possibly-detached-chunk", catchup, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist: possibly detached",
@@ -131,7 +131,7 @@ func init() {
 	register("trust-a-combined-location", archive, "TestAttestationsOfACombinedLocationAuthenticateNothing", "another history is returned",
 		replaceText("storage/chunkstore/attested.go", " || s.hasWellFormedArchivedChunk(mergeSize)", ""), ignorePrunedRoots)
 	register("trust-an-exchanged-location", archive, "TestAttestationsOfAnExchangedLocationAuthenticateNothing", "another history is returned",
-		replaceText("storage/archive/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""), ignorePrunedRoots)
+		replaceText("storage/archiver/archiver.go", " && a.hasLocalRoot(ctx, replica)", ""), ignorePrunedRoots)
 	register("trust-one-attestation", archive, "TestChunksBeforeALostOneAreReadOnAMajorityOfAttestations", "one member's word",
 		replaceText("storage/archive/attested_chunk.go", "voterCount >= cluster.GetMajority(len(members.GetVoterIDs()))", "voterCount >= cluster.GetMajority(1)"))
 	register("stale-manifest-reports-a-loss", "./internal/storage/deletionindex", "TestManifestThatStartsAfterAvailableRecordsReportsNoLoss", "reported as lost",

@@ -46,8 +46,8 @@ func init() {
 			packagePath: "./tests", test: "TestAlteredFollowerDecidesNoCondition", expectedFailure: "the condition on the committed ID",
 		},
 		mutation{
-			name: "bulk-work/leader-keeps-uploading", edits: []overlay.Replacement{replaceText("storage/archive/uploader_role.go", "leaderID != r.leaderID && ", "false && ")},
-			packagePath: "./internal/storage/archive", test: "TestUploadsLeaveTheLeader", expectedFailure: "uploads under leader",
+			name: "bulk-work/leader-keeps-uploading", edits: []overlay.Replacement{replaceText("storage/archiver/uploader_role.go", "leaderID != r.leaderID && ", "false && ")},
+			packagePath: "./internal/storage/archiver", test: "TestUploadsLeaveTheLeader", expectedFailure: "uploads under leader",
 		},
 		newSimulationMutation("findings/sent-to-an-earlier-release", "TestFindingsNeedClusterVersion3", "whether a request has findings",
 			replaceText(gate, "r.applied.ClusterVersion < ledger.ClusterVersion3", "false")),

@@ -55,10 +55,10 @@ func init() {
 		backupPackage, "TestRecoverReadsQuarantinedRecords", "quarantined records are dropped")
 	register("foreign-quarantine-counts", "admin/backup/survivor_quarantine.go", "errors.Is(err, ledger.ErrForeignLedger)", "errors.Is(err, io.EOF)",
 		backupPackage, "TestUnrelatedQuarantinedFileDoesNotPreventARecovery", "prevents the recovery")
-	register("other-endpoint-is-the-archive", "storage/archive/progress.go", "stored.Endpoint == location.ResolveEndpoint()", "true",
+	register("other-endpoint-is-the-archive", "storage/archiver/progress.go", "stored.Endpoint == location.ResolveEndpoint()", "true",
 		backupPackage, "TestRecoverComparesTheEndpointOfAnArchive", "use of the location")
-	register("changed-endpoint-keeps-the-listing", "storage/archive/progress.go", "= a.options.Endpoint, false, 0", "= a.options.Endpoint, a.progress.IsWhole, 0",
-		"./internal/storage/archive", "TestChangedEndpointRequiresANewListing", "progress after the endpoint changed")
+	register("changed-endpoint-keeps-the-listing", "storage/archiver/progress.go", "= a.options.Endpoint, false, 0", "= a.options.Endpoint, a.progress.IsWhole, 0",
+		"./internal/storage/archiver", "TestChangedEndpointRequiresANewListing", "progress after the endpoint changed")
 	register("quarantine-precedes-log", "admin/backup/chunk_copies.go", " || cursor.isQuarantined", "",
 		backupPackage, "TestQuarantinedRecordNeverReplacesALoggedOne", "the altered record is used")
 	register("moved-archive-is-new", "admin/backup/recover.go", "isArchive || err != nil {", "isArchive || err == nil {",
@@ -93,29 +93,29 @@ func init() {
 		backupPackage, "TestFailedReadIsRepeatedOnlyForAFrameThatNothingElseSupplies", "was repeated")
 	register("failed-log-read-ignored", "admin/backup/chunk_copies.go", "m.logFailure = cmp.Or(m.logFailure, err)", "_ = err",
 		backupPackage, "TestFailedReadOfAnIntactLogIsNoMissingRecord", "the failed read ends the ledger")
-	const archivePackage = "./internal/storage/archive"
+	const archivePackage = "./internal/storage/archiver"
 	register("unreadable-is-no-damage", "storage/archive/unreadable.go", "return &confirmingBucket{Bucket: bucket, unreadableBlocks: map[string][]int64{}}", "return bucket",
 		backupPackage, "TestBackupReplacesAnUnreadableObjectAndKeepsItsFile", "stored bytes are unreadable")
 	register("salvage-ends-at-unreadable", "storage/archive/encoding.go", "if isUnreadable || errors", "if errors",
-		archivePackage, "TestUnreadableBlocksCostOnlyTheirOwnBytes", "readable bytes are lost")
-	register("read-outage-moves-object", "storage/archive/backup_repair.go", "probeReads(ctx, d.bucket, d.ledgerID)", "ctx.Err()",
+		"./internal/storage/archive", "TestUnreadableBlocksCostOnlyTheirOwnBytes", "readable bytes are lost")
+	register("read-outage-moves-object", "storage/archive/backup_repair.go", "probeReads(ctx, d.Bucket, d.ledgerID)", "ctx.Err()",
 		backupPackage, "TestTransientReadErrorMovesNoObject", "an object was moved")
 	register("readable-object-moved", "storage/archive/backup_repair.go", "errors.Is(cause, objectstore.ErrUnreadable)", "false",
 		backupPackage, "TestTransientReadErrorMovesNoObject", "an object was moved")
 	register("node-takes-outage-for-damage", "storage/archive/unreadable.go", `b.probeDirectory != ""`, "false",
 		archivePackage, "TestNodeTakesOnlyASingleUnreadableObjectForDamage", "an outage is damage")
-	register("detached-copy-unused", "storage/archive/inspector_detached.go", "!name.IsSealed() ||", "true ||",
+	register("detached-copy-unused", "storage/archiver/inspector_detached.go", "!name.IsSealed() ||", "true ||",
 		archivePackage, "TestDetachedLastCopyIsArchivedOnlyIfAuthentic", "the last copy is not archived")
 	const resumeTest = "TestRunningArchiveResumesAfterAnAcceptedLossAndKeepsItsIncrements"
-	register("skipped-increments-deleted", "storage/archive/increment_writer.go", "stored.firstVersion <= w.options.AcceptedLossVersion", "false",
+	register("skipped-increments-deleted", "storage/archiver/increment_writer.go", "stored.FirstVersion <= w.options.AcceptedLossVersion", "false",
 		archivePackage, resumeTest, "the last copy is deleted")
-	register("root-needs-lost-chunk", "storage/archive/location_check.go", "s.isAcceptedLoss(stored.Version, err)", "false",
+	register("root-needs-lost-chunk", "storage/archiver/location_check.go", "s.isAcceptedLoss(stored.Version, err)", "false",
 		archivePackage, resumeTest, "needs the lost chunk")
-	register("increment-needs-lost-chunk", "storage/archive/location_check.go", "s.isAcceptedLoss(stored.lastVersion, err)", "false",
+	register("increment-needs-lost-chunk", "storage/archiver/location_check.go", "s.isAcceptedLoss(stored.LastVersion, err)", "false",
 		archivePackage, resumeTest, "needs the lost chunk")
 	register("shares-unknown-attester", "storage/archive/shared_attestations.go", "case err != nil || !checksChunk:\n\t\t\t\t\treturn err", "case err != nil || !checksChunk:\n\t\t\t\t\treturn nil",
 		"./tests", "TestRestoreSharesNoChunkThatALaterMemberAttested", "Not equal")
-	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.lastVersion >= firstRead", "false",
+	register("shares-damaged-chunk", "storage/archive/shared_attestations.go", "key.LastVersion >= firstRead", "false",
 		"./tests", "TestRestoreAndRecoverShareNoDamagedChunkThatTheirSourceHasIntact", "Not equal")
 	register("tail-not-loaded", "admin/backup/stored_ledger.go", "return s, s.loadNewestTail()", "return s, nil",
 		backupPackage, "TestRestoreOutlastsTheBackupsThatDeleteItsTail", "archive is damaged")

@@ -64,8 +64,8 @@ func init() {
 		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "although a peer has the file")
 	register("repair-source-omits-archive", "replication/catchup/chunk_sources.go", "[]ChunkSource{s.Archive}", "[]ChunkSource{}",
 		catchupPackage, "TestRepairUsesAnySourceThatHasTheChunk", "the only voter reads its archive")
-	register("repair-source-digest-ignored", "storage/archive/repair_source.go", "s.actual.GetDigest(), s.expected", "s.expected, s.expected",
-		"./internal/storage/archive", "TestArchiverSuppliesOnlyAttestedChunksForARepair", "differs from the attestation")
+	register("repair-source-digest-ignored", "storage/archiver/repair_source.go", "s.actual.GetDigest(), s.expected", "s.expected, s.expected",
+		"./internal/storage/archiver", "TestArchiverSuppliesOnlyAttestedChunksForARepair", "differs from the attestation")
 	register("deferred-gap-not-skipped", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "false",
 		catchupPackage, "TestDeferredCopySkipsTheChunksThatNoPeerHas", "no peer can supply")
 	register("deferred-gap-for-damaged-file", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "true",
