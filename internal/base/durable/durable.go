@@ -4,6 +4,7 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 
@@ -70,4 +71,14 @@ func ReplaceFile(fs vfs.FS, path string, content []byte) error {
 		return err
 	}
 	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ReadLimitedFile returns the first maxBytes of the file at path.
+func ReadLimitedFile(fs vfs.FS, path string, maxBytes int64) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	return content, errors.Join(err, file.Close())
 }

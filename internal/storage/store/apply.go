@@ -7,6 +7,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -15,7 +16,7 @@ import (
 // stagedBatch is a checked batch that has not yet changed the store.
 type stagedBatch struct {
 	progress
-	writes     []keyWrite
+	writes     []memtable.Write
 	isSnapshot bool
 	// irregularVersion, unless 0, has a record that contradicts the snapshot interval. A leader of an
 	// earlier release with a damaged trust.json could commit one, and it has the same effect on every replica.
@@ -51,10 +52,10 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		staged.Expiry.ForgottenDates = staged.Expiry.ForgottenDates.ApplyBatchTime(parameters.requestLimits, s.applied.Time, staged.Time)
 	}
 	s.reportStagedSystemKeys(staged)
-	s.active.addWrites(hashKey, staged.writes...)
+	s.active.AddWrites(staged.writes...)
 	s.mutex.Lock()
 	if last := s.applied.LastID; staged.LastID.Term != last.Term {
-		s.active.rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
+		s.active.Rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
 	}
 	if batch != nil {
 		s.rekeyRequestsLocked(rekeyer)
@@ -68,14 +69,14 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	clear(staged.writes)
 	s.unflushedBytes += parameters.computeCostBytes(batch)
 	isRequested := batch != nil && batch.RequestsFlush
-	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes && s.active.writes.Load().count < parameters.flushWriteCount {
+	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes && s.active.GetWrites().GetCount() < parameters.flushWriteCount {
 		return nil, nil
 	}
 	return s.freezeMemtable(staged.isSnapshot), nil
 }
 
 func (s *Store) storeInactiveLocked(name string, row requesttable.InactiveClient) {
-	s.active.rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
+	s.active.Rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
 }
 
 // readInactiveClients returns the stored rows of the inactive clients in batch.
@@ -125,10 +126,11 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 		isSnapshot:    isSnapshot,
 	}
 	s.unflushedBytes = 0
-	flush := &Flush{fillTime: time.Since(s.active.createdAt), metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
+	flush := &Flush{fillTime: time.Since(s.active.CreatedAt), metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
+	next := memtable.NewTable(s.applied.LastID.Version, s.active.GetKeyCount())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.frozen, s.active = append(s.frozen, s.active), newMemtable(s.applied.LastID.Version)
+	s.frozen, s.active = append(s.frozen, s.active), next
 	s.publishStateLocked()
 	return flush
 }
@@ -231,9 +233,9 @@ func (b *stagedBatch) stageWrites(record *ledger.Record) error {
 		if !write.Delete {
 			b.KeyCount++
 		}
-		b.writes = append(b.writes, keyWrite{
-			key:   aliasString(write.Key),
-			entry: transaction.Entry{ID: record.ID, Value: write.Value, Deleted: write.Delete},
+		b.writes = append(b.writes, memtable.Write{
+			Key:   memtable.AliasString(write.Key),
+			Entry: transaction.Entry{ID: record.ID, Value: write.Value, Deleted: write.Delete},
 		})
 	}
 	return nil

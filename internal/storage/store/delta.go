@@ -11,18 +11,19 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// encodeGroupSize is the number of values that are encoded before they are added.
-const encodeGroupSize = 32
+// loadGroupSize is the number of writes that are loaded into the processor's cache together.
+const loadGroupSize = 32
 
 // deltaWriter adds rows in key order and retains the first error.
 type deltaWriter struct {
-	table  engine.TableWriter
-	key    []byte
-	values [encodeGroupSize][]byte
-	err    error
+	table      engine.TableWriter
+	key, value []byte
+	err        error
 }
 
 // addRow adds a put, or a delete if value is nil.
@@ -34,25 +35,23 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 	w.err = w.table.AddRow(w.key, value)
 }
 
-// addLiveRows adds at most encodeGroupSize writes, and appends the deletes among them to deletes.
-// Their values are scattered over the memtable; copied in one loop, their cache misses overlap.
-func (w *deltaWriter) addLiveRows(writes *writeList, group, deletes []sortedWrite) []sortedWrite {
-	var entries [encodeGroupSize]transaction.Entry
-	for index, write := range group {
-		entries[index] = writes.getEntry(write.index)
-	}
-	for index := range group {
-		w.values[index] = appendEntry(w.values[index][:0], entries[index])
-	}
-	for index, write := range group {
-		if entries[index].Deleted {
-			w.addRow(keyspaceLive, write.key, nil)
+// addLiveRows adds a group of writes, and appends the deletes among them to deletes.
+func (w *deltaWriter) addLiveRows(writes *memtable.WriteList, group, deletes []memtable.SortedWrite) []memtable.SortedWrite {
+	writes.LoadWrites(group)
+	for _, write := range group {
+		if entry := writes.GetEntry(write.Index); entry.Deleted {
+			w.addRow(keyspaceLive, writes.GetKey(write.Index), nil)
 			deletes = append(deletes, write)
 		} else {
-			w.addRow(keyspaceLive, write.key, w.values[index])
+			w.addEntry(keyspaceLive, writes.GetKey(write.Index), entry)
 		}
 	}
 	return deletes
+}
+
+func (w *deltaWriter) addEntry(space keyspace, key string, entry transaction.Entry) {
+	w.value = liverows.AppendEntry(w.value[:0], entry)
+	w.addRow(space, key, w.value)
 }
 
 // writeDeltaFile writes and syncs the table of flush. It calls pace with the part that it has written, from 0 to 1.
@@ -71,22 +70,23 @@ func (s *Store) writeDeltaFile(options Options, path string, flush *Flush, pace 
 	writer := deltaWriter{table: table}
 
 	for _, page := range flush.pages.EncodeRows() {
-		writer.addRow(keyspacePages, aliasString(page.Key), page.Value)
+		writer.addRow(keyspacePages, memtable.AliasString(page.Key), page.Value)
 	}
-	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.rows)) {
-		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.rows[rowKey])
+	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.Rows)) {
+		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.Rows[rowKey])
 	}
-	writes, sorted := flush.memtable.writes.Load(), flush.memtable.sortWrites()
+	writes, sorted := flush.memtable.GetWrites(), flush.memtable.SortWrites()
 	deletes := sorted[:0] // It overwrites only elements that were added.
-	for start := 0; start < len(sorted); start += encodeGroupSize {
+	for start := 0; start < len(sorted); start += loadGroupSize {
 		pace(float64(start) / float64(len(sorted)))
-		deletes = writer.addLiveRows(writes, sorted[start:min(start+encodeGroupSize, len(sorted))], deletes)
+		deletes = writer.addLiveRows(writes, sorted[start:min(start+loadGroupSize, len(sorted))], deletes)
 	}
 	writer.addRow(keyspaceMetadata, "", flush.metadata.encodeRow(options.Genesis.LedgerID))
-	var tombstone []byte
-	for _, write := range deletes {
-		tombstone = transaction.AppendID(tombstone[:0], writes.getEntry(write.index).ID)
-		writer.addRow(keyspaceTombstones, write.key, tombstone)
+	for group := range slices.Chunk(deletes, loadGroupSize) {
+		writes.LoadWrites(group)
+		for _, write := range group {
+			writer.addEntry(keyspaceTombstones, writes.GetKey(write.Index), writes.GetEntry(write.Index))
+		}
 	}
 	return cmp.Or(writer.err, writer.table.Close())
 }

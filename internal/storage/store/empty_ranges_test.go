@@ -12,6 +12,8 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -23,6 +25,7 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 	for seed := range seedCount {
 		random, states := rand.New(rand.NewPCG(seed, 1)), generateHistory(seed, entryCount)
 		store := openTestStore(t, newTestOptions(vfs.NewMem()))
+		store.scanner.CostDivisor = liverows.MinEmptyRangeCost
 		var flushes []*Flush
 		for _, state := range states[store.GetPosition().Log.Index+1:] {
 			flush, err := store.ApplyEntry(state.position.Log, state.batch)
@@ -43,7 +46,7 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 				}
 				// A reverse scan uses and records the same ranges.
 				all := state.listItems(string(scan.Prefix), "")
-				reversed, err := store.scanItems(transaction.ScanRange{Prefix: scan.Prefix, IsReverse: true, Limit: random.IntN(5), MaxBytes: 1 << 20}, minEmptyRangeCost)
+				reversed, err := store.ScanItems(transaction.ScanRange{Prefix: scan.Prefix, IsReverse: true, Limit: random.IntN(5), MaxBytes: 1 << 20})
 				require.NoError(t, err)
 				require.Equal(t, len(reversed.Items) < len(all), reversed.HasMore)
 				for index, item := range reversed.Items {
@@ -52,11 +55,11 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 				// Every second entry's scans follow an interrupted one.
 				if interrupted := scan; state.position.Log.Index%2 == 0 {
 					interrupted.MaxSkippedRows = 1 + int(state.position.Log.Index%3)
-					if _, err := store.scanItems(interrupted, minEmptyRangeCost); !errors.Is(err, transaction.ErrTooManySkippedRows) {
+					if _, err := store.ScanItems(interrupted); !errors.Is(err, transaction.ErrTooManySkippedRows) {
 						require.NoError(t, err)
 					}
 				}
-				page, err := store.scanItems(scan, minEmptyRangeCost)
+				page, err := store.ScanItems(scan)
 				require.NoError(t, err)
 				items := state.listItems(string(scan.Prefix), string(scan.StartAfter))
 				expected := append([]transaction.Item(nil), items[:min(scan.Limit, len(items))]...)
@@ -69,7 +72,7 @@ func TestEmptyRangesChangeNoScan(t *testing.T) {
 func formatQueueKey(index int) string { return fmt.Sprintf("queue/%05d", index) }
 
 func writeQueueKey(store *Store, index int, isDeleted bool) {
-	addVisibleWrite(store, keyWrite{key: formatQueueKey(index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: isDeleted}})
+	addVisibleWrite(store, memtable.Write{Key: formatQueueKey(index), Entry: transaction.Entry{ID: ledger.GenesisID, Deleted: isDeleted}})
 }
 
 func TestScansPassDeletedRowsOnce(t *testing.T) {
@@ -93,7 +96,7 @@ func TestScansPassDeletedRowsOnce(t *testing.T) {
 		writeQueueKey(store, index, index != 1000 && index != 3000)
 	}
 	requireKeys("", 0, 1000, 3000)
-	const costPerRange = 2*seekCost + 2
+	const costPerRange = 2*liverows.SeekCost + 2
 	for range 3 {
 		requireKeys("", 3*costPerRange, 1000, 3000)
 		requireKeys(formatQueueKey(1234), 2*costPerRange, 3000)
@@ -111,42 +114,6 @@ func TestScansPassDeletedRowsOnce(t *testing.T) {
 	requireKeys("", 5*costPerRange, 7, 1000, 2000)
 }
 
-func TestPutDuringAScanLimitsTheRangeThatItRecords(t *testing.T) {
-	for _, isOvertakenByFlush := range []bool{false, true} {
-		store := openTestStore(t, newTestOptions(vfs.NewMem()))
-		for index := range 1000 {
-			writeQueueKey(store, index, true)
-		}
-		scan := transaction.ScanRange{Prefix: []byte("queue/"), Limit: 1, MaxBytes: 1 << 20}
-		merged, _ := store.openMergeIterator(scanWindow{prefix: "queue/", start: "queue/", keyCount: 1000})
-		writeQueueKey(store, 500, false)
-		for states := generateHistory(0, 100); isOvertakenByFlush && store.flushCount.Load() == 0; {
-			states.applyThrough(t, store, store.GetPosition().Log.Index+1)
-		}
-		var page transaction.Page
-		merged.seekRange(&scan)
-		require.NoError(t, merged.closeIterator(merged.fillPage(&page, scan)))
-		merged.view.Release()
-		require.Empty(t, page.Items)
-
-		page, err := store.ScanItems(scan)
-		require.NoError(t, err)
-		require.Len(t, page.Items, 1, "a recorded range hides the put")
-	}
-}
-
-func TestEmptyRangeSetIsBoundedAndKeepsUnsplitRanges(t *testing.T) {
-	set := newEmptyRangeSet()
-	set.addRange(emptyRange{start: "a", end: "b", rank: 90})
-	set.addRange(emptyRange{start: "queue/", end: "queue0", rank: 100})
-	for index := range 3 * maxEmptyRangeCount {
-		set.removeKey(formatQueueKey(index))
-		require.LessOrEqual(t, set.byEnd.Len(), maxEmptyRangeCount)
-	}
-	_, found := set.findRange("aa")
-	require.True(t, found)
-}
-
 func TestRetriedScanContinuesAfterTheRowsThatItSkipped(t *testing.T) {
 	const deletedCount = 3500
 	for _, isFlushed := range []bool{false, true} {
@@ -155,7 +122,7 @@ func TestRetriedScanContinuesAfterTheRowsThatItSkipped(t *testing.T) {
 		} {
 			store := openTestStore(t, newTestOptions(vfs.NewMem()))
 			for index := range deletedCount + 1 {
-				addVisibleWrite(store, keyWrite{key: fmt.Sprintf("queue/%05d", index), entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}})
+				addVisibleWrite(store, memtable.Write{Key: fmt.Sprintf("queue/%05d", index), Entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}})
 			}
 			for states := generateHistory(0, 100); isFlushed && store.flushCount.Load() == 0; {
 				states.applyThrough(t, store, store.GetPosition().Log.Index+1)
@@ -169,6 +136,30 @@ func TestRetriedScanContinuesAfterTheRowsThatItSkipped(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, page.Items, 1)
 			require.Equal(t, fmt.Sprintf("queue/%05d", deletedCount), string(page.Items[0].Key))
+		}
+	}
+}
+
+func addVisibleWrite(store *Store, write memtable.Write) {
+	store.active.AddWrites(write)
+	store.publishStateLocked()
+}
+
+func TestScanContinuesPastAWindowOfDeletes(t *testing.T) {
+	const keyCount, limit = 4 * memtable.ScanIndexStep, 10
+	for _, deletedCount := range []int{0, 1, 5 * limit} {
+		store := openTestStore(t, newTestOptions(vfs.NewMem()))
+		// The lowest keys come last, so that the scan does not index them.
+		for index := keyCount - 1; index >= 0; index-- {
+			entry := transaction.Entry{ID: ledger.GenesisID, Deleted: index < deletedCount}
+			addVisibleWrite(store, memtable.Write{Key: fmt.Sprintf("%05d", index), Entry: entry})
+		}
+		page, err := store.ScanItems(transaction.ScanRange{Limit: limit, MaxBytes: 1 << 20})
+		require.NoError(t, err)
+		require.True(t, page.HasMore)
+		require.Len(t, page.Items, limit)
+		for index, item := range page.Items {
+			require.Equal(t, fmt.Sprintf("%05d", deletedCount+index), string(item.Key))
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -218,8 +219,8 @@ func FuzzDecodeRows(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, decoded, actual)
 		}
-		if decoded, err := decodeEntry(value); err == nil {
-			actual, err := decodeEntry(appendEntry(nil, decoded))
+		if decoded, err := liverows.DecodeEntry(value); err == nil {
+			actual, err := liverows.DecodeEntry(liverows.AppendEntry(nil, decoded))
 			require.NoError(t, err)
 			require.Equal(t, decoded, actual)
 		}

@@ -6,6 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -50,7 +51,7 @@ func (e *Expiry) hideExpiredEntry(entry transaction.Entry) transaction.Entry {
 // isRowExpired takes a key without its prefix byte. If a row has expired, so has every older row of its key.
 func (e *Expiry) isRowExpired(space keyspace, key, value []byte) bool {
 	if space == keyspaceTombstones {
-		entry, err := decodeEntry(value)
+		entry, err := liverows.DecodeEntry(value)
 		return err == nil && entry.ID.Version <= e.Horizon
 	}
 	return space == keyspaceInactive && (e.ForgottenDates.ContainsClient(key) || e.ForgottenDates.ContainsIdempotencyKey(key, value))

@@ -1,19 +1,17 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 	"testing"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/filehashes"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 )
 
@@ -170,22 +168,8 @@ func TestHashesListOnlyTheRetainedFiles(t *testing.T) {
 	contents, err := store.snapshots.ListContents()
 	require.NoError(t, err)
 	require.NotEmpty(t, contents.Bases)
-	hashes, copyCount, err := readFileHashes(options.FS, snapshotsPath)
+	hashes, copyCount, err := filehashes.ReadList(options.FS, snapshotsPath)
 	require.NoError(t, err)
 	require.Equal(t, 2, copyCount)
 	require.Len(t, hashes, len(contents.Deltas)+len(store.listTablePaths()))
-}
-
-func FuzzFileHashes(f *testing.F) {
-	seed := fileHashes{{number: 7}: {1}, {isDelta: true, number: 7}: {2}}.encodeContent()
-	f.Add(seed[:len(seed)-fileHashesChecksumBytes])
-	f.Fuzz(func(t *testing.T, body []byte) {
-		decoded, err := decodeFileHashes(binary.LittleEndian.AppendUint64(slices.Clone(body), xxhash.Sum64(body)))
-		if err != nil {
-			return
-		}
-		actual, err := decodeFileHashes(decoded.encodeContent())
-		require.NoError(t, err)
-		require.True(t, maps.Equal(decoded, actual))
-	})
 }

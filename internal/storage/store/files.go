@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,19 +49,9 @@ func linkBase(fs vfs.FS, source, target string) error {
 	return durable.SyncDirectory(fs, target)
 }
 
-// readLimitedFile returns the first maxBytes of the file at path.
-func readLimitedFile(fs vfs.FS, path string, maxBytes int64) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, maxBytes))
-	return content, errors.Join(err, file.Close())
-}
-
 // readCheckedJSON decodes a file of package checkedjson.
 func readCheckedJSON(fs vfs.FS, path string, maxBytes int64, target any) error {
-	content, err := readLimitedFile(fs, path, maxBytes)
+	content, err := durable.ReadLimitedFile(fs, path, maxBytes)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
@@ -17,7 +18,7 @@ type Flush struct {
 	// fillTime serves only to pace the flush.
 	fillTime time.Duration
 	metadata metadata
-	memtable *memtable
+	memtable *memtable.Table
 	pages    requesttable.Changes
 }
 
@@ -41,7 +42,7 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	}
 	s.flushCount.Add(1)
 	s.flushDuration.Add(uint64(time.Since(startTime)))
-	s.advanceEmptyRanges()
+	s.scanner.AdvanceEmptyRanges()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropFlushedMemtableLocked()

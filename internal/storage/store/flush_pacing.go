@@ -44,7 +44,7 @@ func (s *Store) writePacedDelta(path string, flush *Flush) error {
 // so a majority cannot hide a burst. Pacing ends when the next flush point or a stop waits.
 func (s *Store) newFlushPacer(flush *Flush) func(progress float64) {
 	startTime := time.Now()
-	seconds := min(flushTimeShare*startTime.Sub(flush.memtable.createdAt).Seconds(), float64(flush.memtable.writes.Load().count)/minFlushWritesPerSecond)
+	seconds := min(flushTimeShare*startTime.Sub(flush.memtable.CreatedAt).Seconds(), float64(flush.memtable.GetWrites().GetCount())/minFlushWritesPerSecond)
 	if s.options.Deterministic {
 		seconds = 0
 	}
@@ -63,5 +63,5 @@ func (s *Store) newFlushPacer(flush *Flush) func(progress float64) {
 
 func (s *Store) isFlushUrgent() bool {
 	const activeAndFlushingCount = 2
-	return len(s.visible.Load().memtables) > activeAndFlushingCount || s.isStopping.Load()
+	return len(s.visible.Load().Tables) > activeAndFlushingCount || s.isStopping.Load()
 }

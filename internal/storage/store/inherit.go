@@ -25,7 +25,7 @@ func (s *Store) StartLedger(genesis *ledger.Genesis, root ledger.Hash) error {
 		return err
 	}
 	s.rekeyRequestsLocked(rekeyer)
-	s.active.rows[string(encodeTermKey(next.LastID.Term))] = versionRange{first: next.termFirstVersion, last: next.LastID.Version}.encodeRow()
+	s.active.Rows[string(encodeTermKey(next.LastID.Term))] = versionRange{first: next.termFirstVersion, last: next.LastID.Version}.encodeRow()
 	next.Log = cluster.LogPosition{Term: id.Term, Index: next.Log.Index + 1}
 	next.LastID, next.termFirstVersion, next.LastTransaction = id, id.Version, id.Version
 	next.Time, next.ClusterVersion = genesis.CreatedAt, genesis.GetClusterVersion()

@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -30,7 +31,7 @@ type largeRow struct {
 func (x *largeRowIndex) findRow(tableNumber uint64, rowKey []byte) (largeRow, bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	row, found := x.rows[largeRowKey{tableNumber, aliasString(rowKey)}]
+	row, found := x.rows[largeRowKey{tableNumber, memtable.AliasString(rowKey)}]
 	return row, found
 }
 

@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -35,19 +36,19 @@ func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 
 	view := store.database.AcquireView()
 	defer view.Release()
-	boundaries, err := partitionLiveRows(view, 1)
+	boundaries, err := view.PartitionKeyspace(liverows.Keyspace, 1)
 	require.NoError(t, err)
 	require.True(t, slices.IsSortedFunc(boundaries, bytes.Compare))
-	require.LessOrEqual(t, len(boundaries), partitionCount)
+	require.LessOrEqual(t, len(boundaries), engine.PartitionCount)
 	start := keyspaceLive.encodeKey(nil)
 	for _, end := range append(boundaries, (keyspaceLive + 1).encodeKey(nil)) {
 		var part Position
 		require.NoError(t, view.VisitRows(engine.KeyRange{Start: start, End: end}, func(row *engine.Row) error { return part.addLiveRow(row.Key, row.Value) }))
-		require.LessOrEqual(t, part.KeyCount, uint64(2*deltaCount*rowsPerDelta/partitionCount), "range from %q", start)
+		require.LessOrEqual(t, part.KeyCount, uint64(2*deltaCount*rowsPerDelta/engine.PartitionCount), "range from %q", start)
 		start = end
 	}
 
-	boundaries, err = partitionLiveRows(view, minPartitionBytes)
+	boundaries, err = view.PartitionKeyspace(liverows.Keyspace, minPartitionBytes)
 	require.NoError(t, err)
 	require.Empty(t, boundaries)
 }

@@ -6,6 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -52,7 +53,7 @@ func readEntry(view *engine.View, space keyspace, key []byte) (transaction.Entry
 	if value == nil {
 		return transaction.Entry{}, err
 	}
-	entry, err := decodeEntry(value)
+	entry, err := liverows.DecodeEntry(value)
 	if space == keyspaceTombstones {
 		entry.Value, entry.Deleted = nil, true
 	}
@@ -65,7 +66,7 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 	err = s.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
 		var found bool
 		expiry = state.Expiry
-		if entry, found = state.findEntry(key); found {
+		if entry, found = state.FindEntry(key); found {
 			return nil
 		}
 		if entry, err = readEntry(view, keyspaceLive, key); err == nil && entry.ID.IsZero() {
@@ -98,7 +99,7 @@ func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (trans
 		// A lookup passes each later write of its key, so none waits for the disk.
 		entries := make([]transaction.Entry, len(keys))
 		for index, key := range keys {
-			entries[index], _ = state.findEntry(key)
+			entries[index], _ = state.FindEntry(key)
 		}
 		if page.ReadAt = state.LastID; isCachedOnly {
 			view = view.GetCachedView()

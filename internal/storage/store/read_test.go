@@ -18,7 +18,7 @@ func TestVisibleStateIgnoresLaterWrites(t *testing.T) {
 	store := openTestStore(t, newTestOptions(vfs.NewMem()))
 	findEntries := func(state *visibleState) (entries []transaction.Entry) {
 		for _, key := range listAllKeys() {
-			entry, _ := state.findEntry(key)
+			entry, _ := state.FindEntry(key)
 			entries = append(entries, entry)
 		}
 		return entries

@@ -12,20 +12,11 @@ func (s *Store) CheckKeyUnchanged(key []byte, version ledger.Version) (isUnchang
 	if version >= state.LastID.Version {
 		return true, true
 	}
-	if version < state.memtables[len(state.memtables)-1].baseVersion {
+	if version < state.GetBaseVersion() {
 		return false, false
 	}
-	keyHash := hashKey(aliasString(key))
-	for index, table := range state.memtables {
-		writes := state.getWrites(index)
-		if ordinal := table.findOrdinal(aliasString(key), keyHash, writes.count); ordinal != 0 {
-			return writes.getEntry(ordinal-1).ID.Version <= version, true
-		}
-		if table.baseVersion <= version {
-			break
-		}
-	}
-	return true, true
+	_, isChanged := state.FindEntryAfter(key, version)
+	return !isChanged, true
 }
 
 // GetActiveOutcome is GetOutcome for a client that is in memory. It never waits, and reports false while an entry is being applied.

@@ -35,7 +35,7 @@ func (s *Store) ExportRefusals(maxBytes int, checkCanceled func() error) ([]byte
 	forgotten := s.applied.Expiry.ForgottenDates
 	s.requests.VisitActiveRefusals(addRow)
 	for _, table := range append(slices.Clone(s.frozen), s.active) {
-		for key, value := range table.rows {
+		for key, value := range table.Rows {
 			if keyspace(key[0]) == keyspaceInactive {
 				unflushed[key[1:]] = value
 			}

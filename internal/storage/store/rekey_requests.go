@@ -30,7 +30,7 @@ func (s *Store) prepareRekeying(next ledger.ClusterVersion) (*requesttable.Rekey
 	s.mutex.RUnlock()
 	prefix := string(keyspaceInactive.encodeKey(nil))
 	for _, table := range memtables {
-		for rowKey, value := range table.rows {
+		for rowKey, value := range table.Rows {
 			if name, isClient := strings.CutPrefix(rowKey, prefix); isClient && !expiry.isRowExpired(keyspaceInactive, []byte(name), value) {
 				err = errors.Join(err, rekeyer.AddRow([]byte(name), value))
 			}

@@ -7,6 +7,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/storage/filehashes"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 )
 
@@ -25,7 +26,7 @@ func (s *Store) ReplaceDelta(index cluster.LogIndex, path string) error {
 		return err
 	}
 	// Another release may have written the peer's file, which then has the same rows and another hash.
-	return s.rewriteFileHashes(fileKey{isDelta: true, number: uint64(index)})
+	return s.rewriteFileHashes(filehashes.Key{IsDelta: true, Number: uint64(index)})
 }
 
 // ReplaceBase links the verified base at path into the snapshot files.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -15,19 +15,19 @@ type keyspace byte
 
 const (
 	// keyspacePages holds the request table pages of active clients.
-	keyspacePages keyspace = iota + 1
+	keyspacePages keyspace = 1
 	// keyspaceInactive maps a client to its requesttable.InactiveClient.
-	keyspaceInactive
+	keyspaceInactive keyspace = 2
 	// keyspaceTerms maps each term with records, but the last, to its versionRange.
-	keyspaceTerms
+	keyspaceTerms keyspace = 3
 	// keyspaceLive maps a key to its transaction ID and value.
-	keyspaceLive
+	keyspaceLive keyspace = liverows.Keyspace
 	// keyspaceMetadata has one row, with an empty key.
-	keyspaceMetadata
+	keyspaceMetadata keyspace = 5
 	// keyspaceTombstones maps a key to the ID of a delete. A live row takes
 	// precedence, so a put need not remove the tombstone. It sorts last: a table
 	// without deletes is excluded from a lookup by its bounds.
-	keyspaceTombstones
+	keyspaceTombstones keyspace = 6
 )
 
 func appendRowKey[Key ~string | ~[]byte](buffer []byte, space keyspace, key Key) []byte {
@@ -50,21 +50,6 @@ func scanRows(view *engine.View, space keyspace, keys engine.KeyRange, visit fun
 		}
 		return visit(row.Key[1:], row.Value)
 	})
-}
-
-// appendEntry appends the value of a live row or, without entry.Value, a tombstone.
-func appendEntry(buffer []byte, entry transaction.Entry) []byte {
-	return append(transaction.AppendID(buffer, entry.ID), entry.Value...)
-}
-
-// decodeEntry reads what appendEntry wrote. The result aliases value.
-func decodeEntry(value []byte) (transaction.Entry, error) {
-	decoder := codec.NewDecoder(value)
-	entry := transaction.Entry{ID: transaction.ReadID(&decoder), Value: decoder.ReadRemainder()}
-	if err := decoder.Finish(); err != nil {
-		return transaction.Entry{}, fmt.Errorf("decode key row: %w", err)
-	}
-	return entry, nil
 }
 
 // versionRange holds the committed versions of one term, both ends included.

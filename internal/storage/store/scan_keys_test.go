@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 )
 
 func TestKeyScansListEachKeyOnce(t *testing.T) {
@@ -29,7 +31,7 @@ func TestKeyScansListEachKeyOnce(t *testing.T) {
 			expected = append(expected, string(item.Key))
 		}
 		for start := prefix; start < prefix+"\xff"; {
-			keys, end, err := store.ScanKeys(prefix, start, 1+random.IntN(8)+scanIndexStep*(random.IntN(3)/2))
+			keys, end, err := store.ScanKeys(prefix, start, 1+random.IntN(8)+memtable.ScanIndexStep*(random.IntN(3)/2))
 			require.NoError(t, err)
 			require.Greater(t, end, start)
 			actual, start = append(actual, keys...), end

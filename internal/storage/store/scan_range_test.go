@@ -28,7 +28,11 @@ func (m *modelState) requireRandomScans(t testing.TB, store *Store) {
 			slices.Reverse(items)
 		}
 		expected := transaction.Page{Items: append([]transaction.Item(nil), items[:min(scan.Limit, len(items))]...), HasMore: len(items) > scan.Limit, ReadAt: m.position.LastID}
-		page, err := store.scanItems(scan, 0)
+		// Without empty ranges, a scan passes every row.
+		costDivisor := store.scanner.CostDivisor
+		store.scanner.CostDivisor = 0
+		page, err := store.ScanItems(scan)
+		store.scanner.CostDivisor = costDivisor
 		require.NoError(t, err)
 		require.Equal(t, expected, page, "scan %+v", scan)
 		page, err = snapshot.ScanItems(scan)

@@ -8,6 +8,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -59,7 +60,7 @@ func (s *Store) OpenScanState(asOf ledger.Version) (*ReadSnapshot, error) {
 	if version := reader.point.LastID.Version; version > asOf {
 		return nil, errors.Join(fmt.Errorf("%w: the scan state is at version %d, expected at most %d", ErrNotRetained, version, asOf), reader.Close())
 	}
-	opened := &ReadSnapshot{store: s, readAt: reader.point.LastID, view: reader.view, emptyRanges: newEmptyRangeSet(), scanStateBytes: int64(s.GetMetrics().DiskBytes)}
+	opened := &ReadSnapshot{store: s, rows: liverows.NewSnapshot(&liverows.State{LastID: reader.point.LastID}, reader.view), scanStateBytes: int64(s.GetMetrics().DiskBytes)}
 	s.scanStateBytes.Add(opened.scanStateBytes)
 	return opened, nil
 }
@@ -82,5 +83,5 @@ func (s *Store) RemoveScanState(asOf ledger.Version) error {
 
 // GetVersion returns the version of the snapshot.
 func (r *ReadSnapshot) GetVersion() ledger.Version {
-	return r.readAt.Version
+	return r.rows.GetState().LastID.Version
 }

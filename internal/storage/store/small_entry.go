@@ -8,6 +8,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 )
 
 // GetSmallEntry performs one transaction.Lookup, and blocks while it waits for the disk.
@@ -98,7 +99,7 @@ type searchPosition struct {
 func (s *entrySearch) continueLookup(lookup *transaction.Lookup, position *searchPosition) {
 	var found bool
 	if position.space == 0 {
-		lookup.Entry, found = s.state.findEntry(lookup.Key)
+		lookup.Entry, found = s.state.FindEntry(lookup.Key)
 		lookup.OmittedBytes, lookup.Err, position.space = 0, nil, keyspaceLive
 	}
 	if !found && position.space == keyspaceLive {
@@ -144,7 +145,7 @@ func (s *entrySearch) seekRow(lookup *transaction.Lookup, space keyspace, candid
 	if lookup.Err = err; err != nil || value == nil {
 		return found || err != nil
 	}
-	lookup.Entry, err = decodeEntry(value)
+	lookup.Entry, err = liverows.DecodeEntry(value)
 	if lookup.Err = engine.MarkDamage(err); err == nil && space == keyspaceTombstones {
 		lookup.Entry.Value, lookup.Entry.Deleted = nil, true
 	}

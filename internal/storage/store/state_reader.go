@@ -12,11 +12,15 @@ import (
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/statehash"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// minPartitionBytes is far above the error of an estimate.
+const minPartitionBytes = 64 << 20
 
 // errScanStopped ends a scan whose consumer needs no more rows.
 var errScanStopped = errors.New("scan stopped")
@@ -83,7 +87,7 @@ func (r *StateReader) ComputeStatementInParallel(throttle pacing.Throttle) (ledg
 
 // findPartBoundaries returns live keys that start a segment, and divide the state into ranges of about minBytes or more.
 func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, err error) {
-	estimates, err := partitionLiveRows(r.view, minBytes)
+	estimates, err := r.view.PartitionKeyspace(liverows.Keyspace, minBytes)
 	if err != nil {
 		return nil, err
 	}

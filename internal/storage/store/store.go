@@ -30,6 +30,9 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/filehashes"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/internal/storage/migrate"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -129,10 +132,11 @@ type Store struct {
 	directoryLock io.Closer
 	snapshots     *snapshot.Directory
 	database      *engine.Engine
+	scanner       *liverows.Scanner
 	largeRows     largeRowIndex
 	spareDeltas   spareDeltaCache
 
-	// Lock order: scrubMutex, databaseMutex, fileHashesMutex, scanMutex, mutex.
+	// Lock order: scrubMutex, databaseMutex, fileHashesMutex, that of scanner, mutex.
 	scrubMutex sync.Mutex
 	// databaseMutex is held shared while database is used, and exclusively to
 	// close it or to move it past the applied position.
@@ -156,19 +160,15 @@ type Store struct {
 
 	// fileHashesMutex guards fileHashes and areFileHashesStored, which is true if both copies hold them.
 	fileHashesMutex     sync.Mutex
-	fileHashes          fileHashes
+	fileHashes          filehashes.List
 	areFileHashesStored bool
-
-	// scanMutex guards emptyRanges, and the scan index of every memtable.
-	scanMutex   sync.Mutex
-	emptyRanges emptyRangeCache
 
 	// mutex is never held during I/O. Only the apply goroutine modifies applied,
 	// active and requests, so it reads them without the lock.
 	mutex         sync.RWMutex
 	applied       progress
-	active        *memtable
-	frozen        []*memtable // oldest first
+	active        *memtable.Table
+	frozen        []*memtable.Table // oldest first
 	requests      *requesttable.Table
 	durable       metadata
 	systemVersion atomic.Uint64
@@ -202,6 +202,7 @@ func openLocked(options Options, prepare func(Options) error) (*Store, error) {
 		directoryLock: directoryLock,
 		snapshots:     snapshot.NewDirectory(options.FS, options.getPath(datadir.SnapshotsDirectoryName)),
 	}
+	store.scanner = liverows.NewScanner(scanSource{store})
 	if err = finishRebuild(options); err == nil {
 		err = prepare(options)
 	}
@@ -286,7 +287,7 @@ func (s *Store) loadDurableState() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applied, s.active, s.requests = s.durable.progress, newMemtable(s.durable.LastID.Version), requests
+	s.applied, s.active, s.requests = s.durable.progress, memtable.NewTable(s.durable.LastID.Version, 0), requests
 	s.publishStateLocked()
 	s.lastFlush, s.unflushedBytes = s.durable, 0
 	s.systemVersion.Store(uint64(s.durable.LastID.Version))

@@ -45,11 +45,11 @@ func (s *Store) reportStoredSystemKeys() error {
 func (s *Store) reportStagedSystemKeys(staged *stagedBatch) {
 	var items []transaction.Item
 	for index := range staged.writes {
-		if write := &staged.writes[index]; transaction.IsSystemKey(write.key) {
-			items = append(items, transaction.Item{Key: []byte(write.key), Value: write.entry.Value, ID: write.entry.ID})
-			s.systemVersion.Store(uint64(write.entry.ID.Version))
-			if write.key == ledger.RulesKey {
-				s.rules.Store(new(bytes.Clone(write.entry.Value)))
+		if write := &staged.writes[index]; transaction.IsSystemKey(write.Key) {
+			items = append(items, transaction.Item{Key: []byte(write.Key), Value: write.Entry.Value, ID: write.Entry.ID})
+			s.systemVersion.Store(uint64(write.Entry.ID.Version))
+			if write.Key == ledger.RulesKey {
+				s.rules.Store(new(bytes.Clone(write.Entry.Value)))
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -42,7 +43,7 @@ func (s *Store) endAtClose(throttle pacing.Throttle) pacing.Throttle {
 
 // addLiveRow adds a stored row to Digest and KeyCount.
 func (p *Position) addLiveRow(key, value []byte) error {
-	entry, err := decodeEntry(value)
+	entry, err := liverows.DecodeEntry(value)
 	p.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
 	p.KeyCount++
 	return engine.MarkDamage(err)

@@ -8,6 +8,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/filehashes"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -26,7 +27,7 @@ var errDisputedState = fmt.Errorf("%w: the tables and the snapshot files have th
 // then be a committed record, which no rebuild repairs. Only that case is a DigestMismatchError, since the voters compare
 // the rows of their snapshot files, and their agreement would say nothing about other rows in the tables.
 func (s *Store) verifyUnhashedRows(view *engine.View, isManifestHashed bool) error {
-	if _, copyCount, _ := readFileHashes(s.options.FS, s.snapshots.GetPath("")); isManifestHashed && copyCount > 0 {
+	if _, copyCount, _ := filehashes.ReadList(s.options.FS, s.snapshots.GetPath("")); isManifestHashed && copyCount > 0 {
 		return nil
 	}
 	contents, err := s.snapshots.ListContents()

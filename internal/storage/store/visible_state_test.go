@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -23,7 +24,7 @@ func TestFlushDoesNotPublishTheBatchThatIsBeingApplied(t *testing.T) {
 	// ApplyEntry does this before it takes the mutex, and the flush ends in between.
 	nextID := ledger.TransactionID{Term: expected.position.Log.Term, Version: expected.position.LastID.Version + 1}
 	for _, key := range listAllKeys() {
-		store.active.addWrites(hashKey, keyWrite{key: string(key), entry: transaction.Entry{ID: nextID, Value: []byte("unpublished")}})
+		store.active.AddWrites(memtable.Write{Key: string(key), Entry: transaction.Entry{ID: nextID, Value: []byte("unpublished")}})
 	}
 	require.NoError(t, writeTestFlush(store, flush))
 

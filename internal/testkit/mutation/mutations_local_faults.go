@@ -27,7 +27,7 @@ func init() {
 		newMutation("table-hash-ignored", "./internal/storage/store", "TestReplacedTableIsDamageAlsoWithAMatchingManifest", "Expected error with",
 			replaceText("storage/store/file_hashes.go", "return s.database.CheckError(err)", "_ = err")),
 		newMutation("second-copy-of-hashes-ignored", "./internal/storage/store", "TestRebuildUsesNoReplacedFileWhateverElseIsDamaged", "the rebuilt store",
-			replaceText("storage/store/file_hashes.go", "united = fileHashes{}\n\tfor _, name := range snapshot.FileHashesNames {", "united = fileHashes{}\n\tfor _, name := range snapshot.FileHashesNames[:1] {")),
+			replaceText("storage/filehashes/filehashes.go", "united = List{}\n\tfor _, name := range snapshot.FileHashesNames {", "united = List{}\n\tfor _, name := range snapshot.FileHashesNames[:1] {")),
 		newMutation("replaced-delta-is-hashed-again", "./internal/storage/store", "TestReplacedDeltaStaysDamagedUntilItIsRepaired", "Expected error with",
 			replaceText("storage/store/file_hashes.go", "if hash, isListed := s.fileHashes[key]; isListed {", "if hash, isListed := s.fileHashes[key]; isListed && false {")),
 		newMutation("unhashed-table-key-range-ignored", "./internal/storage/migrate", "TestSwappedTablesWithoutHashAreDamage", "key range",

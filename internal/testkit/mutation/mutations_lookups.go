@@ -18,7 +18,7 @@ func init() {
 	}
 	registerMutations(
 		newSimulationMutation("system-version/not-advanced", "TestNewLeaderRefusesARequestOfAChangedPrincipal/applied", "submitted",
-			replaceText("storage/store/system.go", "s.systemVersion.Store(uint64(write.entry.ID.Version))", "")),
+			replaceText("storage/store/system.go", "s.systemVersion.Store(uint64(write.Entry.ID.Version))", "")),
 		newSimulationMutation("system-version/lost-at-open", "TestNewLeaderRefusesARequestOfAChangedPrincipal/flushed", "submitted",
 			replaceText("storage/store/store.go", "s.systemVersion.Store(uint64(s.durable.LastID.Version))", "s.systemVersion.Store(1)")),
 		newHashMutation("deferred-hash/missing-from-snapshot-record", replaceText("replication/sequencer/batch.go", "state.completeDigest()", "state.partialDigest")),
@@ -28,7 +28,7 @@ func init() {
 		newSimulationMutation("findings/link-not-validated", superseded+"/link/memtable", "P3: write of key",
 			replaceText(validator, " && isCurrent(write.Key)", "")),
 		newSimulationMutation("findings/frozen-memtable-skipped", superseded+"/link/frozen_memtable", "P3: write of key",
-			replaceText(recent, "table.baseVersion <= version {", "true {")),
+			replaceText("storage/memtable/stack.go", "table.baseVersion <= version {", "true {")),
 		newSimulationMutation("findings/older-than-the-memtables", superseded+"/link/table", "P3: write of key",
 			replaceText(recent, "return false, false", "return true, true")),
 		newModelMutation("findings/start-version-after-the-reads", "Not equal",

@@ -1,32 +1,28 @@
-package store
+package engine
 
 import (
 	"slices"
-
-	"hubbard.example/ledgerkv/internal/storage/engine"
 )
 
 const (
-	// partitionCount ranges of about equal size keep the workers of RunTasks busy.
-	partitionCount = 32
-	// minPartitionBytes is far above the error of an estimate.
-	minPartitionBytes = 64 << 20
+	// PartitionCount ranges of about equal size keep several workers busy.
+	PartitionCount = 32
 	// maxBoundaryBytes bounds the search within rows that share a long prefix.
 	maxBoundaryBytes = 128
 )
 
-// partitionLiveRows returns ascending keys that divide the live keyspace into
+// PartitionKeyspace returns ascending keys that divide the keys with firstByte, which is below 255, into
 // ranges of at least minBytes on disk. It bisects the keyspace and reads index
 // blocks only. The bounds of tables would not do: after a bulk load most rows
 // are in deltas, each of which spans every keyspace.
-func partitionLiveRows(view *engine.View, minBytes uint64) (boundaries [][]byte, err error) {
-	start := keyspaceLive.encodeKey(nil)
-	totalBytes, err := view.EstimateBytes(engine.KeyRange{Start: start, End: (keyspaceLive + 1).encodeKey(nil)})
-	rangeBytes := max(totalBytes/partitionCount, minBytes)
+func (v *View) PartitionKeyspace(firstByte byte, minBytes uint64) (boundaries [][]byte, err error) {
+	start := []byte{firstByte}
+	totalBytes, err := v.EstimateBytes(KeyRange{Start: start, End: []byte{firstByte + 1}})
+	rangeBytes := max(totalBytes/PartitionCount, minBytes)
 	nextOffset := rangeBytes
 
 	// bisect covers the keys with prefix whose next byte is from low up to high.
-	// An offset is the size of the live rows before a key.
+	// An offset is the size of the rows before a key.
 	var bisect func(prefix []byte, low, high int, lowOffset, highOffset uint64)
 	bisect = func(prefix []byte, low, high int, lowOffset, highOffset uint64) {
 		if err != nil || highOffset <= lowOffset+rangeBytes/2 || len(prefix) >= maxBoundaryBytes {
@@ -39,7 +35,7 @@ func partitionLiveRows(view *engine.View, minBytes uint64) (boundaries [][]byte,
 			return
 		}
 		var offset uint64
-		offset, err = view.EstimateBytes(engine.KeyRange{Start: start, End: key})
+		offset, err = v.EstimateBytes(KeyRange{Start: start, End: key})
 		bisect(prefix, low, middle, lowOffset, offset)
 		if offset >= nextOffset {
 			boundaries, nextOffset = append(boundaries, key), offset+rangeBytes

@@ -1,10 +1,12 @@
-package store
+package liverows
 
 import (
 	"cmp"
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 )
 
 // Deleted keys stay in the memtables and in the tables until compactions have moved them to the bottom run. Scans therefore
@@ -12,6 +14,9 @@ import (
 
 // maxEmptyRangeCount bounds an emptyRangeSet to about 8 MB with the longest keys.
 const maxEmptyRangeCount = 4096
+
+// rangeSetDegree gives nodes of up to 31 ranges.
+const rangeSetDegree = 16
 
 // emptyRange holds no key from start up to end, exclusive.
 type emptyRange struct {
@@ -37,7 +42,7 @@ type emptyRangeSet struct {
 }
 
 func newEmptyRangeSet() emptyRangeSet {
-	return emptyRangeSet{btree.NewMap[string, emptyRange](scanIndexDegree)}
+	return emptyRangeSet{btree.NewMap[string, emptyRange](rangeSetDegree)}
 }
 
 // findNextRange returns the first range whose end is at least key.
@@ -95,17 +100,17 @@ func (s emptyRangeSet) limitRangeCount() {
 
 // writePosition is the state after the first count writes of a memtable.
 type writePosition struct {
-	memtable *memtable
-	count    uint32
+	table *memtable.Table
+	count uint32
 }
 
-func (v *visibleState) getWritePosition() writePosition {
-	return writePosition{v.memtables[0], v.activeWrites.count}
+func (s *State) getWritePosition() writePosition {
+	return writePosition{s.Tables[0], s.ActiveWrites.GetCount()}
 }
 
 // removePuts makes a set that is true at since true at state. If the writes in between are no longer in memory, it clears the set.
-func (s emptyRangeSet) removePuts(since writePosition, state *visibleState) {
-	tableIndex := slices.Index(state.memtables, since.memtable)
+func (s emptyRangeSet) removePuts(since writePosition, state *State) {
+	tableIndex := slices.Index(state.Tables, since.table)
 	if tableIndex < 0 {
 		s.byEnd.Clear()
 	}
@@ -113,9 +118,9 @@ func (s emptyRangeSet) removePuts(since writePosition, state *visibleState) {
 		// Most puts lie outside the bounds of all ranges, and need no search.
 		_, lowest, _ := s.byEnd.Min()
 		end, _, _ := s.byEnd.Max()
-		writes := state.getWrites(tableIndex)
-		for index := first; index < writes.count; index++ {
-			if key := writes.getKey(index); !writes.getStoredWrite(index).isDelete && lowest.start <= key && key < end {
+		writes := state.GetWrites(tableIndex)
+		for index := first; index < writes.GetCount(); index++ {
+			if key := writes.GetKey(index); !writes.IsDelete(index) && lowest.start <= key && key < end {
 				s.removeKey(key)
 			}
 		}
@@ -123,7 +128,7 @@ func (s emptyRangeSet) removePuts(since writePosition, state *visibleState) {
 }
 
 // emptyRangeCache is the ranges that are known to be empty at position. Scans and
-// flushes advance it, so ApplyEntry does nothing for it. Store.scanMutex guards it.
+// flushes advance it, so applying an entry does nothing for it. Scanner.mutex guards it.
 type emptyRangeCache struct {
 	ranges   emptyRangeSet
 	position writePosition
@@ -131,8 +136,8 @@ type emptyRangeCache struct {
 	useCount uint64
 }
 
-// advanceTo takes a state that was loaded under Store.scanMutex.
-func (c *emptyRangeCache) advanceTo(state *visibleState) {
+// advanceTo takes a state that was loaded under Scanner.mutex.
+func (c *emptyRangeCache) advanceTo(state *State) {
 	if c.ranges.byEnd == nil {
 		c.ranges = newEmptyRangeSet()
 	}
@@ -141,29 +146,29 @@ func (c *emptyRangeCache) advanceTo(state *visibleState) {
 }
 
 // copyRanges returns the ranges that are empty at state, as a set that later changes do not affect.
-func (c *emptyRangeCache) copyRanges(state *visibleState) emptyRangeSet {
+func (c *emptyRangeCache) copyRanges(state *State) emptyRangeSet {
 	c.advanceTo(state)
 	return emptyRangeSet{c.ranges.byEnd.Copy()}
 }
 
-// advanceEmptyRanges precedes the removal of a flushed memtable, whose puts the cache may not have seen.
-func (s *Store) advanceEmptyRanges() {
-	s.scanMutex.Lock()
-	defer s.scanMutex.Unlock()
-	s.emptyRanges.advanceTo(s.visible.Load())
+// AdvanceEmptyRanges precedes the removal of a flushed memtable, whose puts the cache may not have seen.
+func (s *Scanner) AdvanceEmptyRanges() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.emptyRanges.advanceTo(s.source.GetState())
 }
 
 // recordEmptyRanges takes ranges that were empty at position.
-func (s *Store) recordEmptyRanges(position writePosition, ranges []emptyRange) {
+func (s *Scanner) recordEmptyRanges(position writePosition, ranges []emptyRange) {
 	found := newEmptyRangeSet()
-	s.scanMutex.Lock()
-	defer s.scanMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, added := range ranges {
 		s.emptyRanges.useCount++
 		added.rank = s.emptyRanges.useCount
 		found.addRange(added)
 	}
-	state := s.visible.Load()
+	state := s.source.GetState()
 	found.removePuts(position, state)
 	s.emptyRanges.advanceTo(state)
 	for _, added := range found.byEnd.Scan {

@@ -1,4 +1,4 @@
-package store
+package memtable
 
 import (
 	"maps"
@@ -18,7 +18,7 @@ func TestWriteIndexMatchesAMap(t *testing.T) {
 		"colliding hashes": func(key string) uint32 { return math.MaxUint32 - uint32(len(key)%3) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			index := newWriteIndex()
+			index := newWriteIndex(0)
 			random, expected := rand.New(rand.NewPCG(7, 0)), map[string]uint32{}
 			for range 3000 {
 				key := []string{"", "container/"}[random.IntN(2)]
@@ -31,14 +31,15 @@ func TestWriteIndexMatchesAMap(t *testing.T) {
 					previousOrdinal = last + 1
 				}
 				expected[key] = writeCount
-				index.addWrites(computeHash, keyWrite{key: key})
+				index.addWrites(computeHash, Write{Key: key})
 				require.Equal(t, previousOrdinal, index.findOrdinal(key, computeHash(key), writeCount))
 				require.Equal(t, writeCount+1, index.findOrdinal(key, computeHash(key), writeCount+1))
 			}
 			var sortedKeys []string
-			for _, write := range index.sortWrites() {
-				require.Equal(t, expected[write.key], write.index)
-				sortedKeys = append(sortedKeys, write.key)
+			for _, write := range index.SortWrites() {
+				key := index.writes.Load().GetKey(write.Index)
+				require.Equal(t, expected[key], write.Index)
+				sortedKeys = append(sortedKeys, key)
 			}
 			require.Equal(t, slices.Sorted(maps.Keys(expected)), sortedKeys)
 		})

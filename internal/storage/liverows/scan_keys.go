@@ -1,13 +1,13 @@
-package store
+package liverows
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 )
 
 // One call of ScanKeys passes about this much in the tables, and returns about this many keys from the memtables at most.
@@ -28,25 +28,22 @@ type keyScan struct {
 // ScanKeys returns, unordered and at one version, all keys that exist from start up to end, exclusive. start has the
 // non-empty prefix. The range ends after the last UTF-8 key with prefix, or earlier: after about keyLimit keys, or after a
 // bounded number of deleted ones. end is always above start, so repeated calls pass any number of deleted keys.
-func (s *Store) ScanKeys(prefix, start string, keyLimit int) (keys []string, end string, err error) {
+func (s *Scanner) ScanKeys(prefix, start string, keyLimit int) (keys []string, end string, err error) {
 	scan := keyScan{start: start, end: prefix + transaction.SystemKeyPrefix, keyLimit: keyLimit, exists: map[string]bool{}}
-	if keyLimit > scanIndexStep {
-		// A window of this size would index whole memtables under scanMutex, which takes a new leader over 100 ms. One pass takes a few.
-		err = s.readAtOnePosition(func(state *visibleState, view *engine.View) error {
-			err := scan.readTables(view)
-			scan.filterMemtables(state)
-			return err
-		})
+	if keyLimit > memtable.ScanIndexStep {
+		// A window of this size would index whole memtables under s.mutex, which takes a new leader over 100 ms. One pass takes a few.
+		state, view := s.source.AcquireState()
+		defer view.Release()
+		err = scan.readTables(view)
+		scan.filterMemtables(state)
 	} else {
-		err = s.readAtOnePosition(func(*visibleState, *engine.View) error {
-			merged, _ := s.openMergeIterator(scanWindow{prefix: prefix, start: start, keyCount: keyLimit})
-			defer merged.view.Release()
-			scan.seekMemtables(&merged)
-			return scan.readTables(merged.view)
-		})
+		merged, _ := s.openMergeIterator(memtable.ScanWindow{Prefix: prefix, Start: start, KeyCount: keyLimit})
+		defer merged.view.Release()
+		scan.seekMemtables(&merged)
+		err = scan.readTables(merged.view)
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("scan the keys with prefix %.64q: %w", prefix, err)
+		return nil, "", err
 	}
 	keys = slices.DeleteFunc(scan.storedKeys, func(key string) bool {
 		_, isWritten := scan.exists[key]
@@ -62,7 +59,7 @@ func (s *Store) ScanKeys(prefix, start string, keyLimit int) (keys []string, end
 }
 
 func (k *keyScan) readTables(view *engine.View) error {
-	rows := view.NewIterator(engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, k.start), End: appendRowKey(nil, keyspaceLive, k.end)})
+	rows := view.NewIterator(engine.KeyRange{Start: encodeRowKey(k.start), End: encodeRowKey(k.end)})
 	for row, rowCount, valueBytes := rows.GetRow(), 0, 0; row != nil; row = rows.GetRow() {
 		if len(k.storedKeys) >= k.keyLimit || rowCount >= maxKeyScanRows || valueBytes >= maxKeyScanBytes {
 			k.end = string(row.Key[1:])
@@ -78,12 +75,12 @@ func (k *keyScan) readTables(view *engine.View) error {
 }
 
 // filterMemtables passes every write, oldest first.
-func (k *keyScan) filterMemtables(state *visibleState) {
-	for index := range slices.Backward(state.memtables) {
-		writes := state.getWrites(index)
-		for writeIndex := range writes.count {
-			if key := writes.getKey(writeIndex); k.start <= key && key < k.end {
-				k.exists[key] = !writes.getStoredWrite(writeIndex).isDelete
+func (k *keyScan) filterMemtables(state *State) {
+	for index := range slices.Backward(state.Tables) {
+		writes := state.GetWrites(index)
+		for writeIndex := range writes.GetCount() {
+			if key := writes.GetKey(writeIndex); k.start <= key && key < k.end {
+				k.exists[key] = !writes.IsDelete(writeIndex)
 			}
 		}
 	}
@@ -103,7 +100,7 @@ func (k *keyScan) seekMemtables(merged *mergeIterator) {
 			if rowCount++; keyCount >= k.keyLimit || rowCount > maxKeyScanRows {
 				k.end = cursor.Key()
 			} else if _, isDecided := k.exists[cursor.Key()]; !isDecided {
-				if k.exists[cursor.Key()] = !cursor.writes.getEntry(cursor.Value()).Deleted; k.exists[cursor.Key()] {
+				if k.exists[cursor.Key()] = !cursor.writes.GetEntry(cursor.Value()).Deleted; k.exists[cursor.Key()] {
 					keyCount++
 				}
 			}

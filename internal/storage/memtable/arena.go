@@ -1,4 +1,4 @@
-package store
+package memtable
 
 import (
 	"bytes"
@@ -11,12 +11,13 @@ const (
 	maxCopiedBytes     = maxArenaBlockBytes / 8
 )
 
-// byteArena copies many small slices into few allocations, whose size doubles up to maxArenaBlockBytes.
-type byteArena struct {
+// Arena copies many small slices into few allocations, whose size doubles up to maxArenaBlockBytes.
+type Arena struct {
 	block []byte
 }
 
-func (a *byteArena) cloneBytes(content []byte) []byte {
+// CloneBytes returns a copy of content.
+func (a *Arena) CloneBytes(content []byte) []byte {
 	if len(content) > maxCopiedBytes {
 		return bytes.Clone(content)
 	}
@@ -35,7 +36,7 @@ type bufferRange struct {
 // bufferList is an append-only list of an arena's blocks and of slices that are too large to copy.
 type bufferList struct {
 	buffers    [][]byte
-	arena      byteArena
+	arena      Arena
 	arenaIndex uint32
 }
 
@@ -47,7 +48,7 @@ func (l *bufferList) addBytes(content []byte) bufferRange {
 		l.buffers = append(l.buffers, content)
 		return bufferRange{uint32(len(l.buffers) - 1), 0, uint32(len(content))}
 	}
-	l.arena.cloneBytes(content)
+	l.arena.CloneBytes(content)
 	block := l.arena.block
 	if len(block) == len(content) {
 		l.arenaIndex, l.buffers = uint32(len(l.buffers)), append(l.buffers, block[:cap(block)])
@@ -63,12 +64,12 @@ func (l *bufferList) getBytes(located bufferRange) []byte {
 	return l.buffers[located.bufferIndex][located.start:located.end:located.end]
 }
 
-// aliasString returns key as a string. key must not change while the string is in use.
-func aliasString(key []byte) string {
+// AliasString returns key as a string. key must not change while the string is in use.
+func AliasString(key []byte) string {
 	return unsafe.String(unsafe.SliceData(key), len(key))
 }
 
-// aliasBytes is the inverse of aliasString. The result must not be modified.
-func aliasBytes(key string) []byte {
+// AliasBytes is the inverse of AliasString. The result must not be modified.
+func AliasBytes(key string) []byte {
 	return unsafe.Slice(unsafe.StringData(key), len(key))
 }

@@ -1,8 +1,9 @@
-package store
+package liverows
 
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -10,25 +11,26 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
 )
 
 // Costs count small rows; see engine.Iterator.GetPassedCost.
 const (
-	// seekCost is about the cost of a seek in every run. A scan passes that much before it looks for an emptyRange.
-	seekCost = 64
-	// minEmptyRangeCost is the cost of adjacent deleted rows from which a scan records an emptyRange.
-	minEmptyRangeCost = 2 * seekCost
+	// SeekCost is about the cost of a seek in every run. A scan passes that much before it looks for an emptyRange.
+	SeekCost = 64
+	// MinEmptyRangeCost is the cost of adjacent deleted rows from which a scan records an emptyRange.
+	MinEmptyRangeCost = 2 * SeekCost
 	// A scan records its ranges at this interval too, since they are discarded once a flush has overtaken it.
 	costPerRecording = 1 << 16
 	costPerClockRead = 1024
 )
 
-// errWindowExhausted reports that deletes left too few keys in a scanWindow to fill the page.
+// errWindowExhausted reports that deletes left too few keys in a memtable.ScanWindow to fill the page.
 var errWindowExhausted = errors.New("scan window is exhausted")
 
 type memtableCursor struct {
 	btree.MapIter[string, uint32]
-	writes  *writeList
+	writes  *memtable.WriteList
 	isValid bool
 }
 
@@ -43,7 +45,7 @@ type mergeIterator struct {
 	view    *engine.View
 	// disk is nil until seekRange.
 	disk   *engine.Iterator
-	copies byteArena
+	copies memtable.Arena
 
 	// source has the newest write of the current key, unless it is nil and the disk has that.
 	source *memtableCursor
@@ -54,16 +56,16 @@ type mergeIterator struct {
 	knownRanges  emptyRangeSet
 	foundRanges  []emptyRange
 	recordRanges func([]emptyRange)
-	// costDivisor lowers seekCost and minEmptyRangeCost in tests.
+	// costDivisor lowers SeekCost and MinEmptyRangeCost in tests.
 	costDivisor int
 }
 
 // seekRange moves to the first row of scan.
 func (m *mergeIterator) seekRange(scan *transaction.ScanRange) {
 	m.start, m.end = scan.GetBounds()
-	keys := engine.KeyRange{Start: appendRowKey(nil, keyspaceLive, m.start), End: appendRowKey(nil, keyspaceLive, m.end)}
+	keys := engine.KeyRange{Start: encodeRowKey(m.start), End: encodeRowKey(m.end)}
 	if m.end == "" {
-		keys.End = (keyspaceLive + 1).encodeKey(nil)
+		keys.End = []byte{Keyspace + 1}
 	}
 	m.isReverse, m.disk = scan.IsReverse, m.view.NewScanIterator(keys, scan.IsReverse)
 	m.seekMemory()
@@ -86,10 +88,10 @@ func (m *mergeIterator) seekMemory() {
 func (m *mergeIterator) skipRange(skipped emptyRange) {
 	if m.isReverse {
 		m.end = skipped.start
-		m.disk.SkipTo(appendRowKey(nil, keyspaceLive, m.end))
+		m.disk.SkipTo(encodeRowKey(m.end))
 	} else {
 		m.start = skipped.end
-		m.disk.SkipTo(appendRowKey(nil, keyspaceLive, m.start))
+		m.disk.SkipTo(encodeRowKey(m.start))
 	}
 	m.seekMemory()
 }
@@ -114,10 +116,10 @@ func (m *mergeIterator) peekRow() (key string, isDeleted bool, err error) {
 			m.source, key = cursor, cursor.Key()
 		}
 	}
-	if diskKey, isDelete := m.disk.PeekKey(); diskKey != nil && (m.source == nil || m.precedesKey(aliasString(diskKey[1:]), key)) {
-		m.source, key, isDeleted = nil, aliasString(diskKey[1:]), isDelete
+	if diskKey, isDelete := m.disk.PeekKey(); diskKey != nil && (m.source == nil || m.precedesKey(memtable.AliasString(diskKey[1:]), key)) {
+		m.source, key, isDeleted = nil, memtable.AliasString(diskKey[1:]), isDelete
 	} else if m.source != nil {
-		isDeleted = m.source.writes.getStoredWrite(m.source.Value()).isDelete
+		isDeleted = m.source.writes.IsDelete(m.source.Value())
 	}
 	if err = m.disk.GetError(); err == nil && m.lastKey != "" && (key == "" || key > m.lastKey) {
 		err = errWindowExhausted
@@ -161,15 +163,15 @@ func (m *mergeIterator) findKey(scan *transaction.ScanRange) (string, error) {
 		previousCost := m.getPassedCost()
 		m.passRow()
 		cost := m.getPassedCost() - previousCost
-		if costSinceLookup += cost; costSinceLookup*m.costDivisor >= seekCost {
+		if costSinceLookup += cost; costSinceLookup*m.costDivisor >= SeekCost {
 			costSinceLookup = 0
-			if known, found := m.knownRanges.findRange(aliasString(deletedKey)); found {
+			if known, found := m.knownRanges.findRange(memtable.AliasString(deletedKey)); found {
 				m.skipRange(known)
-				passed, cost = passed.extendTo(known), cost+seekCost
+				passed, cost = passed.extendTo(known), cost+SeekCost
 			}
 		}
 		if rangeCost += cost; crossesMultiple(m.skippedCost, cost, costPerRecording) {
-			m.foundRanges = append(m.foundRanges, passed.extendTo(newKeyRange(aliasString(deletedKey))))
+			m.foundRanges = append(m.foundRanges, passed.extendTo(newKeyRange(memtable.AliasString(deletedKey))))
 			m.recordFoundRanges()
 		}
 		m.skippedCost += cost
@@ -177,8 +179,8 @@ func (m *mergeIterator) findKey(scan *transaction.ScanRange) (string, error) {
 			err = m.checkSkipLimits(scan, cost)
 		}
 	}
-	if rangeCost*m.costDivisor >= minEmptyRangeCost {
-		m.foundRanges = append(m.foundRanges, passed.extendTo(newKeyRange(aliasString(deletedKey))))
+	if rangeCost*m.costDivisor >= MinEmptyRangeCost {
+		m.foundRanges = append(m.foundRanges, passed.extendTo(newKeyRange(memtable.AliasString(deletedKey))))
 	}
 	return key, err
 }
@@ -209,12 +211,12 @@ func (m *mergeIterator) recordFoundRanges() {
 func (m *mergeIterator) readItem() (item transaction.Item, err error) {
 	var entry transaction.Entry
 	if m.source != nil {
-		item.Key, entry = m.copies.cloneBytes(aliasBytes(m.source.Key())), m.source.writes.getEntry(m.source.Value())
+		item.Key, entry = m.copies.CloneBytes(memtable.AliasBytes(m.source.Key())), m.source.writes.GetEntry(m.source.Value())
 	} else if row := m.disk.GetRow(); row == nil {
 		return item, m.disk.GetError()
 	} else {
-		item.Key = m.copies.cloneBytes(row.Key[1:])
-		entry, err = decodeEntry(m.copies.cloneBytes(row.Value))
+		item.Key = m.copies.CloneBytes(row.Key[1:])
+		entry, err = DecodeEntry(m.copies.CloneBytes(row.Value))
 	}
 	m.passRow()
 	item.Value, item.ID = entry.Value, entry.ID
@@ -228,4 +230,34 @@ func (m *mergeIterator) closeIterator(err error) error {
 		m.recordFoundRanges()
 	}
 	return cmp.Or(err, diskErr)
+}
+
+func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRange) error {
+	for pageBytes := 0; ; {
+		key, err := m.findKey(&scan)
+		if err != nil || key == "" {
+			return err
+		}
+		if len(page.Items) >= scan.Limit || len(page.Items) > 0 && pageBytes >= scan.MaxBytes {
+			page.HasMore = true
+			return nil
+		}
+		item, err := m.readItem()
+		if err != nil {
+			return err
+		}
+		if count := len(page.Items); count == cap(page.Items) {
+			// append alone would allocate five times the result.
+			page.Items = slices.Grow(page.Items, min(3*count, scan.Limit-count))
+		}
+		page.Items = append(page.Items, item)
+		pageBytes += len(item.Key) + len(item.Value)
+	}
+}
+
+// readPage returns the items of scan without a version, and closes m.
+func (m *mergeIterator) readPage(scan transaction.ScanRange) (page transaction.Page, err error) {
+	m.seekRange(&scan)
+	err = m.closeIterator(m.fillPage(&page, scan))
+	return page, err
 }

@@ -1,11 +1,9 @@
-package store
+package memtable
 
 import (
-	"cmp"
-	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"slices"
-	"strings"
 	"sync/atomic"
 )
 
@@ -21,8 +19,8 @@ func hashKey(key string) uint32 {
 //
 // Invariant: a write is in the published list, and linked to its predecessor, before a slot names it.
 type writeIndex struct {
-	writes atomic.Pointer[writeList]
-	// slots holds writeSlots. Its length is a power of two, and at most half are used.
+	writes atomic.Pointer[WriteList]
+	// slots holds writeSlots. Its length is a power of two, and at most two thirds are used.
 	slots    atomic.Pointer[[]atomic.Uint64]
 	keyCount int
 	// loadedBytes receives the results of loadSlots, which the compiler would otherwise omit.
@@ -35,15 +33,20 @@ type writeSlot uint64
 func (s writeSlot) getKeyHash() uint32 { return uint32(s >> 32) }
 func (s writeSlot) getOrdinal() uint32 { return uint32(s) }
 
-func newWriteIndex() *writeIndex {
+// getSlotCount returns the length of a table for keyCount keys.
+func getSlotCount(keyCount int) int {
+	return 1 << bits.Len(uint(keyCount+keyCount/2))
+}
+
+func newWriteIndex(expectedKeyCount int) *writeIndex {
 	x := &writeIndex{}
-	x.writes.Store(&writeList{})
-	x.slots.Store(new(make([]atomic.Uint64, 1)))
+	x.writes.Store(&WriteList{})
+	x.slots.Store(new(make([]atomic.Uint64, getSlotCount(expectedKeyCount))))
 	return x
 }
 
 // addWrites indexes each write under computeHash of its key.
-func (x *writeIndex) addWrites(computeHash func(string) uint32, added ...keyWrite) {
+func (x *writeIndex) addWrites(computeHash func(string) uint32, added ...Write) {
 	writes := new(*x.writes.Load())
 	ordinal := writes.count
 	for _, write := range added {
@@ -54,11 +57,11 @@ func (x *writeIndex) addWrites(computeHash func(string) uint32, added ...keyWrit
 	var keyHashes [64]uint32
 	for group := range slices.Chunk(added, len(keyHashes)) {
 		for index := range group {
-			keyHashes[index] = computeHash(group[index].key)
+			keyHashes[index] = computeHash(group[index].Key)
 		}
 		x.loadSlots(keyHashes[:len(group)])
 		for index, write := range group {
-			slot, previous := x.findSlot(write.key, keyHashes[index])
+			slot, previous := x.findSlot(write.Key, keyHashes[index])
 			if previous == 0 {
 				x.keyCount++
 			}
@@ -71,12 +74,8 @@ func (x *writeIndex) addWrites(computeHash func(string) uint32, added ...keyWrit
 
 // reserveSlots makes room for addedCount more keys. The former slots stay valid for the earlier writes.
 func (x *writeIndex) reserveSlots(addedCount int) {
-	slots := *x.slots.Load()
-	slotCount := len(slots)
-	for slotCount < 2*(x.keyCount+addedCount) {
-		slotCount *= 2
-	}
-	if slotCount == len(slots) {
+	slots, slotCount := *x.slots.Load(), getSlotCount(x.keyCount+addedCount)
+	if slotCount <= len(slots) {
 		return
 	}
 	grown, mask := make([]atomic.Uint64, slotCount), uint32(slotCount-1)
@@ -101,7 +100,7 @@ func (x *writeIndex) loadSlots(keyHashes []uint32) {
 	}
 	for _, keyHash := range keyHashes {
 		if slot := writeSlot(slots[keyHash&mask].Load()); slot != 0 && slot.getKeyHash() == keyHash {
-			if key := writes.getKey(slot.getOrdinal() - 1); key != "" {
+			if key := writes.GetKey(slot.getOrdinal() - 1); key != "" {
 				loaded += key[0]
 			}
 		}
@@ -114,7 +113,7 @@ func (x *writeIndex) findSlot(key string, keyHash uint32) (*atomic.Uint64, write
 	slots := *x.slots.Load()
 	for position, mask := keyHash, uint32(len(slots)-1); ; position++ {
 		slot := writeSlot(slots[position&mask].Load())
-		if slot == 0 || slot.getKeyHash() == keyHash && x.writes.Load().getKey(slot.getOrdinal()-1) == key {
+		if slot == 0 || slot.getKeyHash() == keyHash && x.writes.Load().GetKey(slot.getOrdinal()-1) == key {
 			return &slots[position&mask], slot
 		}
 	}
@@ -128,55 +127,4 @@ func (x *writeIndex) findOrdinal(key string, keyHash, writeCount uint32) uint32 
 		ordinal = x.writes.Load().getStoredWrite(ordinal - 1).previousOrdinal
 	}
 	return ordinal
-}
-
-// sortedWrite locates a write of a memtable.
-type sortedWrite struct {
-	key   string
-	index uint32
-	// digit is the part of key that sortByKey compares.
-	digit uint32
-}
-
-// sortWrites returns the last write of each key, in key order. No write may be added meanwhile.
-func (x *writeIndex) sortWrites() []sortedWrite {
-	writes, slots := x.writes.Load(), *x.slots.Load()
-	isLast := make([]bool, writes.count+1)
-	for index := range slots {
-		isLast[writeSlot(slots[index].Load()).getOrdinal()] = true
-	}
-	sorted := make([]sortedWrite, 0, x.keyCount)
-	for index := range writes.count {
-		if isLast[index+1] {
-			sorted = append(sorted, sortedWrite{key: writes.getKey(index), index: index})
-		}
-	}
-	sortByKey(sorted, 0)
-	return sorted
-}
-
-// sortByKey sorts distinct keys whose first offset bytes are equal, with zeros after a key's
-// end. It compares four bytes at a time, which are at hand, where each key would be a cache miss.
-func sortByKey(items []sortedWrite, offset int) {
-	const digitBytes, minItemCount = 4, 16
-	if len(items) < minItemCount || !slices.ContainsFunc(items, func(item sortedWrite) bool { return len(item.key) > offset }) {
-		slices.SortFunc(items, func(left, right sortedWrite) int { return strings.Compare(left.key, right.key) })
-		return
-	}
-	for index := range items {
-		var digit [digitBytes]byte
-		if key := items[index].key; offset+digitBytes <= len(key) {
-			copy(digit[:], key[offset:][:digitBytes])
-		} else {
-			copy(digit[:], key[min(offset, len(key)):])
-		}
-		items[index].digit = binary.BigEndian.Uint32(digit[:])
-	}
-	slices.SortFunc(items, func(left, right sortedWrite) int { return cmp.Compare(left.digit, right.digit) })
-	for start, end := 0, 1; end <= len(items); end++ {
-		if end == len(items) || items[end].digit != items[start].digit {
-			sortByKey(items[start:end], offset+digitBytes)
-			start = end
-		}
-	}
 }

@@ -1,0 +1,94 @@
+package memtable
+
+import (
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const writeBlockSize = 256
+
+// Write is one put or delete.
+type Write struct {
+	Key   string
+	Entry transaction.Entry
+}
+
+// storedWrite is a Write without pointers, so a collection takes no time per write.
+type storedWrite struct {
+	id         ledger.TransactionID
+	key, value bufferRange
+	// previousOrdinal is the index of the key's previous write plus 1, or 0. writeIndex sets it.
+	previousOrdinal uint32
+	isDelete        bool
+}
+
+// WriteList is append-only, so a copy of it can be read while it grows. It
+// grows by blocks: reallocating one slice would stall ApplyEntry for milliseconds.
+type WriteList struct {
+	blocks []*[writeBlockSize]storedWrite
+	count  uint32
+	// Among the values, each key would cost the sort its own cache miss.
+	keys, values bufferList
+}
+
+// appendWrite retains a large value, and copies everything else.
+func (l *WriteList) appendWrite(write Write) {
+	if l.count%writeBlockSize == 0 {
+		l.blocks = append(l.blocks, new([writeBlockSize]storedWrite))
+	}
+	*l.getStoredWrite(l.count) = storedWrite{
+		id: write.Entry.ID, key: l.keys.addBytes(AliasBytes(write.Key)), value: l.values.addBytes(write.Entry.Value), isDelete: write.Entry.Deleted,
+	}
+	l.count++
+}
+
+func (l *WriteList) getStoredWrite(index uint32) *storedWrite {
+	return &l.blocks[index/writeBlockSize][index%writeBlockSize]
+}
+
+// GetCount returns the number of writes, whose indexes start at 0.
+func (l *WriteList) GetCount() uint32 {
+	return l.count
+}
+
+// IsDelete reports whether the write at index is a delete.
+func (l *WriteList) IsDelete(index uint32) bool {
+	return l.getStoredWrite(index).isDelete
+}
+
+// GetKey returns the key of the write at index, which retains a buffer of the list.
+func (l *WriteList) GetKey(index uint32) string {
+	return AliasString(l.keys.getBytes(l.getStoredWrite(index).key))
+}
+
+// GetEntry returns the write at index. Its value must not be modified.
+func (l *WriteList) GetEntry(index uint32) transaction.Entry {
+	stored := l.getStoredWrite(index)
+	if stored.isDelete {
+		return transaction.Entry{ID: stored.id, Deleted: true}
+	}
+	return transaction.Entry{ID: stored.id, Value: l.values.getBytes(stored.value)}
+}
+
+// LoadWrites brings the keys and values of writes into the processor's cache. They are scattered over the list, and
+// within one short loop their cache misses overlap. The result only keeps the compiler from omitting the loads.
+//
+//go:noinline
+func (l *WriteList) LoadWrites(writes []SortedWrite) (sum byte) {
+	const cacheLineBytes, maxLoadedBytes = 64, 256
+	for _, write := range writes {
+		stored := l.getStoredWrite(write.Index)
+		sum += byte(stored.id.Term) + byte(stored.previousOrdinal)
+	}
+	for _, write := range writes {
+		stored := l.getStoredWrite(write.Index)
+		if key := l.keys.getBytes(stored.key); len(key) > 0 {
+			sum += key[0] + key[len(key)-1]
+		}
+		if value := l.values.getBytes(stored.value); len(value) > 0 {
+			last := min(len(value), maxLoadedBytes) - 1
+			sum += value[0] + value[min(cacheLineBytes, last)] + value[min(2*cacheLineBytes, last)] + value[last]
+		}
+	}
+	return sum
+}
