@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/recovery"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
@@ -47,7 +49,7 @@ func TestBackupsScrubTheOlderHistoryInTurn(t *testing.T) {
 	// The kernel's coarse clock can give this change the same time as the end of the backup.
 	require.NoError(t, os.Chtimes(chunks[3], time.Now(), time.Now()))
 	damageFile(t, damageDelete, chunks[6], "", 0)
-	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location, "--accept-missing-history")...)
+	restored := runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, cluster, "restore", location, "--accept-missing-history")...)
 	require.False(t, getLastID(load.getWrites()).IsAfter(restored.Parent.TransactionID), "the state needs no chunk before its snapshot")
 	require.NotEmpty(t, restored.Warnings)
 
@@ -88,10 +90,10 @@ func TestBackupReplacesASnapshotWithAWrongDescription(t *testing.T) {
 			require.NoError(t, err)
 			return content
 		})
-		restore := listDryRunArguments(t, cluster, "restore", location)
-		require.Zero(t, runJSONCommand[backup.RestoreResult](ctx, t, restore...).SnapshotVersion)
+		restoreArguments := listDryRunArguments(t, cluster, "restore", location)
+		require.Zero(t, runJSONCommand[restore.Result](ctx, t, restoreArguments...).SnapshotVersion)
 		require.Equal(t, 1, runJSONCommand[backup.Result](ctx, t, arguments...).RepairCount)
-		require.NotZero(t, runJSONCommand[backup.RestoreResult](ctx, t, restore...).SnapshotVersion)
+		require.NotZero(t, runJSONCommand[restore.Result](ctx, t, restoreArguments...).SnapshotVersion)
 	}
 }
 
@@ -108,7 +110,7 @@ func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 	require.Greater(t, len(findPaths(t, node.GetLedgerDirectory(), "*")), 3, "each of three kinds of damage needs a sealed chunk")
 	require.NoError(t, node.SaveDisk())
 	arguments := listDryRunArguments(t, cluster, "recover", node.DataDirectory)
-	expected := runJSONCommand[backup.RecoverResult](ctx, t, arguments...).Parent
+	expected := runJSONCommand[recovery.Result](ctx, t, arguments...).Parent
 	damageChunks := func() {
 		for index, path := range findPaths(t, node.GetLedgerDirectory(), "*") {
 			damageFile(t, damageKinds[index%3], path, "", 0.5)
@@ -126,7 +128,7 @@ func TestRecoverJoinsTheLedgerAndTheLogOfOneSurvivor(t *testing.T) {
 		for _, path := range findPaths(t, node.DataDirectory, "store", "*.sst") {
 			damageFile(t, damageInvert, path, "", 0.1)
 		}
-		actual := runJSONCommand[backup.RecoverResult](ctx, t, arguments...).Parent
+		actual := runJSONCommand[recovery.Result](ctx, t, arguments...).Parent
 		require.Equal(t, []any{expected.TreeRoot, expected.StateDigest, expected.FirstVersion}, []any{actual.TreeRoot, actual.StateDigest, actual.FirstVersion})
 	}
 	// The record that the log lacks could otherwise lie in the intact start of a chunk.

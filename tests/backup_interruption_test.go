@@ -17,6 +17,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -55,7 +56,7 @@ func openDirectoryBucket(t *testing.T, directory string) objectstore.Bucket {
 }
 
 // backUpWithRestores runs a backup, and after each of its changes a restore, which must reach minVersion.
-func backUpWithRestores(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, location string, skipsHistory bool, options backup.RestoreOptions, minVersion ledger.Version) *backup.Result {
+func backUpWithRestores(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, location string, skipsHistory bool, options restore.Options, minVersion ledger.Version) *backup.Result {
 	var err error
 	options.Genesis, err = config.LoadGenesis(cluster.GetConfigDirectory())
 	require.NoError(t, err)
@@ -68,7 +69,7 @@ func backUpWithRestores(ctx context.Context, t *testing.T, cluster *localcluster
 			if failures != nil || strings.Contains(name, "/snapshot-files/") {
 				return
 			}
-			if restored, err := backup.Restore(ctx, options); err != nil {
+			if restored, err := restore.Run(ctx, options); err != nil {
 				failures = fmt.Errorf("no restore after the change of %s: %w", name, err)
 			} else if restored.Parent.TransactionID.Version < minVersion {
 				failures = fmt.Errorf("after the change of %s, a restore ends at %s", name, restored.Parent.TransactionID)
@@ -129,7 +130,7 @@ func TestEveryStepOfABackupWithoutHistoryLeavesTheEarlierOneRestorable(t *testin
 					return runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, t.TempDir(), "--skip-history")...).SnapshotVersion > first.SnapshotVersion
 				})
 			}
-			second := backUpWithRestores(ctx, t, cluster, location, true, backup.RestoreOptions{}, first.SignedVersion)
+			second := backUpWithRestores(ctx, t, cluster, location, true, restore.Options{}, first.SignedVersion)
 			require.Zero(t, second.RepairCount)
 		})
 	}
@@ -141,6 +142,6 @@ func TestEveryStepOfABackupLeavesTheSnapshotOfTheFirstReleaseRestorable(t *testi
 	location := filepath.Join(directory, "backup")
 	cluster := startMigratedCluster(ctx, t, localcluster.Options{Directory: directory, NodeCount: 1})
 	const last = 1104 // The version of last_transaction_id in answers.json.
-	backUpWithRestores(ctx, t, cluster, location, true, backup.RestoreOptions{Target: backup.Target{AcceptUnsignedState: true}}, last)
+	backUpWithRestores(ctx, t, cluster, location, true, restore.Options{Target: restore.Target{AcceptUnsignedState: true}}, last)
 	runCommand(ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -50,7 +50,7 @@ func (m *backupModel) restoreDuringBackup() {
 	}
 	m.writeKeys()
 	hasDamagedChunk := len(m.listDamagedChunkEnds(m.history.getLastVersion())) > 0
-	backUpWithRestores(m.ctx, m.t, m.cluster, m.location, m.random.IntN(2) == 0, backup.RestoreOptions{Target: backup.Target{AcceptMissingHistory: hasDamagedChunk}}, m.backedUp.getLastVersion())
+	backUpWithRestores(m.ctx, m.t, m.cluster, m.location, m.random.IntN(2) == 0, restore.Options{Target: restore.Target{AcceptMissingHistory: hasDamagedChunk}}, m.backedUp.getLastVersion())
 	m.backedUp = slices.Clone(m.history)
 	m.requireRestorable(m.history)
 }

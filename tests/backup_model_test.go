@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -223,11 +223,11 @@ func (m *backupModel) getLedgerDirectory() string {
 	return filepath.Join(m.location, m.loadGenesis().LedgerID)
 }
 
-func (m *backupModel) tryDryRun(arguments ...string) (backup.NewLedger, error) {
+func (m *backupModel) tryDryRun(arguments ...string) (restore.NewLedger, error) {
 	return m.tryExactDryRun(m.addConsentFlag(arguments)...)
 }
 
-func (m *backupModel) tryExactDryRun(arguments ...string) (kept backup.NewLedger, _ error) {
+func (m *backupModel) tryExactDryRun(arguments ...string) (kept restore.NewLedger, _ error) {
 	output, err := m.tryCommand(m.ctx, listDryRunArguments(m.t, m.cluster, append(slices.Clone(arguments), "--json")...)...)
 	if err == nil {
 		require.NoError(m.t, json.Unmarshal(output, &kept))

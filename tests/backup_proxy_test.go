@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -39,7 +40,7 @@ func TestBackupThroughALoadBalancer(t *testing.T) {
 	defer proxy.Close()
 
 	result := runJSONCommand[backup.Result](ctx, t, "backup", location, "--endpoints", proxy.URL, "--skip-history")
-	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+	restored := runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
 	require.NotZero(t, result.SnapshotVersion)
 	require.Equal(t, result.SnapshotVersion, restored.SnapshotVersion)
 	require.False(t, getLastID(load.getWrites()).IsAfter(restored.Parent.TransactionID))

@@ -23,6 +23,8 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/recovery"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/internal/testkit/s3test"
@@ -219,7 +221,7 @@ func TestBackupSurvivesCrashesAndRestoresEveryAcknowledgedWrite(t *testing.T) {
 	}
 	require.NoError(t, command.Wait(), output.String())
 	require.Contains(t, output.String(), "continuing on another node")
-	dryRun := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+	dryRun := runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
 	require.False(t, getLastID(before).IsAfter(dryRun.Parent.TransactionID))
 	require.Empty(t, dryRun.Warnings)
 
@@ -273,9 +275,9 @@ func TestRestoreToAVersionStartsALinkedLedger(t *testing.T) {
 	load.stop()
 	require.Positive(t, runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location)...).ReusedFileCount)
 
-	restore := []string{"restore", location, "--to", fmt.Sprint(chosen.Version)}
-	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, cluster, restore...)...), "it stays revoked")
-	child, parent := startChildCluster(ctx, t, cluster, 3, restore...)
+	restoreArguments := []string{"restore", location, "--to", fmt.Sprint(chosen.Version)}
+	require.Contains(t, runCommand(ctx, t, listDryRunArguments(t, cluster, restoreArguments...)...), "it stays revoked")
+	child, parent := startChildCluster(ctx, t, cluster, 3, restoreArguments...)
 	require.Equal(t, chosen, parent.TransactionID)
 	options := child.GetClientOptions()
 	options.Token = cluster.GetClientOptions().Token
@@ -346,16 +348,16 @@ func TestRestoreAuthenticatesItsSource(t *testing.T) {
 	load.stop()
 	result := runJSONCommand[backup.Result](ctx, t, listBackupArguments(cluster, location)...)
 	require.NoError(t, cluster.Stop(ctx))
-	restore := func(extra ...string) []string {
+	restoreArguments := func(extra ...string) []string {
 		return listDryRunArguments(t, cluster, append([]string{"restore", location}, extra...)...)
 	}
-	expected := runJSONCommand[backup.RestoreResult](ctx, t, restore()...)
+	expected := runJSONCommand[restore.Result](ctx, t, restoreArguments()...)
 	require.Equal(t, result.SnapshotVersion, expected.SnapshotVersion)
 	last := fmt.Sprint(result.LastID.Version)
-	require.Contains(t, runFailingCommand(ctx, t, 1, restore("--to", last)...), "--include-unsigned")
-	require.Contains(t, runCommand(ctx, t, restore("--to", last, "--include-unsigned")...), "without a signature")
-	require.Contains(t, runFailingCommand(ctx, t, 1, restore("--to", "99999999")...), "the source ends at version "+last)
-	require.Contains(t, runFailingCommand(ctx, t, 2, append(restore(), "--output-dir", location)...), "is never overwritten")
+	require.Contains(t, runFailingCommand(ctx, t, 1, restoreArguments("--to", last)...), "--include-unsigned")
+	require.Contains(t, runCommand(ctx, t, restoreArguments("--to", last, "--include-unsigned")...), "without a signature")
+	require.Contains(t, runFailingCommand(ctx, t, 1, restoreArguments("--to", "99999999")...), "the source ends at version "+last)
+	require.Contains(t, runFailingCommand(ctx, t, 2, append(restoreArguments(), "--output-dir", location)...), "is never overwritten")
 
 	// A snapshot that the ledger does not authenticate is replaced by a replay.
 	files := readTree(t, location)
@@ -374,7 +376,7 @@ func TestRestoreAuthenticatesItsSource(t *testing.T) {
 		findPath("/snapshot-files/"): func(content []byte) []byte { return append([]byte{0}, content[:len(content)-1]...) },
 	} {
 		editObject(path, edit)
-		actual := runJSONCommand[backup.RestoreResult](ctx, t, restore()...)
+		actual := runJSONCommand[restore.Result](ctx, t, restoreArguments()...)
 		require.Zero(t, actual.SnapshotVersion)
 		require.Len(t, actual.Warnings, 1)
 		require.Equal(t, []string{expected.Parent.StateDigest, expected.Parent.TreeRoot}, []string{actual.Parent.StateDigest, actual.Parent.TreeRoot})
@@ -388,7 +390,7 @@ func TestRestoreAuthenticatesItsSource(t *testing.T) {
 	require.NoError(t, err)
 	otherTrust := filepath.Join(t.TempDir(), "trust.json")
 	require.NoError(t, os.WriteFile(otherTrust, genesis.GetRecord().Payload, 0o600))
-	require.Contains(t, runFailingCommand(ctx, t, 1, append(restore(), "--trust", otherTrust)...), "not authentic")
+	require.Contains(t, runFailingCommand(ctx, t, 1, append(restoreArguments(), "--trust", otherTrust)...), "not authentic")
 }
 
 func TestBackupToS3WithoutHistory(t *testing.T) {
@@ -414,7 +416,7 @@ func TestRestoreFromTheArchive(t *testing.T) {
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"}})
 	load := startTerminalLoad(ctx, t, cluster, "gate")
 	load.waitForWrites(ctx, t, 600)
-	var dryRun backup.RestoreResult
+	var dryRun restore.Result
 	waitUntil(ctx, t, "the archive has a snapshot and its signed record", func() bool {
 		output, _ := exec.CommandContext(ctx, binaryPath, listDryRunArguments(t, cluster, "restore", location, "--json")...).Output()
 		return json.Unmarshal(output, &dryRun) == nil && dryRun.SnapshotVersion > 0
@@ -453,9 +455,9 @@ func TestRestoreAndRecoverFollowTheMembers(t *testing.T) {
 	load.stop()
 	runCommand(ctx, t, listBackupArguments(cluster, location, "--trust", cluster.TrustPath)...)
 	require.NoError(t, added.Kill())
-	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
+	restored := runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, cluster, "restore", location)...)
 	command, tornCount := addFlagForTornLogs(ctx, t, cluster, []string{"recover", added.DataDirectory}, added)
-	recovered := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, command...)...)
+	recovered := runJSONCommand[recovery.Result](ctx, t, listDryRunArguments(t, cluster, command...)...)
 	require.Equal(t, tornCount > 0, recovered.MayLoseWrites)
 	for _, parent := range []ledger.Parent{restored.Parent, recovered.Parent} {
 		require.False(t, getLastID(load.getWrites()).IsAfter(parent.TransactionID))
@@ -473,12 +475,12 @@ func TestBackupAndRecoverFromPrunedNodes(t *testing.T) {
 	// Pruned survivors alone have only their stores, which no signature covers.
 	command := []string{"recover", c.Nodes[0].DataDirectory, c.Nodes[1].DataDirectory}
 	require.Contains(t, runFailingCommand(c.ctx, t, 1, listDryRunArguments(t, c.Cluster, command...)...), "--accept-unsigned-state")
-	signed := runJSONCommand[backup.RecoverResult](c.ctx, t, listDryRunArguments(t, c.Cluster, append(command, "--history", archiveLocation)...)...)
+	signed := runJSONCommand[recovery.Result](c.ctx, t, listDryRunArguments(t, c.Cluster, append(command, "--history", archiveLocation)...)...)
 	require.Contains(t, signed.Base, "the snapshot of version")
 	require.Empty(t, signed.Warnings)
 	child, parent := startChildCluster(c.ctx, t, c.Cluster, 1, append(command, "--accept-unsigned-state")...)
 	require.Equal(t, signed.Parent.StateDigest, parent.StateDigest)
 	require.EqualValues(t, c.writeCount+1, parent.KeyCount)
-	parentLedger := filepath.Join(child.GetConfigDirectory(), backup.ParentDirectoryName, "ledger")
+	parentLedger := filepath.Join(child.GetConfigDirectory(), recovery.ParentDirectoryName, "ledger")
 	runCommand(c.ctx, t, "audit", "verify", parentLedger, "--archive", archiveLocation, "--trust", c.TrustPath, "--child", child.TrustPath)
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -70,7 +70,7 @@ func TestRestoreNeverUsesAnAlteredSnapshot(t *testing.T) {
 		whole, partial := t.TempDir(), t.TempDir()
 		runCommand(ctx, t, listBackupArguments(c.Cluster, whole)...)
 		runCommand(ctx, t, listBackupArguments(c.Cluster, partial, "--skip-history")...)
-		require.NotZero(t, runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, c.Cluster, "restore", partial)...).SnapshotVersion)
+		require.NotZero(t, runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, c.Cluster, "restore", partial)...).SnapshotVersion)
 		forgeBackup(t, whole, id, removesStatement)
 		forgeBackup(t, partial, id, removesStatement)
 

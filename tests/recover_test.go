@@ -15,7 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/recovery"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -67,7 +67,7 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	before := []map[string]string{readTree(t, outdated.DataDirectory), readTree(t, survivor.DataDirectory)}
 	command, tornCount := addFlagForTornLogs(ctx, t, cluster, []string{"recover", outdated.DataDirectory, survivor.DataDirectory}, outdated, survivor)
 	dryRunArguments := listDryRunArguments(t, cluster, command...)
-	dryRun := runJSONCommand[backup.RecoverResult](ctx, t, dryRunArguments...)
+	dryRun := runJSONCommand[recovery.Result](ctx, t, dryRunArguments...)
 	require.Empty(t, readDirectoryNames(filepath.Dir(dryRunArguments[len(dryRunArguments)-2])))
 	require.Equal(t, survivor.ID, dryRun.SourceID)
 	require.True(t, dryRun.MayLoseWrites)
@@ -81,7 +81,7 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	options := child.GetClientOptions()
 	options.Token = cluster.GetClientOptions().Token
 	requireWritesThrough(ctx, t, connectToCluster(t, options), load.getWrites(), parent.TransactionID)
-	parentLedger := filepath.Join(child.GetConfigDirectory(), backup.ParentDirectoryName, "ledger")
+	parentLedger := filepath.Join(child.GetConfigDirectory(), recovery.ParentDirectoryName, "ledger")
 	runCommand(ctx, t, "audit", "verify", parentLedger, "--trust", cluster.TrustPath, "--child", child.TrustPath)
 	require.Contains(t, runFailingCommand(ctx, t, 1, "audit", "verify", outdated.GetLedgerDirectory(), "--trust", cluster.TrustPath, "--child", child.TrustPath), "truncated")
 	stopAndAudit(ctx, t, child)
@@ -93,13 +93,13 @@ func TestRecoverKeepsEveryWriteThatASurvivorHolds(t *testing.T) {
 	deltas, err := filepath.Glob(filepath.Join(survivor.GetSnapshotDirectory(), "*.delta"))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(deltas[0], 10))
-	rebuilt := runJSONCommand[backup.RecoverResult](ctx, t, dryRunArguments...).Parent
+	rebuilt := runJSONCommand[recovery.Result](ctx, t, dryRunArguments...).Parent
 	require.Equal(t, []string{parent.StateDigest, parent.TreeRoot}, []string{rebuilt.StateDigest, rebuilt.TreeRoot})
 
 	// Without its log, a survivor still supplies its ledger.
 	require.NoError(t, os.RemoveAll(filepath.Join(outdated.DataDirectory, "wal")))
 	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory)...), "--accept-loss")
-	withoutLog := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory, "--accept-loss")...)
+	withoutLog := runJSONCommand[recovery.Result](ctx, t, listDryRunArguments(t, cluster, "recover", outdated.DataDirectory, "--accept-loss")...)
 	verified := runJSONCommand[audit.VerifyResult](ctx, t, "audit", "verify", outdated.GetLedgerDirectory(), "--trust", cluster.TrustPath)
 	require.Equal(t, verified.LastID, withoutLog.Parent.TransactionID)
 	require.NotEmpty(t, withoutLog.Survivors[0].Damage)
@@ -134,7 +134,7 @@ func TestRecoverDiscardsAWriteThatASurvivorReportedInvalid(t *testing.T) {
 	})
 	require.NoError(t, cluster.Stop(ctx))
 
-	result := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory, other.DataDirectory)...)
+	result := runJSONCommand[recovery.Result](ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory, other.DataDirectory)...)
 	require.Equal(t, other.ID, result.SourceID)
 	require.NotNil(t, result.Survivors[0].Conflict)
 }
@@ -152,7 +152,7 @@ func TestRecoverKeepsUncommittedEntriesAndReportsConflicts(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, cluster.Stop(ctx))
 
-	both := runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory, other.DataDirectory)...)
+	both := runJSONCommand[recovery.Result](ctx, t, listDryRunArguments(t, cluster, "recover", isolated.DataDirectory, other.DataDirectory)...)
 	require.False(t, replacement.TransactionID.IsAfter(both.Parent.TransactionID))
 	require.NotNil(t, both.Survivors[0].Conflict)
 	require.False(t, both.Survivors[0].Conflict.IsAfter(accepted))

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/recovery"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -69,7 +69,7 @@ func checkRelease(t *testing.T, directory string) {
 	runCommand(ctx, t, "audit", "verify", "--archive", getPath("backup"), "--trust", trust, "--child", getPath("restored/config/trust.json"))
 
 	// The unmigrated directories are survivors, whose last writes are only in their logs.
-	recovery := runJSONCommand[backup.RecoverResult](ctx, t, "recover", getPath("node-1"), getPath("node-3"), "--history", getPath("archive"), "--accept-unmarked-log",
+	recovery := runJSONCommand[recovery.Result](ctx, t, "recover", getPath("node-1"), getPath("node-3"), "--history", getPath("archive"), "--accept-unmarked-log",
 		"--trust", trust, "--output-dir", getPath("recovered"), "--dry-run")
 	for _, request := range answers.Requests {
 		require.False(t, request.ID.IsAfter(recovery.Parent.TransactionID), "recover keeps transaction %s", request.ID)

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -215,7 +215,7 @@ func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 		if next != archive {
 			command = append(command, "--history", archive.Location)
 		}
-		restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, cluster, "restore", archive.Location)...)
+		restored := runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, cluster, "restore", archive.Location)...)
 		require.Zero(t, restored.Parent.FirstVersion, "the archive alone has the whole history")
 		cluster = start(next, command...)
 		genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())

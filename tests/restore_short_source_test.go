@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -45,9 +46,9 @@ func TestRestoreRefusesASourceThatEndsBeforeItsGenesis(t *testing.T) {
 	for _, path := range chunks[len(chunks)-4:] {
 		require.NoError(t, os.Remove(path))
 	}
-	restore := listDryRunArguments(t, child, "restore", location)
-	require.Contains(t, runFailingCommand(ctx, t, 1, restore...), "its parent "+link.LedgerID)
-	earlier := runJSONCommand[backup.RestoreResult](ctx, t, append(restore, "--to", fmt.Sprint(early))...)
+	restoreArguments := listDryRunArguments(t, child, "restore", location)
+	require.Contains(t, runFailingCommand(ctx, t, 1, restoreArguments...), "its parent "+link.LedgerID)
+	earlier := runJSONCommand[restore.Result](ctx, t, append(restoreArguments, "--to", fmt.Sprint(early))...)
 	require.True(t, slices.ContainsFunc(earlier.LaterPrincipals, func(change continuation.PrincipalChange) bool { return change.IsRevoked }))
 
 	require.NoError(t, child.Stop(ctx))

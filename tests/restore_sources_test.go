@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/recovery"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -56,7 +58,7 @@ func TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints(t *t
 		last = result.TransactionID.Version
 	}
 	runCommand(ctx, t, listBackupArguments(child, location, "--timeout=20s")...)
-	restored := runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, child, "restore", location)...)
+	restored := runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, child, "restore", location)...)
 	require.GreaterOrEqual(t, restored.Parent.TransactionID.Version, last)
 	require.NotZero(t, restored.SnapshotVersion)
 
@@ -159,6 +161,6 @@ func TestRecoverRecognizesASurvivorByItsStoreAlone(t *testing.T) {
 	require.NoError(t, cluster.Stop(ctx))
 	data := cluster.Nodes[0].DataDirectory
 	require.NoError(t, errors.Join(os.Truncate(filepath.Join(data, "identity.json"), 0), os.RemoveAll(filepath.Join(data, "ledger"))))
-	require.GreaterOrEqual(t, runJSONCommand[backup.RecoverResult](ctx, t, listDryRunArguments(t, cluster, "recover", data)...).Parent.TransactionID.Version, last)
+	require.GreaterOrEqual(t, runJSONCommand[recovery.Result](ctx, t, listDryRunArguments(t, cluster, "recover", data)...).Parent.TransactionID.Version, last)
 	require.Contains(t, runFailingCommand(ctx, t, 1, listDryRunArguments(t, other, "recover", data)...), "expected a node's data directory")
 }

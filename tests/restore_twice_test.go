@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
@@ -23,7 +23,7 @@ func TestSecondRestoreWithoutASnapshotNeedsConsent(t *testing.T) {
 	require.NoError(t, err)
 	runCommand(ctx, t, listBackupArguments(child, location)...)
 
-	require.Empty(t, runJSONCommand[backup.RestoreResult](ctx, t, listDryRunArguments(t, child, "restore", location)...).Warnings)
+	require.Empty(t, runJSONCommand[restore.Result](ctx, t, listDryRunArguments(t, child, "restore", location)...).Warnings)
 
 	require.NoError(t, os.RemoveAll(filepath.Join(location, getStatus(ctx, t, child.Nodes[0]).LedgerID, "snapshots")))
 	refusal := runFailingCommand(ctx, t, 1, listDryRunArguments(t, child, "restore", location)...)

@@ -11,7 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/recovery"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
@@ -37,14 +38,14 @@ Each record need be intact in only one directory, or in --history.`,
 	acceptEmptyArchive := command.Flags().Bool("accept-empty-archive", false, "confirm that an empty --archive is new, and not unmounted")
 	preferredDirectory := command.Flags().String("prefer", "", "the `DATA_DIR` whose log is kept if the survivors' logs conflict")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		options := backup.RecoverOptions{
+		options := recovery.Options{
 			Directories: arguments, AcceptLoss: *acceptLoss, AcceptUnmarkedLog: *acceptUnmarkedLog, IncludeUnsigned: *includeUnsigned,
 			AcceptEmptyArchive: *acceptEmptyArchive, PreferredDirectory: *preferredDirectory,
 		}
 		if options.Target, options.Genesis, err = flags.parseTarget(command); err != nil {
 			return err
 		}
-		result, err := backup.Recover(command.Context(), options)
+		result, err := recovery.Run(command.Context(), options)
 		if err != nil {
 			return markInvalidOptions(err)
 		}
@@ -57,8 +58,8 @@ Each record need be intact in only one directory, or in --history.`,
 	return command
 }
 
-func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.RecoverResult) {
-	isSourceReplaced := !slices.ContainsFunc(result.Survivors, func(survivor *backup.Survivor) bool {
+func printRecoverResult(stdout io.Writer, target restore.Target, result *recovery.Result) {
+	isSourceReplaced := !slices.ContainsFunc(result.Survivors, func(survivor *recovery.Survivor) bool {
 		return survivor.NodeID == result.SourceID && survivor.Conflict == nil
 	})
 	for _, survivor := range result.Survivors {
@@ -75,7 +76,7 @@ func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.R
 	printKeptState(stdout, result.NewLedger)
 	fmt.Fprintf(stdout, "The records were replayed from %s.\n", result.Base)
 	lastID := result.Parent.TransactionID
-	if !slices.ContainsFunc(result.Survivors, func(survivor *backup.Survivor) bool { return !lastID.IsAfter(survivor.LastID) }) {
+	if !slices.ContainsFunc(result.Survivors, func(survivor *recovery.Survivor) bool { return !lastID.IsAfter(survivor.LastID) }) {
 		fmt.Fprintln(stdout, "The last records are from --history or --archive; no survivor has them.")
 	} else if lastID.IsAfter(result.CommittedID) {
 		fmt.Fprintf(stdout, "Versions %d to %d are only in the write-ahead log of node %d. They may have been acknowledged, so they are kept.\n",
@@ -88,7 +89,7 @@ func printRecoverResult(stdout io.Writer, target backup.Target, result *backup.R
 	}
 	if !target.DryRun {
 		fmt.Fprintf(stdout, "Keep %s for the auditors: it is the old ledger through that record.\n",
-			quoteShellWord(filepath.Join(target.OutputDirectory, backup.ParentDirectoryName, datadir.LedgerDirectoryName)))
+			quoteShellWord(filepath.Join(target.OutputDirectory, recovery.ParentDirectoryName, datadir.LedgerDirectoryName)))
 	}
 	printNewLedger(stdout, target, result.NewLedger)
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -61,8 +61,8 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	return f
 }
 
-func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target backup.Target, genesis *ledger.Genesis, err error) {
-	target = backup.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
+func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target restore.Target, genesis *ledger.Genesis, err error) {
+	target = restore.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
 	target.AcceptUnsignedState, target.AcceptMissingHistory = f.acceptUnsignedState, f.acceptMissingHistory
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
@@ -115,7 +115,7 @@ func markInvalidOptions(err error) error {
 	return err
 }
 
-func printKeptState(stdout io.Writer, created *backup.NewLedger) {
+func printKeptState(stdout io.Writer, created *restore.NewLedger) {
 	parent := created.Parent
 	fmt.Fprintf(stdout, "Keeps ledger %s through %s of %s: %d keys.\n", parent.LedgerID, parent.TransactionID, created.ParentTime.Format(time.RFC3339Nano), parent.KeyCount)
 }
@@ -132,7 +132,7 @@ func describePrincipalChange(change continuation.PrincipalChange) string {
 	return "what it gained is not kept"
 }
 
-func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewLedger) {
+func printNewLedger(stdout io.Writer, target restore.Target, created *restore.NewLedger) {
 	for _, warning := range created.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}
@@ -167,7 +167,7 @@ func printNewLedger(stdout io.Writer, target backup.Target, created *backup.NewL
 }
 
 func newRestoreCommand() *cobra.Command {
-	var options backup.RestoreOptions
+	var options restore.Options
 	command := &cobra.Command{
 		Use:   "restore LOCATION --trust FILE --output-dir DIR --member ID,PEER_ADDR,CLIENT_ADDR [--member ...]",
 		Short: "Create a cluster from a backup or an archive",
@@ -195,7 +195,7 @@ LOCATION is authenticated against the old trust.json, and is only read.`,
 		if options.Bucket, err = openLocation(arguments[0], *flags.credentialsPath); err != nil {
 			return err
 		}
-		result, err := backup.Restore(command.Context(), options)
+		result, err := restore.Run(command.Context(), options)
 		if err != nil {
 			return markInvalidOptions(err)
 		}
@@ -208,7 +208,7 @@ LOCATION is authenticated against the old trust.json, and is only read.`,
 	return command
 }
 
-func printRestoreResult(stdout io.Writer, options backup.RestoreOptions, result *backup.RestoreResult) {
+func printRestoreResult(stdout io.Writer, options restore.Options, result *restore.Result) {
 	printKeptState(stdout, result.NewLedger)
 	fmt.Fprintf(stdout, "The source ends at version %d, and is signed through version %d. %d later transactions in it are not kept.\n",
 		result.LastVersion, result.SignedVersion, result.DiscardedCount)

@@ -13,6 +13,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -121,7 +122,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := c.completeRun(ctx, check); err != nil {
 		return nil, fmt.Errorf("version %d is restorable, but the older part of the location was not confirmed: %w", c.result.SignedVersion, err)
 	}
-	if err := checkChainFits(c.plan.Genesis, c.plan.Chain); err != nil {
+	if err := ledgercopy.CheckChainFits(c.plan.Genesis, c.plan.Chain); err != nil {
 		return nil, fmt.Errorf("the location holds version %d, but cannot be restored to it: %w", c.result.SignedVersion, err)
 	}
 	c.reportCompletion(ctx)
@@ -183,7 +184,7 @@ func (c *copier) completeRun(ctx context.Context, check *chunkCheck) error {
 			}
 		}
 		// A concurrent run may have deleted a snapshot of the listing. The next run deletes the files.
-		if err := c.destination.ExpireSnapshots(ctx, max(keptCount, c.options.KeptSnapshotCount)); err != nil && !isDamage(err) {
+		if err := c.destination.ExpireSnapshots(ctx, max(keptCount, c.options.KeptSnapshotCount)); err != nil && !ledgercopy.IsDamage(err) {
 			return err
 		}
 	}
@@ -206,7 +207,7 @@ func (c *copier) findFirstRestorableVersion(ctx context.Context) (ledger.Version
 		if err == nil {
 			stored, err = c.destination.SelectStatement(ctx, stored, c.verifier)
 		}
-		if isDamage(err) {
+		if ledgercopy.IsDamage(err) {
 			continue
 		} else if err != nil {
 			return 0, err

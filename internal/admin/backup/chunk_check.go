@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -58,11 +59,11 @@ func (c *chunkCheck) completeTails(ctx context.Context) error {
 		if first >= c.firstRequired.GetFirstVersion() || slices.ContainsFunc(c.unchecked, func(chunk archive.StoredChunk) bool { return chunk.Name.FirstVersion == first }) {
 			continue
 		}
-		header, err := newTailCopy(ctx, c.destination.Archive, tail).readHeader(c.plan.Genesis)
+		header, err := ledgercopy.NewTailCopy(ctx, c.destination.Archive, tail).ReadHeader(c.plan.Genesis)
 		if err == nil {
 			_, err = c.copyRecords(ctx, &header, first)
 		}
-		if err != nil && !isDamage(err) {
+		if err != nil && !ledgercopy.IsDamage(err) {
 			return err
 		}
 	}
@@ -76,8 +77,8 @@ func (c *chunkCheck) checkTails(ctx context.Context) error {
 		return err
 	}
 	for _, tail := range slices.DeleteFunc(tails, func(tail archive.Tail) bool { return tail.LastVersion >= c.plan.LastVersion }) {
-		_, err := newTailCopy(ctx, c.destination.Archive, tail).verifyContent(c.plan.Genesis, c.verifier)
-		if isDamage(err) {
+		_, err := ledgercopy.NewTailCopy(ctx, c.destination.Archive, tail).VerifyContent(c.plan.Genesis, c.verifier)
+		if ledgercopy.IsDamage(err) {
 			err = c.destination.Quarantine(ctx, tail.ObjectName, err)
 		}
 		if err != nil {
@@ -91,8 +92,8 @@ func (c *chunkCheck) isComplete() bool {
 	return len(c.unchecked) == 0 && c.next <= c.firstRequired.GetFirstVersion()
 }
 
-func (c *chunkCheck) getCopy(ctx context.Context, chunk archive.StoredChunk) chunkCopy {
-	return newChunkCopy(archiveaudit.NewSource(ctx, c.destination.Archive, ""), chunk.Name)
+func (c *chunkCheck) getCopy(ctx context.Context, chunk archive.StoredChunk) ledgercopy.Chunk {
+	return ledgercopy.NewChunkCopy(archiveaudit.NewSource(ctx, c.destination.Archive, ""), chunk.Name)
 }
 
 // checkPrecedingChunk handles the chunk or the gap before c.next. Unless readsContent is
@@ -115,10 +116,10 @@ func (c *chunkCheck) checkPrecedingChunk(ctx context.Context, readsContent bool)
 	chunk := c.unchecked[count-1]
 	stored := c.getCopy(ctx, chunk)
 	fits := chunk.Name.LastVersion+1 == c.next && (count == 1 || c.unchecked[count-2].Name.LastVersion < chunk.Name.FirstVersion)
-	getHeader := func() (ledger.ChunkHeader, error) { return stored.readHeader(c.plan.Genesis) }
+	getHeader := func() (ledger.ChunkHeader, error) { return stored.ReadHeader(c.plan.Genesis) }
 	if readsContent || !fits || chunk.ModifiedAt.After(c.listing.lastRun.ModifiedAt) && c.listing.lastRun.Number != 0 {
 		header, err := c.verifyChunk(ctx, stored)
-		if c.result.VerifiedBytes += chunk.SizeBytes; isDamage(err) {
+		if c.result.VerifiedBytes += chunk.SizeBytes; ledgercopy.IsDamage(err) {
 			return c.repairChunk(ctx, chunk, err)
 		} else if err != nil {
 			return err
@@ -131,15 +132,15 @@ func (c *chunkCheck) checkPrecedingChunk(ctx context.Context, readsContent bool)
 	return nil
 }
 
-func (c *chunkCheck) verifyChunk(ctx context.Context, stored chunkCopy) (ledger.ChunkHeader, error) {
-	builder, err := stored.verifyContent(c.plan.Genesis, c.verifier)
+func (c *chunkCheck) verifyChunk(ctx context.Context, stored ledgercopy.Chunk) (ledger.ChunkHeader, error) {
+	builder, err := stored.VerifyContent(c.plan.Genesis, c.verifier)
 	if err != nil {
 		return ledger.ChunkHeader{}, err
 	}
 	if c.getNextHeader != nil {
 		var expected ledger.ChunkHeader
 		if expected, err = c.getNextHeader(); err == nil && expected.Tree != builder.GetNextHeader().Tree {
-			err = fmt.Errorf("%w: %s does not lead to the header at version %d", transfer.ErrNotAuthentic, stored.location, c.next)
+			err = fmt.Errorf("%w: %s does not lead to the header at version %d", transfer.ErrNotAuthentic, stored.Location, c.next)
 		} else if err == nil && expected != *builder.GetNextHeader() {
 			// No root covers the term and the time in the next header.
 			_, err = c.copyRecords(ctx, builder.GetNextHeader(), c.next)
@@ -193,18 +194,18 @@ func (c *chunkCheck) copyPrecedingChunks(ctx context.Context) error {
 }
 
 // listHeaders returns those of the headers after and before a chunk that are valid, and start at most at version limit.
-func (c *chunkCheck) listHeaders(stored chunkCopy, limit ledger.Version) (headers []ledger.ChunkHeader, _ error) {
-	if stored.name.LastVersion < limit {
-		if builder, err := stored.verifyContent(c.plan.Genesis, c.verifier); err == nil {
+func (c *chunkCheck) listHeaders(stored ledgercopy.Chunk, limit ledger.Version) (headers []ledger.ChunkHeader, _ error) {
+	if stored.Name.LastVersion < limit {
+		if builder, err := stored.VerifyContent(c.plan.Genesis, c.verifier); err == nil {
 			headers = append(headers, *builder.GetNextHeader())
-		} else if !isDamage(err) {
+		} else if !ledgercopy.IsDamage(err) {
 			return nil, err
 		}
 	}
-	if stored.name.FirstVersion <= limit {
-		if header, err := stored.readHeader(c.plan.Genesis); err == nil {
+	if stored.Name.FirstVersion <= limit {
+		if header, err := stored.ReadHeader(c.plan.Genesis); err == nil {
 			headers = append(headers, header)
-		} else if !isDamage(err) {
+		} else if !ledgercopy.IsDamage(err) {
 			return nil, err
 		}
 	}

@@ -1,4 +1,4 @@
-package backup
+package backup_test
 
 import (
 	"os"
@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/storage/transfer"
+	"hubbard.example/ledgerkv/internal/testkit/ledgerfixture"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestBackupOfAClusterAtVersion1IsRefusedBeforeAnyWrite(t *testing.T) {
-	source, directory := newTestLedger(t), t.TempDir()
-	source.genesis.FormatVersion = int(ledger.ClusterVersion1)
-	_, err := source.runBackup(openTestBucket(t, directory))
+	source, directory := ledgerfixture.New(t), t.TempDir()
+	source.Genesis.FormatVersion = int(ledger.ClusterVersion1)
+	_, err := source.RunBackup(ledgerfixture.OpenBucket(t, directory))
 	require.ErrorIs(t, err, transfer.ErrRefused)
 	require.ErrorContains(t, err, "cluster version 1")
 	entries, err := os.ReadDir(directory)

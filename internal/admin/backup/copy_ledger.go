@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -75,40 +74,4 @@ func (c *copier) completeSnapshot(ctx context.Context, frame []byte, tree *ledge
 		return fmt.Errorf("complete the snapshot: %w", err)
 	}
 	return nil
-}
-
-// verifyContent checks every byte of a copy, and the checkpoints in it. It returns the state after the last frame.
-func (c chunkCopy) verifyContent(genesis *ledger.Genesis, verifier *ledger.Verifier) (_ *ledger.ChunkBuilder, err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("%s: %w", c.location, err)
-		}
-	}()
-	content, release, err := c.open()
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	reader, err := ledger.NewChunkReader(genesis, c.name.FirstVersion, content)
-	if err != nil {
-		return nil, err
-	}
-	builder := reader.GetBuilder()
-	records := transfer.Authenticator{Verifier: verifier, MaxUnsignedBytes: transfer.UnsignedBufferBytes, Tree: builder.GetHeader().Tree, Visit: func([]byte) error { return nil }}
-	for {
-		frame, err := reader.ReadFrame()
-		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
-			break
-		}
-		if err == nil {
-			err = records.AddFrame(frame)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if last := builder.GetLastID().Version; last != c.lastVersion || reader.HasFooter() != c.name.IsSealed() {
-		return nil, fmt.Errorf("%w: the content ends after version %d", ledger.ErrTruncated, last)
-	}
-	return builder, nil
 }

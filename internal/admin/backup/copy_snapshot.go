@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 )
 
@@ -34,7 +35,7 @@ func (c *copier) copySnapshotFromAnyNode(ctx context.Context) error {
 			return err
 		}
 		if err = c.copySignedSnapshot(ctx); err == nil {
-			if err = c.checkSnapshotState(ctx, c.plan.Snapshot); !isDamage(err) {
+			if err = c.checkSnapshotState(ctx, c.plan.Snapshot); !ledgercopy.IsDamage(err) {
 				return err
 			}
 			// The previous description may have named other files than the node's.
@@ -97,7 +98,7 @@ func (c *copier) reuseFile(ctx context.Context, upload *archive.SnapshotUpload, 
 	if !isKnown {
 		return false, nil
 	}
-	if err := c.checkSnapshotFile(ctx, previous); isDamage(err) {
+	if err := c.checkSnapshotFile(ctx, previous); ledgercopy.IsDamage(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err

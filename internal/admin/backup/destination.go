@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -95,17 +96,17 @@ func (c *copier) checkPrefix(ctx context.Context) error {
 		return err
 	}
 	for _, tail := range c.listing.tails {
-		copies := ledgerCopies{genesis: c.plan.Genesis, copies: []chunkCopy{newTailCopy(ctx, c.destination.Archive, tail)}}
-		header, err := copies.copies[0].readHeader(c.plan.Genesis)
-		if isDamage(err) {
+		copies := ledgercopy.Reader{Genesis: c.plan.Genesis, Copies: []ledgercopy.Chunk{ledgercopy.NewTailCopy(ctx, c.destination.Archive, tail)}}
+		header, err := copies.Copies[0].ReadHeader(c.plan.Genesis)
+		if ledgercopy.IsDamage(err) {
 			continue
 		}
-		var end chunkEnd
+		var end ledgercopy.ChunkEnd
 		if err == nil {
-			end, err = copies.readChunk(ctx, &header, math.MaxUint64, nil)
+			end, err = copies.ReadChunk(ctx, &header, math.MaxUint64, nil)
 		}
 		if err == nil {
-			tree := &end.builder.GetNextHeader().Tree
+			tree := &end.Builder.GetNextHeader().Tree
 			err = c.compareRoot(ctx, ledger.Checkpoint{Version: tree.GetSize(), Root: tree.GetRootHash()})
 		}
 		if err != nil {

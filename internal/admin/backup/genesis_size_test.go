@@ -1,4 +1,4 @@
-package backup
+package backup_test
 
 import (
 	"crypto/rand"
@@ -11,15 +11,17 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
+	"hubbard.example/ledgerkv/internal/testkit/ledgerfixture"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestTrustFileHoldsEveryChainThatFitsARecord(t *testing.T) {
-	genesis, _ := newTestGenesis(t, 1000)
+	genesis, _ := ledgerfixture.NewGenesis(t, 1000)
 	handover := ledger.Handover{Record: make([]byte, 700), Checkpoint: strings.Repeat(rand.Text(), 32)}
 	chain := slices.Repeat([]ledger.Handover{handover}, 2800)
-	require.NoError(t, checkChainFits(genesis, chain))
-	require.ErrorContains(t, checkChainFits(genesis, slices.Concat(chain, chain[:200])), "3000 membership changes")
+	require.NoError(t, ledgercopy.CheckChainFits(genesis, chain))
+	require.ErrorContains(t, ledgercopy.CheckChainFits(genesis, slices.Concat(chain, chain[:200])), "3000 membership changes")
 
 	directory := filepath.Join(t.TempDir(), "cluster")
 	hash := ledger.Hash{}.String()

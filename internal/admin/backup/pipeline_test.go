@@ -1,4 +1,4 @@
-package backup
+package backup_test
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/internal/testkit/ledgerfixture"
 )
 
 // failingBucket refuses to create one object, late enough for unordered writes to pass it.
@@ -29,14 +30,14 @@ func (b failingBucket) CreateObject(ctx context.Context, name string, content io
 
 func TestBackupStoresNothingAfterAFailedChunk(t *testing.T) {
 	t.Parallel()
-	source := newTestLedger(t).extendLedger(14, 'a')
-	chunks := source.buildChunks(damageVersions())
+	source := ledgerfixture.New(t).ExtendLedger(14, 'a')
+	chunks := source.BuildChunks(ledgerfixture.DamageVersions())
 	for index, chunk := range chunks[:len(chunks)-1] {
-		location := &testLocation{testLedger: source, directory: t.TempDir()}
-		_, err := source.runBackup(failingBucket{openTestBucket(t, location.directory), chunk.name.String()})
+		location := &ledgerfixture.Location{Ledger: source, Directory: t.TempDir()}
+		_, err := source.RunBackup(failingBucket{ledgerfixture.OpenBucket(t, location.Directory), chunk.Name.String()})
 		require.ErrorContains(t, err, "injected")
-		require.Len(t, location.listPaths("ledger/*"), index)
-		require.Empty(t, location.listPaths("tails/*"))
-		require.Empty(t, location.listPaths("runs/*"))
+		require.Len(t, location.ListPaths("ledger/*"), index)
+		require.Empty(t, location.ListPaths("tails/*"))
+		require.Empty(t, location.ListPaths("runs/*"))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -24,7 +25,7 @@ func getFileKey(file archive.SnapshotFile) snapshotFileKey {
 // findPreviousSnapshot returns the newest readable description, whose intact files a new snapshot may use.
 func (c *copier) findPreviousSnapshot(ctx context.Context) (archive.Snapshot, error) {
 	for _, version := range slices.Backward(c.listing.snapshotVersions) {
-		if stored, err := c.destination.ReadSnapshot(ctx, version); !isDamage(err) {
+		if stored, err := c.destination.ReadSnapshot(ctx, version); !ledgercopy.IsDamage(err) {
 			return stored, err
 		}
 	}
@@ -66,7 +67,7 @@ func (c *copier) checkSnapshot(ctx context.Context, version ledger.Version) (isI
 	if err == nil && version == c.plan.Snapshot.GetVersion() {
 		err = c.checkCurrentSnapshot(ctx, stored)
 	}
-	if isDamage(err) {
+	if ledgercopy.IsDamage(err) {
 		return false, c.destination.QuarantineSnapshot(ctx, version, err)
 	}
 	return err == nil, err
@@ -104,7 +105,7 @@ func (c *copier) checkSnapshotFile(ctx context.Context, file archive.SnapshotFil
 		return nil
 	}
 	err := c.destination.VerifySnapshotFile(ctx, file, nil)
-	if isDamage(err) {
+	if ledgercopy.IsDamage(err) {
 		// The file is gone for good, so the result is no read error that QuarantineSnapshot would confirm.
 		return cmp.Or(c.destination.QuarantineSnapshotFile(ctx, file, err), fmt.Errorf("%w: file %.128q: %s", archive.ErrDamaged, file.Name, err.Error()))
 	}

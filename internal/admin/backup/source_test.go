@@ -1,9 +1,10 @@
-package backup
+package backup_test
 
 import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,11 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/admin/backup"
+	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
+	"hubbard.example/ledgerkv/internal/testkit/ledgerfixture"
 )
 
 // startFailingNode answers every failureInterval-th request with status, and the others from source.
-func startFailingNode(t *testing.T, source *testLedger, status int, failureInterval int64) (endpoint string) {
+func startFailingNode(t *testing.T, source *ledgerfixture.Ledger, status int, failureInterval int64) (endpoint string) {
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != "/v1/status" && requestCount.Add(1)%failureInterval == 0 {
@@ -31,8 +35,8 @@ func startFailingNode(t *testing.T, source *testLedger, status int, failureInter
 func runBackupFrom(t *testing.T, directory string, outageTimeout time.Duration, endpoints ...string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := Run(ctx, Options{
-		Client: client.Options{Endpoints: endpoints}, Bucket: openTestBucket(t, directory),
+	_, err := backup.Run(ctx, backup.Options{
+		Client: client.Options{Endpoints: endpoints}, Bucket: ledgerfixture.OpenBucket(t, directory),
 		BytesPerSecond: 1 << 30, OutageTimeout: outageTimeout, Report: func(string) {},
 	})
 	return err
@@ -40,16 +44,17 @@ func runBackupFrom(t *testing.T, directory string, outageTimeout time.Duration, 
 
 func TestBackupContinuesOnAnotherNodeAfterEachFailure(t *testing.T) {
 	t.Parallel()
-	source, directory := newTestLedger(t).extendLedger(4, 'a'), t.TempDir()
+	source, directory := ledgerfixture.New(t).ExtendLedger(4, 'a'), t.TempDir()
 	require.NoError(t, runBackupFrom(t, directory, time.Hour,
 		startFailingNode(t, source, http.StatusMisdirectedRequest, 1), startFailingNode(t, source, http.StatusServiceUnavailable, 4)))
-	restored, err := source.runRestore(directory, 40)
+	target := restore.Target{OutputDirectory: filepath.Join(t.TempDir(), "cluster"), DryRun: true}
+	restored, err := restore.Run(t.Context(), restore.Options{Target: target, Bucket: ledgerfixture.OpenBucket(t, directory), Genesis: source.Genesis, Version: 40})
 	require.NoError(t, err)
-	require.Equal(t, source.computeRoot(40).String(), restored.Parent.TreeRoot)
+	require.Equal(t, source.ComputeRoot(40).String(), restored.Parent.TreeRoot)
 }
 
 func TestBackupWaitsOnlyForFailuresThatCanEnd(t *testing.T) {
-	source := newTestLedger(t).extendLedger(1, 'a')
+	source := ledgerfixture.New(t).ExtendLedger(1, 'a')
 	for status, expected := range map[int]error{
 		http.StatusUnauthorized: transfer.ErrRefused, http.StatusForbidden: transfer.ErrRefused, http.StatusMisdirectedRequest: transfer.ErrWrongLedger,
 	} {

@@ -80,7 +80,7 @@ func init() {
 		newMutation("altered-record-is-divergence", processes, "TestRecordThatIsAlteredOnAStoppedNodeIsTakenFromItsLog", "marked as diverged",
 			replaceText("storage/chunkstore/replay.go", "storedID == id {", "storedID == id && false {")),
 		newMutation("recover-ignores-logged-record", processes, "TestRecordThatIsAlteredOnAStoppedNodeIsTakenFromItsLog", "name another survivor",
-			replaceText("admin/backup/recover.go", "prefersLogs = index == len(r.candidates)", "prefersLogs = false")),
+			replaceText("admin/recovery/recover.go", "PrefersLogs = index == len(r.candidates)", "PrefersLogs = false")),
 		newMutation("retired-table-condemns-store", "./internal/storage/store", "TestDamageInARetiredTableOnlyRestartsThePass", "store is damaged",
 			replaceText("storage/store/verify_digest.go", "s.isRetiredTableDamage(err) {", "false {")),
 		newMutation("read-outlasts-timeout", processes, "TestRequestsEndAtTheirTimeoutWhileAChunkStalls", "Client.Timeout",

@@ -46,8 +46,8 @@ func init() {
 			replaceText("storage/store/verify_unhashed.go", "case mismatch == nil && retained != nil && *retained != actual:", "case false:")),
 		newMutation("hash-of-0.2.0-trusted", "./internal/storage/store", "TestNoSwapThatRelease020HasHashedServesAnOldValue", "the value of key",
 			replaceText("storage/store/verify_unhashed.go", "isManifestHashed && copyCount > 0 {", "isManifestHashed && copyCount >= 0 {")),
-		newMutation("unmarked-log-needs-no-consent", "./internal/admin/backup", "TestLogWithoutEndMarkerNeedsConsent", "Expected error with",
-			replaceText("admin/backup/recover_conflicts.go", "if !r.AcceptUnmarkedLog && !r.AcceptLoss {", "if false {")),
+		newMutation("unmarked-log-needs-no-consent", "./internal/admin/recovery", "TestLogWithoutEndMarkerNeedsConsent", "Expected error with",
+			replaceText("admin/recovery/recover_conflicts.go", "if !r.AcceptUnmarkedLog && !r.AcceptLoss {", "if false {")),
 		newMutation("conversion-writes-no-manifest", "./internal/storage/migrate", "TestPowerLossAtEveryWriteOfAConversionLosesNothing", "store is damaged",
 			replaceText("storage/engine/engine.go", "if isMigrated || needsHash {", "if false {")),
 		newMutation("live-tables-not-scrubbed", "./internal/storage/store", "TestScrubVerifiesTablesThatAreInNoSnapshot", "Expected error with",
@@ -71,6 +71,6 @@ func init() {
 		newMutation("comparison-timer-restarts", "./internal/server/node", "TestDailyComparisonKeepsItsTimerAcrossRestarts", "Should be true",
 			replaceText("server/node/scrub_position.go", "cmp.Or(stored.ComparedAt, now)", "now")),
 		newMutation("restore-omits-digest-offset", "./tests", "TestBackupAndRecoveryKeepALedgerWithAWrongRecord", "digest-offsets.json",
-			replaceText("admin/backup/data_directory.go", "writer.Store.ExportDigestOffset(directory)", "error(nil)")),
+			replaceText("admin/restore/data_directory.go", "writer.Store.ExportDigestOffset(directory)", "error(nil)")),
 	)
 }

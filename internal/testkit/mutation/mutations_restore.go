@@ -10,7 +10,7 @@ func init() {
 	registerMutations(
 		newMutation("client-tag-not-required", "./internal/replication/sequencer", "TestRestoredLedgerExecutesOnlyTaggedRequests", "Not equal",
 			replaceText("replication/sequencer/prefetch.go", "return transaction.RequestRetired", "return state")),
-		newMutation("history-not-authenticated", "./internal/admin/backup", "TestHistoryReaderAcceptsOnlyAuthenticChunks", "Not equal",
-			replaceText("admin/backup/history.go", "root != r.end.Root {", "root != r.end.Root && false {")),
+		newMutation("history-not-authenticated", "./internal/admin/restore", "TestHistoryReaderAcceptsOnlyAuthenticChunks", "Not equal",
+			replaceText("admin/restore/history.go", "root != r.end.Root {", "root != r.end.Root && false {")),
 	)
 }

@@ -11,19 +11,19 @@ func init() {
 		})
 	}
 	const (
-		backupPackage, catchupPackage = "./internal/admin/backup", "./internal/replication/catchup"
-		restoredLedgerTest            = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
+		restorePackage, recoveryPackage, catchupPackage = "./internal/admin/restore", "./internal/admin/recovery", "./internal/replication/catchup"
+		restoredLedgerTest                              = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
 	)
-	register("prefer-drops-continuation", "admin/backup/recover_conflicts.go", "!s.hasEntry(r.preferred.log.End) && ", "",
-		backupPackage, "TestPreferringAStaleSurvivorDropsNoLogThatContinuesIt", "Not equal")
-	register("expired-snapshot-is-loss", "admin/backup/history_loss.go", "return s.completedVersion != 0 &&", "return false &&",
-		backupPackage, "TestGapBeforeAnExpiredSnapshotNeedsNoConsent", "no run was a full one")
-	register("listed-chunk-counts-as-skipped", "admin/backup/history_loss.go", "listed.name.LastVersion == first-1", "false",
-		backupPackage, "TestLaterRunsWithoutHistoryHideNoLostChunk", "a damaged chunk")
-	register("full-run-is-forgotten", "admin/backup/history_loss.go", "first <= s.fullHistoryVersion", "false",
-		backupPackage, "TestLaterRunsWithoutHistoryHideNoLostChunk", "a deleted chunk")
-	register("recover-ignores-source-end", "admin/backup/recover.go", "reached > version", "false",
-		backupPackage, "TestRecoverNeedsConsentToEndBeforeItsHistory", "An error is expected")
+	register("prefer-drops-continuation", "admin/recovery/recover_conflicts.go", "!s.hasEntry(r.preferred.log.End) && ", "",
+		recoveryPackage, "TestPreferringAStaleSurvivorDropsNoLogThatContinuesIt", "Not equal")
+	register("expired-snapshot-is-loss", "storage/ledgercopy/stored_ledger.go", "return s.CompletedVersion != 0 &&", "return false &&",
+		restorePackage, "TestGapBeforeAnExpiredSnapshotNeedsNoConsent", "no run was a full one")
+	register("listed-chunk-counts-as-skipped", "storage/ledgercopy/stored_ledger.go", "listed.Name.LastVersion == first-1", "false",
+		restorePackage, "TestLaterRunsWithoutHistoryHideNoLostChunk", "a damaged chunk")
+	register("full-run-is-forgotten", "storage/ledgercopy/stored_ledger.go", "first <= s.FullHistoryVersion", "false",
+		restorePackage, "TestLaterRunsWithoutHistoryHideNoLostChunk", "a deleted chunk")
+	register("recover-ignores-source-end", "admin/recovery/recover.go", "reached > version", "false",
+		recoveryPackage, "TestRecoverNeedsConsentToEndBeforeItsHistory", "An error is expected")
 	register("unsigned-snapshot-reported", "admin/backup/backup.go", "stored.OpenStatement(c.verifier); err == nil", "stored.OpenStatement(c.verifier); true || err == nil",
 		"./tests", restoredLedgerTest, "reported as restorable")
 	register("flush-point-for-any-caller", "server/service/backup.go", "if selection != archive.SelectNewest", `if selection != "" && selection != archive.SelectNewest`,

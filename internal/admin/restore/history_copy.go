@@ -1,0 +1,165 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hubbard.example/ledgerkv/internal/base/durable"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
+	"hubbard.example/ledgerkv/internal/storage/objectstore"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// historyCopier carries a parent's chunks into a new ledger. The nodes receive all of
+// them or, if the new cluster has an archive, its local retention; the archive receives the rest,
+// unless it holds them under the parent's ID. The time of a restore then does not grow with the history.
+type historyCopier struct {
+	genesis *ledger.Genesis
+	// sources starts with directoryCount ledger directories.
+	sources        []chunkSource
+	directoryCount int
+	// archiveBucket is nil if the new cluster has no archive.
+	archiveBucket objectstore.Bucket
+	localBytes    int64
+	// skipsRest omits the chunks beyond localBytes. With isDryRun no chunk is written.
+	skipsRest, isDryRun bool
+
+	// localStart is the header of the oldest chunk that the nodes receive.
+	localStart []byte
+	// sharedSource is the parent's part of archiveBucket.
+	sharedSource chunkSource
+}
+
+// newHistoryCopier also looks for each ancestor's chunks under that ancestor's ID. archiveConfig may be nil.
+func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, parent *ParentState, archiveConfig *config.Archive) *historyCopier {
+	c := &historyCopier{genesis: genesis, archiveBucket: parent.ArchiveBucket, localBytes: math.MaxInt64, skipsRest: t.SkipHistory, isDryRun: t.DryRun}
+	for _, directory := range parent.LedgerDirectories {
+		c.sources = append(c.sources, newDirectoryChunkSource(directory, genesis))
+	}
+	c.directoryCount = len(c.sources)
+	// A location is listed again only for a chunk that its first listing does not supply.
+	for _, stored := range parent.Locations {
+		c.sources = append(c.sources, chunkSource{func() (*ledgercopy.Reader, error) { return &stored.Reader, nil }})
+	}
+	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
+	if archiveConfig != nil {
+		// The new nodes create the directory of a new archive.
+		if !parent.IsArchiveAbsent {
+			buckets = append(buckets, c.archiveBucket)
+		}
+		c.localBytes = archiveConfig.LocalRetentionBytes
+	}
+	for _, bucket := range buckets {
+		for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
+			c.sources = append(c.sources, newArchivedChunkSource(ctx, archive.NewWithAncestors(archive.ConfirmUnreadable(bucket), ancestor), ancestor))
+		}
+	}
+	if t.SkipHistory {
+		c.localBytes = 0
+	}
+	return c
+}
+
+// copyLocalChunks authenticates the chunks through end, and writes the newest to
+// directory. It records in link where they start, and returns why that is not version 1.
+func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, end ledger.Checkpoint, link *ledger.Parent) (loss, err error) {
+	if err := durable.CreateDirectoryIfMissing(vfs.Default, directory, DirectoryMode); err != nil {
+		return nil, err
+	}
+	var writtenBytes int64
+	findSharedEnd := sync.OnceValues(func() (ledger.Version, error) { return c.findSharedEnd(ctx, link) })
+	reader := &historyReader{genesis: c.genesis, sources: c.sources, end: end}
+	return reader.visitChunks(ctx, func(chunk *sealedChunk) (hasMore bool, err error) {
+		name, header := chunk.getName(), bytes.Clone(chunk.getEncodedHeader())
+		if link.FirstVersion, link.FirstChunkHeader = 0, nil; name.FirstVersion > ledger.GenesisID.Version {
+			link.FirstVersion, link.FirstChunkHeader = name.FirstVersion, header
+		}
+		if writtenBytes == 0 || writtenBytes < c.localBytes {
+			if c.localStart, writtenBytes = header, writtenBytes+int64(len(chunk.content)); !c.isDryRun {
+				err = durable.ReplaceFile(vfs.Default, filepath.Join(directory, name.String()), chunk.content)
+			}
+		}
+		if err != nil || c.skipsRest || writtenBytes < c.localBytes || name.FirstVersion <= link.Genesis.GetFirstAvailableVersion() {
+			return !c.skipsRest, err
+		}
+		if sharedEnd, err := findSharedEnd(); err != nil || sharedEnd < name.FirstVersion-1 {
+			return true, err
+		}
+		return !c.shareEarlierChunks(ctx, chunk.GetHeader(), link), nil
+	})
+}
+
+// findSharedEnd returns the version through which the new archive is also the whole archive of the parent, or 0.
+// Shared chunks start where the parent's do, so nothing is shared if a source has earlier ones.
+func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent) (ledger.Version, error) {
+	parent := link.Genesis
+	if isExtensible, err := c.canExtendHistory(ctx, parent); err != nil || isExtensible {
+		return 0, err
+	}
+	stored := archive.NewWithAncestors(archive.ConfirmUnreadable(c.archiveBucket), parent)
+	c.sharedSource = newArchivedChunkSource(ctx, stored, c.genesis)
+	verifier, err := ledger.NewVerifier(parent, link.Chain...)
+	if err != nil {
+		return 0, err
+	}
+	last, err := stored.FindAttestedEnd(ctx, parent.GetFirstAvailableVersion())
+	if err != nil {
+		return 0, err
+	}
+	// As in pruning, a node's copy is given up only for archived bytes that were read.
+	firstLocal := ledger.Version(math.MaxUint64)
+	for _, source := range c.sources[:c.directoryCount] {
+		listed, err := source.list()
+		if err != nil {
+			return 0, err
+		}
+		firstLocal = min(firstLocal, cmp.Or(listed.FindNextStart(0), firstLocal))
+	}
+	return stored.FindVerifiableEnd(ctx, verifier, parent.GetFirstAvailableVersion(), firstLocal, min(last, link.TransactionID.Version))
+}
+
+// shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last
+// of them is authentic. The nodes authenticate the others at each read, and in their scrub.
+func (c *historyCopier) shareEarlierChunks(ctx context.Context, next *ledger.ChunkHeader, link *ledger.Parent) bool {
+	if last, err := c.sharedSource.readSealedChunk(ctx, c.genesis, next.Tree.GetSize()); err != nil || *last.GetNextHeader() != *next {
+		return false
+	}
+	link.SharedVersion, link.FirstVersion, link.FirstChunkHeader = next.Tree.GetSize(), 0, nil
+	if earlier := link.Genesis.Parent; earlier != nil {
+		link.FirstVersion, link.FirstChunkHeader = earlier.FirstVersion, earlier.FirstChunkHeader
+	}
+	return true
+}
+
+// copyArchivedChunks writes the chunks before those in directory to the archive of child, and marks them as pruned.
+func (c *historyCopier) copyArchivedChunks(ctx context.Context, directory string, child *ledger.Genesis, signers []*ledger.Signer) error {
+	start, _, err := ledger.ParseChunkHeader(c.localStart)
+	if err != nil || start.GetFirstVersion() == child.GetFirstAvailableVersion() {
+		return err
+	}
+	destination := archive.New(c.archiveBucket, child.LedgerID)
+	destination.EnableChunkRanges(child.ChunkSizeBytes)
+	var loss error
+	first := max(child.GetFirstAvailableVersion(), child.Parent.SharedVersion+1)
+	if err = destination.Initialize(ctx, child); err == nil && first < start.GetFirstVersion() {
+		reader := &historyReader{genesis: c.genesis, sources: c.sources, end: ledger.Checkpoint{Version: start.Tree.GetSize(), Root: start.Tree.GetRootHash()}}
+		loss, err = reader.visitChunks(ctx, func(chunk *sealedChunk) (bool, error) {
+			name := chunk.getName()
+			return name.FirstVersion > first, destination.WriteInheritedChunk(ctx, name, chunk.content, signers)
+		})
+	}
+	if err = cmp.Or(err, loss); err != nil {
+		return fmt.Errorf("copy the versions before %d, which exceed the local retention, to the new archive: %w", start.GetFirstVersion(), err)
+	}
+	return durable.ReplaceFile(vfs.Default, directory+ledger.PrunedMarkerSuffix, c.localStart)
+}

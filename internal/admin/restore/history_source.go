@@ -1,0 +1,85 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// chunkSource is an untrusted set of one ledger's chunks.
+type chunkSource struct {
+	// A source is contacted only once a chunk is sought in it.
+	list func() (*ledgercopy.Reader, error)
+}
+
+func newArchivedChunkSource(ctx context.Context, source *archive.Archive, genesis *ledger.Genesis) chunkSource {
+	stored := &ledgercopy.Listing{Reader: ledgercopy.Reader{Genesis: genesis}, Archive: source}
+	return chunkSource{sync.OnceValues(func() (*ledgercopy.Reader, error) { return &stored.Reader, stored.ListChunks(ctx) })}
+}
+
+func newDirectoryChunkSource(directory string, genesis *ledger.Genesis) chunkSource {
+	return chunkSource{sync.OnceValues(func() (*ledgercopy.Reader, error) {
+		copies, err := ledgercopy.ListFileCopies(directory)
+		return &ledgercopy.Reader{Genesis: genesis, Copies: copies}, err
+	})}
+}
+
+// findChunk returns the chunk that can hold version.
+func (s chunkSource) findChunk(version ledger.Version) (ledger.ChunkName, error) {
+	listed, err := s.list()
+	if err != nil {
+		return ledger.ChunkName{}, err
+	}
+	if count := listed.CountThrough(version); count > 0 {
+		if name := listed.Copies[count-1].Name; !name.IsSealed() || name.LastVersion >= version {
+			return name, nil
+		}
+	}
+	return ledger.ChunkName{}, ledgercopy.ErrChunkMissing
+}
+
+// sealedChunk is a chunk in memory.
+type sealedChunk struct {
+	*ledger.ChunkBuilder
+	content         []byte
+	firstFrameBytes int
+}
+
+func (c *sealedChunk) getName() ledger.ChunkName {
+	return ledger.ChunkName{FirstVersion: c.GetHeader().GetFirstVersion(), LastVersion: c.GetLastID().Version}
+}
+
+func (c *sealedChunk) getEncodedHeader() []byte {
+	return c.content[:ledger.GetChunkHeaderSize(c.GetHeader().GetFirstVersion())]
+}
+
+// readSealedChunk reads the chunk that holds version last, and seals it after that record.
+func (s chunkSource) readSealedChunk(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (*sealedChunk, error) {
+	name, err := s.findChunk(last)
+	if err != nil {
+		return nil, err
+	}
+	// findChunk has returned the error of the listing.
+	listed, _ := s.list()
+	header, err := listed.FindHeader(ctx, name.FirstVersion)
+	if err != nil {
+		return nil, err
+	}
+	chunk := &sealedChunk{content: header.AppendEncoding(make([]byte, 0, genesis.GetGenesisAt(last).ChunkSizeBytes), genesis)}
+	end, err := listed.ReadChunk(ctx, &header, last, func(frame []byte, _ *ledger.ChunkHeader) error {
+		chunk.content, chunk.firstFrameBytes = append(chunk.content, frame...), cmp.Or(chunk.firstFrameBytes, len(frame))
+		return nil
+	})
+	if chunk.ChunkBuilder = end.Builder; err == nil && chunk.GetLastID().Version < last {
+		err = cmp.Or(end.Damage, ledgercopy.NewGapError(chunk.GetLastID().Version+1))
+	}
+	if err != nil {
+		return nil, err
+	}
+	chunk.content = chunk.AppendFooter(chunk.content)
+	return chunk, nil
+}
