@@ -210,11 +210,16 @@ func (g *generator) reconnectHalf() {
 	}
 }
 
+// resolveUnknownOutcomes repeats each request of the load that has no answer yet.
+func (g *generator) resolveUnknownOutcomes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return runTerminals(ctx, g.loadTerminals, newUnmeasuredPhase(), (*terminal).resolveUnknownOutcomes)
+}
+
 // collectFinalAnswers resolves the unknown outcomes and reads the final state.
 func (g *generator) collectFinalAnswers(ctx context.Context) error {
-	resolveContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	if err := runTerminals(resolveContext, g.loadTerminals, newUnmeasuredPhase(), (*terminal).resolveUnknownOutcomes); err != nil {
+	if err := g.resolveUnknownOutcomes(ctx); err != nil {
 		return err
 	}
 	return g.readFinalState(ctx)
@@ -243,8 +248,8 @@ func (g *generator) getCommittedVersion() ledger.Version {
 // countTerms returns the number of terms in which the load committed a write,
 // and the difference between the highest and the lowest.
 func (g *generator) countTerms() (termCount int, termIncrease uint64) {
-	terms := map[uint32]bool{}
-	lowest, highest := uint32(math.MaxUint32), uint32(0)
+	terms := map[ledger.Term]bool{}
+	lowest, highest := ledger.Term(math.MaxUint64), ledger.Term(0)
 	for _, t := range g.loadTerminals {
 		for _, record := range t.session.transactions {
 			if record.version != 0 && !terms[record.term] {

@@ -51,10 +51,11 @@ type mutation struct {
 	amount         int32
 }
 
-// transactionRecord is a final outcome. 16 bytes.
+// transactionRecord is a final outcome. 24 bytes.
 type transactionRecord struct {
 	version ledger.Version // 0 if refused
-	term    uint32
+	// term exceeds 32 bits in a restored ledger.
+	term ledger.Term
 	// mutationEnd is the number of mutations through this transaction, modulo 2^32.
 	mutationEnd uint32
 }
@@ -105,7 +106,7 @@ func (s *session) recordOutcome(id ledger.TransactionID, mutations []mutation) {
 	defer s.mutex.Unlock()
 	s.answeredCount++
 	s.mutations = append(s.mutations, mutations...)
-	s.transactions = append(s.transactions, transactionRecord{version: id.Version, term: uint32(id.Term), mutationEnd: s.mutationStart + uint32(len(s.mutations))})
+	s.transactions = append(s.transactions, transactionRecord{version: id.Version, term: id.Term, mutationEnd: s.mutationStart + uint32(len(s.mutations))})
 }
 
 // takeOldestTransaction discards the oldest transaction and returns it, or false if there is none.
@@ -151,7 +152,7 @@ func (s *session) getTransaction(index int) recordedTransaction {
 	}
 	recorded := recordedTransaction{
 		writer:    newWriterID(s.index, s.discardedCount+uint64(index)+1),
-		id:        ledger.TransactionID{Term: ledger.Term(record.term), Version: record.version},
+		id:        ledger.TransactionID{Term: record.term, Version: record.version},
 		mutations: s.mutations[mutationStart-s.mutationStart : record.mutationEnd-s.mutationStart],
 		addsEvent: s.addsEvents,
 		principal: s.principal,

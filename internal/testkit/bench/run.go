@@ -149,7 +149,7 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		return nil
 	})
 	var increases metricValues
-	if options.UsesDataset {
+	if options.UsesDataset || options.DeletesEvents && target.production == nil {
 		group.Go(func() error {
 			increases = measureIncreases(groupContext, target.MetricsSource, windowStart, windowEnd)
 			return nil

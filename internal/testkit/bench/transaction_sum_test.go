@@ -12,7 +12,7 @@ func TestTransactionSumMatchesOnlyTheAcknowledgedRecord(t *testing.T) {
 	options := GetDefaultOptions()
 	options.KeyCount = 10
 	recorded := &history{keys: newKeyspace(options), clientIDPrefix: "RUN"}
-	source, id := recorded.addSession(), ledger.TransactionID{Term: 2, Version: 7}
+	source, id := recorded.addSession(), ledger.TransactionID{Term: 1 << 40, Version: 7} // A restored ledger has such terms.
 	source.recordOutcome(id, []mutation{{key: 3}})
 	write := (&request{keys: recorded.keys}).rebuildWrites(source.getTransaction(0))[0]
 	for name, change := range map[string]func(*ledger.Record){
