@@ -12,12 +12,12 @@ package diskread
 import (
 	"sync"
 	"sync/atomic"
-	"unsafe"
+
+	"hubbard.example/ledgerkv/internal/base/host"
 )
 
 const (
-	// alignmentBytes suits O_DIRECT on disks with sectors of up to that size.
-	alignmentBytes = 4 << 10
+	alignmentBytes = host.DirectAlignmentBytes
 	// pooledBytes holds any block of up to one page.
 	pooledBytes = 2 * alignmentBytes
 	// MaxReadBytes bounds the memory of each read of a Batch.
@@ -35,17 +35,7 @@ type read struct {
 	readBytes int
 }
 
-var pooledReads = sync.Pool{New: func() any { return &read{buffer: allocateAligned(pooledBytes)} }}
-
-func allocateAligned(sizeBytes int) []byte {
-	// The allocator aligns most multiples of a page by itself.
-	for slackBytes := 0; ; slackBytes = alignmentBytes {
-		buffer := make([]byte, sizeBytes+slackBytes)
-		if skippedBytes := int(-uintptr(unsafe.Pointer(&buffer[0])) % alignmentBytes); skippedBytes <= slackBytes {
-			return buffer[skippedBytes : skippedBytes+sizeBytes : skippedBytes+sizeBytes]
-		}
-	}
-}
+var pooledReads = sync.Pool{New: func() any { return &read{buffer: host.AllocateAligned(pooledBytes)} }}
 
 // Batch holds the ranges that one caller needs. The zero value is empty. It is not safe for
 // concurrent use, and no method may be called between Start and its completion.
@@ -83,7 +73,7 @@ func (b *Batch) AddRange(file *File, offset int64, sizeBytes int) {
 	if alignedBytes <= pooledBytes {
 		added = pooledReads.Get().(*read)
 	} else {
-		added = &read{buffer: allocateAligned(alignedBytes)}
+		added = &read{buffer: host.AllocateAligned(alignedBytes)}
 	}
 	added.batch, added.file, added.offset, added.buffer, added.readBytes = b, file, offset-int64(skippedBytes), added.buffer[:alignedBytes], 0
 	b.reads = append(b.reads, added)

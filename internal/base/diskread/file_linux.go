@@ -3,7 +3,6 @@ package diskread
 import (
 	"hash/maphash"
 	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -19,6 +18,7 @@ const missHistoryLength = 4096
 var (
 	pageBytes       = int64(os.Getpagesize())
 	descriptorCount atomic.Int64
+	lacksRangeCheck atomic.Bool
 	missSeed        = maphash.MakeSeed()
 	missHistory     [missHistoryLength]atomic.Uint64
 )
@@ -31,6 +31,9 @@ type File struct {
 	mapOnce sync.Once
 	// mapping is never accessed. It exists because mincore takes an address, and unlike RWF_NOWAIT starts no read on any kernel.
 	mapping []byte
+
+	// expectsMiss is set while the last range was not cached, and the kernel has host.CheckRangeCached.
+	expectsMiss atomic.Bool
 
 	directOnce sync.Once
 	// directDescriptor has O_DIRECT, or is negative.
@@ -45,9 +48,27 @@ func NewFile(descriptor uintptr, sizeBytes int64) *File {
 // IsCached reports whether the page cache holds all of a range. It is true for a range outside the file, whose read fails at once.
 func (f *File) IsCached(offset int64, sizeBytes int) bool {
 	end := offset + int64(sizeBytes)
-	if offset < 0 || end > f.sizeBytes {
+	if offset < 0 || sizeBytes == 0 || end > f.sizeBytes {
 		return true
 	}
+	if f.expectsMiss.Load() {
+		// This call takes less than half of the time of mincore, but proves only a miss.
+		isCached, err := host.CheckRangeCached(f.descriptor, offset, sizeBytes)
+		if err != nil {
+			lacksRangeCheck.Store(true)
+		} else if !isCached {
+			return false
+		}
+		f.expectsMiss.Store(false)
+	}
+	isCached := f.checkPagesLoaded(offset, end)
+	if !isCached && !lacksRangeCheck.Load() {
+		f.expectsMiss.Store(true)
+	}
+	return isCached
+}
+
+func (f *File) checkPagesLoaded(offset, end int64) bool {
 	f.mapOnce.Do(func() {
 		f.mapping, _ = unix.Mmap(int(f.descriptor), 0, int(f.sizeBytes), unix.PROT_NONE, unix.MAP_SHARED)
 	})
@@ -74,9 +95,7 @@ func (f *File) prepareDirectRead(offset int64, sizeBytes int) bool {
 		if getQueue() == nil {
 			return
 		}
-		// This path stays valid after the file has been unlinked.
-		path := "/proc/self/fd/" + strconv.Itoa(int(f.descriptor))
-		if descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0); err == nil {
+		if descriptor, err := host.ReopenDirect(f.descriptor); err == nil {
 			f.directDescriptor = descriptor
 			descriptorCount.Add(1)
 		}

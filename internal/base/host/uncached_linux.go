@@ -2,14 +2,13 @@ package host
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // uncachedFileSystem opens files as uncachedFile.
 type uncachedFileSystem struct{ vfs.FS }
 
 // BypassPageCache returns a view of fs for reading large files once. Its ReadAt calls use the
-// pages that are cached, and add none. Before Linux 6.17, or on tmpfs, they are ordinary reads.
+// pages that are cached, and add none; see ReadWithoutCaching.
 func BypassPageCache(fs vfs.FS) vfs.FS {
 	return uncachedFileSystem{fs}
 }
@@ -25,12 +24,6 @@ func (f uncachedFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.Fi
 	}
 	DisableReadahead(file.Fd())
 	return uncachedFile{file, file.Fd()}, nil
-}
-
-// ReadWithoutCaching reports whether it has filled buffer. If not, the caller makes an ordinary read.
-func ReadWithoutCaching(descriptor uintptr, buffer []byte, offset int64) bool {
-	count, _ := unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_DONTCACHE)
-	return count == len(buffer)
 }
 
 type uncachedFile struct {

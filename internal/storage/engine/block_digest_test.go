@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -62,4 +64,33 @@ func overwriteFile(t *testing.T, fs vfs.FS, path string, content []byte, offset 
 	require.NoError(t, err)
 	_, err = file.WriteAt(slices.Clone(content), offset)
 	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+// The tail is in memory, and only its filter was verified when it was loaded.
+func TestForgedIndexBlockIsNeverUsedInPlace(t *testing.T) {
+	fs := vfs.NewMem()
+	writer, err := CreateTable(fs, "/table")
+	require.NoError(t, err)
+	for index := range 200 {
+		value := make([]byte, pageBytes/2)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+		require.NoError(t, writer.AddRow([]byte(formatKey(index)), value))
+	}
+	require.NoError(t, writer.Close())
+	whole, err := openSpan(fs, "/table")
+	require.NoError(t, err)
+	defer whole.table.releaseReference()
+	top := whole.table.reader.(*pagedReader).topIndex.Load()
+	forged := top.entries[1].location
+	require.GreaterOrEqual(t, forged.SizeBytes, int64(indexBlockBytes))
+	block := appendBlockTrailer(make([]byte, forged.SizeBytes-blockTrailerBytes), encodingPlain)
+	overwriteFile(t, fs, "/table", whole.table.id.appendTag(block, block, forged.Offset), forged.Offset)
+	require.NoError(t, whole.table.loadTail())
+	for range 2 {
+		_, found, err := whole.table.seekRow(context.Background(), top.getLastKey(0), new(location))
+		require.NoError(t, err)
+		require.True(t, found)
+		_, _, err = whole.table.seekRow(context.Background(), top.getLastKey(1), new(location))
+		require.ErrorIs(t, err, errAlteredBlock)
+	}
 }

@@ -97,6 +97,6 @@ func SampleTable(fs vfs.FS, path string, key []byte) (TableSample, error) {
 		return TableSample{}, err
 	}
 	defer whole.table.releaseReference()
-	value, _, err := whole.table.seekRow(context.Background(), key)
+	value, _, err := whole.table.seekRow(context.Background(), key, new(location))
 	return TableSample{Bounds: whole.KeyRange, RowBytes: whole.table.size.rowBytes, Value: value}, err
 }

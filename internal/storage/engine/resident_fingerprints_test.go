@@ -32,7 +32,7 @@ func seekWithPayloads(t *testing.T, e *Engine, values [][]byte, distance int) (p
 			continue
 		}
 		_, payload := fingerprint.SplitValue(values[(index+distance)%len(values)])
-		actual, found, err := Candidate{view, view.tables[0]}.SeekRow([]byte(formatKey(index)), payload, nil)
+		actual, found, err := (&Candidate{view: view, table: view.tables[0]}).SeekRow([]byte(formatKey(index)), payload, nil)
 		require.NoError(t, err)
 		require.True(t, found)
 		require.Equal(t, expected, actual)

@@ -219,8 +219,14 @@ func (t *table) readBounds() (bounds KeyRange, err error) {
 }
 
 // seekRow returns a copy of the newest value of key. If that write is a delete, found is true and value is nil.
-func (t *table) seekRow(ctx context.Context, key []byte) (value []byte, found bool, err error) {
-	cursor, err := t.reader.openCursor(ctx, KeyRange{Start: key})
+// If the data block is not cached, seekRow may set missedBlock, with which a repeated call skips the index.
+func (t *table) seekRow(ctx context.Context, key []byte, missedBlock *location) (value []byte, found bool, err error) {
+	var cursor tableCursor
+	if reader, isPaged := t.reader.(*pagedReader); isPaged && missedBlock.SizeBytes > 0 {
+		cursor, err = reader.openBlockCursor(ctx, key, *missedBlock)
+	} else {
+		cursor, err = t.reader.openCursor(ctx, KeyRange{Start: key})
+	}
 	if err != nil {
 		return nil, false, t.describeError(err)
 	}
@@ -229,6 +235,10 @@ func (t *table) seekRow(ctx context.Context, key []byte) (value []byte, found bo
 		value = bytes.Clone(row.Value)
 	} else {
 		found = false
+	}
+	// A table without an ID needs the index to verify a block.
+	if paged, isPaged := cursor.(*pagedCursor); isPaged && t.id != 0 && errors.Is(err, host.ErrNotCached) {
+		*missedBlock = paged.requestedBlock
 	}
 	return value, found, t.describeError(cmp.Or(err, cursor.closeCursor()))
 }

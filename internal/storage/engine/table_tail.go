@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"context"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,33 @@ type tableTail struct {
 	filter bloomFilter
 	// verifiedBlocks has the blocks that this process has written, or has verified with the hash tree.
 	verifiedBlocks keyedhash.Set
+	// verifiedIndexBlocks has a bit for each indexBlockBytes of content. It is set once the index block that starts there has been verified.
+	verifiedIndexBlocks []atomic.Uint32
+}
+
+// findIndexBit returns nil unless t, which may be nil, has a bit for block. Blocks do not overlap, so no two share a bit.
+// Only a table's last index block can be smaller than indexBlockBytes, and it has none.
+func (t *tableTail) findIndexBit(block location) (word *atomic.Uint32, mask uint32) {
+	if t == nil || len(t.verifiedIndexBlocks) == 0 || block.SizeBytes < indexBlockBytes || t.getSlice(block) == nil {
+		return nil, 0
+	}
+	index := (block.Offset - t.offset) / indexBlockBytes
+	return &t.verifiedIndexBlocks[index/32], 1 << (index % 32)
+}
+
+// getVerifiedIndexBlock returns the rows of block, or nil.
+func (t *tableTail) getVerifiedIndexBlock(block location) []byte {
+	if word, mask := t.findIndexBit(block); word == nil || word.Load()&mask == 0 {
+		return nil
+	}
+	return t.getSlice(block)[:block.SizeBytes-blockTrailerBytes]
+}
+
+// addVerifiedIndexBlock takes the verified rows of block. They may be from the file, so it compares them with its own.
+func (t *tableTail) addVerifiedIndexBlock(block location, rows []byte) {
+	if word, mask := t.findIndexBit(block); word != nil && bytes.Equal(rows, t.getSlice(block)[:block.SizeBytes-blockTrailerBytes]) {
+		word.Or(mask)
+	}
 }
 
 // getTailBytes returns the memory of the table's tableTail.
@@ -44,7 +73,10 @@ func (t *table) loadTail() error {
 	t.tail.Store(&tableTail{fileRegion: region})
 	filter, err := t.reader.findFilter(region)
 	if err == nil {
-		t.tail.Store(&tableTail{fileRegion: region, filter: filter, verifiedBlocks: keyedhash.NewSet(t.hashTree.root.BlockCount)})
+		t.tail.Store(&tableTail{
+			fileRegion: region, filter: filter, verifiedBlocks: keyedhash.NewSet(t.hashTree.root.BlockCount),
+			verifiedIndexBlocks: make([]atomic.Uint32, len(region.content)/(32*indexBlockBytes)+1),
+		})
 	}
 	return t.describeError(err)
 }

@@ -96,6 +96,8 @@ func (v *View) Release() {
 type Candidate struct {
 	view  *View
 	table *table
+	// missedBlock, unless it is zero, is the data block for which SeekRow has failed with host.ErrNotCached.
+	missedBlock location
 }
 
 // GetTableNumber returns a number that no other table of the same Engine ever has.
@@ -105,18 +107,19 @@ func (c Candidate) GetTableNumber() uint64 {
 
 // SeekRow returns a copy of the table's value of key. If the table deletes key, found is true and value is nil.
 // likelyPayload may be nil, and affects no result: if it is the value without its header, the lookup seldom reads a block.
-// batch may be nil.
-func (c Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value []byte, found bool, err error) {
+// batch may be nil. All calls on one Candidate take the same key.
+func (c *Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value []byte, found bool, err error) {
 	var ctx context.Context = &c.view.counters.lookups
 	if batch != nil {
 		batch.readCounter, ctx = &c.view.counters.lookups, batch
 	} else if c.view.cached == nil {
 		ctx = cachedRead{&c.view.counters.lookups}
 	}
-	if value = c.view.fingerprints.confirmRow(c.table, key, likelyPayload); value != nil {
-		found = true
-	} else {
-		value, found, err = c.table.seekRow(ctx, key)
+	if c.missedBlock.SizeBytes == 0 {
+		value = c.view.fingerprints.confirmRow(c.table, key, likelyPayload)
+	}
+	if found = value != nil; !found {
+		value, found, err = c.table.seekRow(ctx, key, &c.missedBlock)
 	}
 	if err == nil {
 		c.view.counters.seekCount.Add(1)
@@ -143,7 +146,7 @@ func (v *View) FindCandidatesAfter(key []byte, previous Candidate) iter.Seq[Cand
 				missingBits[index] = block.findMissingBits(&probe)
 			}
 			for index, listed := range tables {
-				if missingBits[index] == 0 && !yield(Candidate{v, listed}) {
+				if missingBits[index] == 0 && !yield(Candidate{view: v, table: listed}) {
 					return
 				}
 			}

@@ -134,6 +134,20 @@ func (w *evictingWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
+// uncachingReader reads around the page cache from directOffset on, where an evictingWriter would evict the pages anyway.
+type uncachingReader struct {
+	file         *os.File
+	descriptor   uintptr
+	directOffset int64
+}
+
+func (r *uncachingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset >= r.directOffset && host.ReadWithoutCaching(r.descriptor, buffer, offset) {
+		return len(buffer), nil
+	}
+	return r.file.ReadAt(buffer, offset)
+}
+
 // syncAncestors syncs every level, because the writer that created one may have crashed before its sync.
 func syncAncestors(root *os.Root, name string) error {
 	for name != "." {
@@ -169,7 +183,8 @@ func (b *directoryBucket) ReadObject(ctx context.Context, name string, offset, l
 		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 		defer copyBuffers.Put(buffer)
 		// A section of negative length extends to the end.
-		copiedBytes, err := io.CopyBuffer(&evictingWriter{output: output, descriptor: file.Fd(), offset: offset}, io.NewSectionReader(file, offset, lengthBytes), buffer[:])
+		input := io.NewSectionReader(&uncachingReader{file: file, descriptor: file.Fd(), directOffset: offset + evictionBytes}, offset, lengthBytes)
+		copiedBytes, err := io.CopyBuffer(&evictingWriter{output: output, descriptor: file.Fd(), offset: offset}, input, buffer[:])
 		// A network file system that does not answer also gives EIO, but then fails to open the file.
 		err = MarkUnreadable(err)
 		if copiedBytes >= evictionBytes {

@@ -120,18 +120,18 @@ func (s *entrySearch) continueLookup(lookup *transaction.Lookup, position *searc
 func (s *entrySearch) searchTables(lookup *transaction.Lookup, position *searchPosition) {
 	s.rowKey = appendRowKey(s.rowKey[:0], position.space, lookup.Key)
 	resumed := position.pending
-	if resumed != (engine.Candidate{}) && s.seekRow(lookup, position.space, resumed) {
+	if resumed != (engine.Candidate{}) && s.seekRow(lookup, position.space, &position.pending) {
 		return
 	}
 	for candidate := range s.view.FindCandidatesAfter(s.rowKey, resumed) {
-		if position.pending = candidate; s.seekRow(lookup, position.space, candidate) {
+		if position.pending = candidate; s.seekRow(lookup, position.space, &position.pending) {
 			return
 		}
 	}
 }
 
 // seekRow reports whether the table has a row of the key, or has failed. It reads no value that the largeRowIndex lists, and adds those that it lacks.
-func (s *entrySearch) seekRow(lookup *transaction.Lookup, space keyspace, candidate engine.Candidate) bool {
+func (s *entrySearch) seekRow(lookup *transaction.Lookup, space keyspace, candidate *engine.Candidate) bool {
 	largeRows := &s.store.largeRows
 	if row, found := largeRows.findRow(candidate.GetTableNumber(), s.rowKey); found {
 		lookup.Entry, lookup.OmittedBytes, lookup.Err = transaction.Entry{ID: row.id}, row.valueBytes, nil

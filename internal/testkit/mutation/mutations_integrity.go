@@ -29,6 +29,8 @@ func init() {
 			replaceText("storage/engine/block_digest.go", "if tree.root.BlockCount == 0 {", "if tree.root.BlockCount >= 0 {")),
 		newMutation("rejected-block-counts-as-verified", "./internal/storage/engine", "TestVerifiedBlockIsRejectedAfterAnEdit", "Expected error with",
 			replaceText("storage/engine/block_digest.go", "if err == nil {\n\t\ttail.verifiedBlocks", "if true {\n\t\ttail.verifiedBlocks")),
+		newMutation("unverified-index-block-is-used-in-place", engine, "TestForgedIndexBlockIsNeverUsedInPlace", "error",
+			replaceText("storage/engine/table_tail.go", "word.Load()&mask == 0", "mask == 0")),
 		newMutation("verified-block-known-by-its-offset", "./internal/storage/engine", "TestVerifiedBlockIsRejectedAfterAnEdit", "Expected error with",
 			replaceText("storage/engine/block_digest.go", "HashBytes(uint64(offset), block)", "HashBytes(uint64(offset), nil)")),
 		newMutation("fingerprint-omits-the-payload", "./internal/storage/engine", "TestNewTableConfirmsRequestedRowsWithoutARead", "Not equal",
