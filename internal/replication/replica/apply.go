@@ -47,6 +47,7 @@ type applier struct {
 	ledgerWriteAt    time.Time
 	unwrittenBytes   int
 	sealing          bool
+	isWritingLedger  bool
 }
 
 // applyResult is what one task of the Apply stage reports to the loop.
@@ -98,6 +99,11 @@ func (r *Replica) applyEntry(entry *raftpb.Entry, result *applyResult) error {
 		batch = &r.applier.batch
 		if err := batch.Decode(payload); err != nil {
 			return fmt.Errorf("apply entry %s: %w", position, err)
+		}
+		// A flush point visits every client that was active since the last one.
+		lastVersion := batch.FirstVersion + ledger.Version(batch.RecordCount) - 1
+		if batch.RequestsFlush || r.store.GetGenesis().IsSnapshotVersion(lastVersion) || r.chunks.MayAppendWrite(len(batch.Frames)) {
+			stage.StartLongApply(r.options.Scheduler)
 		}
 	}
 	flush, err := r.store.ApplyEntry(position, batch)

@@ -12,7 +12,7 @@ import (
 // advanceLedgerWrites moves buffered records to their file, and seals complete chunks.
 func (r *Replica) advanceLedgerWrites() {
 	state := &r.applier
-	if state.ledgerWriteAt.IsZero() {
+	if state.ledgerWriteAt.IsZero() || state.isWritingLedger {
 		return
 	}
 	if r.now.Before(state.ledgerWriteAt) {
@@ -20,12 +20,18 @@ func (r *Replica) advanceLedgerWrites() {
 		r.wakeBy(state.ledgerWriteAt.Add(ledgerWriteDelay))
 		return
 	}
-	state.ledgerWriteAt = time.Time{}
-	r.options.Scheduler.Schedule(stage.Apply, func() stage.Event { return stage.ReportError(r.chunks.WriteBuffered()) })
+	write := r.chunks.WriteBuffered
 	if state.unwrittenBytes >= chunkstore.WritebackBytes {
-		state.unwrittenBytes = 0
-		r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event { return stage.ReportError(r.chunks.StartWriteback()) })
+		write, state.unwrittenBytes = r.chunks.StartWriteback, 0
 	}
+	state.ledgerWriteAt, state.isWritingLedger = time.Time{}, true
+	// The Apply stage shares a thread with the loop, which would wait for the write and for the hashes of the attestation.
+	r.options.Scheduler.Schedule(stage.Maintenance, func() stage.Event {
+		if err := write(); err != nil {
+			return stage.ReportError(err)
+		}
+		return stage.NewEvent(func() { state.isWritingLedger = false })
+	})
 	r.sealChunks()
 }
 

@@ -48,19 +48,23 @@ func (s *Store) addAppendedLeafLocked(version ledger.Version, appended leaf) {
 		blockBytes += known.frameBytes
 	}
 	if blockBytes > windowBytes {
-		s.writeCachedLeaves(version, &s.appendedLeaves)
+		s.unwrittenLeaves = append(s.unwrittenLeaves, encodeLeafSlot(version, &s.appendedLeaves))
 	}
 	s.appendedLeaves = blockLeaves{}
 }
 
-// writeCachedLeaves replaces the slot of the block that holds version.
-func (s *Store) writeCachedLeaves(version ledger.Version, leaves *blockLeaves) {
+// encodeLeafSlot returns the slot of the block that holds version.
+func encodeLeafSlot(version ledger.Version, leaves *blockLeaves) []byte {
 	slot := binary.LittleEndian.AppendUint64(make([]byte, 0, leafCacheSlotBytes), uint64(getBlockFirstVersion(version)))
 	for _, known := range leaves {
 		slot = append(binary.LittleEndian.AppendUint32(slot, uint32(known.frameBytes)), known.hash[:]...)
 	}
+	return slot[:leafCacheSlotBytes]
+}
+
+func (s *Store) writeLeafSlot(slot []byte) {
 	if file, err := s.fs.OpenReadWrite(s.directory+leafCacheSuffix, writeCategory); err == nil {
-		_, _ = file.WriteAt(slot[:leafCacheSlotBytes], getLeafCacheOffset(version))
+		_, _ = file.WriteAt(slot, getLeafCacheOffset(ledger.Version(binary.LittleEndian.Uint64(slot))))
 		_ = file.Close()
 	}
 }

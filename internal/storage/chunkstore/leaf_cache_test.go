@@ -24,7 +24,7 @@ func TestLeafCacheSurvivesARestartAndIsNotTrusted(t *testing.T) {
 	} {
 		corrupted := expected
 		corrupt(&corrupted)
-		store.writeCachedLeaves(version, &corrupted)
+		store.writeLeafSlot(encodeLeafSlot(version, &corrupted))
 		actual, err := store.ReadFrames(version, 1)
 		require.NoError(t, err, name)
 		require.Equal(t, f.frames[version-1], actual, name)

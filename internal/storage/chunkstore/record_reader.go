@@ -190,7 +190,7 @@ func (r *RecordReader) authenticateBlock(first ledger.Version, mayUseCache bool)
 		return err
 	}
 	if !block.isInWindow && known != cached {
-		r.store.writeCachedLeaves(first, &known)
+		r.store.writeLeafSlot(encodeLeafSlot(first, &known))
 	}
 	copy(block.leaves[:], known[getLeafIndex(first):])
 	block.first = first

@@ -1,8 +1,8 @@
 // Package chunkstore keeps a replica's committed records in chunk files.
 //
 // A chunk is open (being filled), pending (it has its footer, but is not yet
-// durable and keeps its ".open" name) or sealed. Appends only write to the page
-// cache; Sync makes chunks durable and seals them.
+// durable and keeps its ".open" name) or sealed. Appends fill a buffer, WriteBuffered
+// moves that to the page cache, and Sync makes chunks durable and seals them.
 //
 // Invariants:
 //   - File contents come from ledger.ChunkBuilder and the frames alone.
@@ -30,8 +30,8 @@ import (
 )
 
 const (
-	// writeThresholdBytes is the buffer size at which an append writes to the file.
-	writeThresholdBytes = 128 << 10
+	// writeThresholdBytes is the buffer size at which an append writes to the file itself.
+	writeThresholdBytes = 512 << 10
 	// maxPendingChunks bounds the file descriptors and memory that wait for Sync.
 	maxPendingChunks = 256
 
@@ -66,14 +66,16 @@ type Store struct {
 	boundaryTrees, proofTrees *lru.Cache[ledger.Version, ledger.Tree]
 	// appendedLeaves holds those of the last block that this Store has appended. mutex guards it.
 	appendedLeaves blockLeaves
+	// unwrittenLeaves holds the encoded slots of the leaf cache that wait for WriteBuffered. mutex guards it.
+	unwrittenLeaves [][]byte
 
 	// recoveredVersion is the last version that Open found in the files. AppendFrames owns replayed.
 	recoveredVersion ledger.Version
 	replayed         storedFrames
 	recoveredDamage  error
 
-	// Lock order: syncMutex or repairMutex, then renameMutex, then mutex.
-	// AppendFrames takes only mutex, which is never held during an fsync.
+	// Lock order: syncMutex or repairMutex, then renameMutex, then writeMutex, then mutex.
+	// An append that fits into the buffer and the chunk takes only mutex, which no other caller holds during a write.
 
 	// syncMutex serializes Sync, StartWriteback and Close.
 	syncMutex sync.Mutex
@@ -81,6 +83,8 @@ type Store struct {
 	repairMutex sync.Mutex
 	// renameMutex keeps a file's name valid from its lookup until it is opened.
 	renameMutex sync.RWMutex
+	// writeMutex serializes the writes to chunk files. It is never held during an fsync.
+	writeMutex sync.Mutex
 
 	mutex sync.Mutex
 	// start is the state before the first local chunk.
@@ -108,8 +112,9 @@ type unsealedChunk struct {
 	// syncFile is a second handle, because vfs.File forbids a sync concurrent with a write. It is opened
 	// before the first write: a later descriptor would miss a writeback error that another has received.
 	file, syncFile vfs.File
-	writtenBytes   int64
-	// attestation, unless nil, has hashed the written bytes.
+	// writtenBytes changes under both writeMutex and mutex.
+	writtenBytes int64
+	// attestation, unless nil, has hashed the written bytes. writeMutex guards it.
 	attestation *AttestationWriter
 	// damagedOffset is the lowest offset at which a read failed, or 0.
 	damagedOffset int64
@@ -125,6 +130,15 @@ func (c *unsealedChunk) getOpenName() ledger.ChunkName {
 
 // writeAt writes data at an explicit offset, so that a failed write can be repeated.
 func (c *unsealedChunk) writeAt(data []byte, offset int64) error {
+	err := c.writeAndHash(data, offset)
+	if err == nil {
+		c.writtenBytes = offset + int64(len(data))
+	}
+	return err
+}
+
+// writeAndHash is the part of writeAt that needs only writeMutex.
+func (c *unsealedChunk) writeAndHash(data []byte, offset int64) error {
 	if _, err := c.file.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of chunk %s: %w", len(data), offset, c.getOpenName(), err)
 	}
@@ -133,7 +147,6 @@ func (c *unsealedChunk) writeAt(data []byte, offset int64) error {
 	} else {
 		c.attestation = nil
 	}
-	c.writtenBytes = offset + int64(len(data))
 	return nil
 }
 
@@ -205,9 +218,9 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 	case id.Version > lastID.Version+1:
 		return fmt.Errorf("%w: record has version %d, expected %d", ErrVersionGap, id.Version, lastID.Version+1)
 	case !builder.HasCapacity(len(frame)):
-		err = s.completeOpenChunkLocked()
+		err = s.writeDuringAppendLocked(s.completeOpenChunkLocked)
 	case len(s.buffer) >= writeThresholdBytes:
-		err = s.writeBufferedLocked()
+		err = s.writeDuringAppendLocked(s.writeBufferedLocked)
 	}
 	if err != nil {
 		return err
@@ -219,6 +232,22 @@ func (s *Store) appendFrameLocked(frame []byte) error {
 	s.buffer = append(s.buffer, frame...)
 	s.ConfirmThrough(id)
 	return nil
+}
+
+// MayAppendWrite reports whether AppendFrames is likely to wait for the file system, given sizeBytes of frames.
+func (s *Store) MayAppendWrite(sizeBytes int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.buffer)+sizeBytes >= writeThresholdBytes || !s.getOpenChunkLocked().builder.HasCapacity(sizeBytes)
+}
+
+// writeDuringAppendLocked calls write under writeMutex too. It releases mutex in between, while no other append can run.
+func (s *Store) writeDuringAppendLocked(write func() error) error {
+	s.mutex.Unlock()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	return write()
 }
 
 // completeOpenChunkLocked writes the footer and starts the next chunk. Each step is idempotent.
@@ -265,23 +294,33 @@ func (s *Store) openUnsealedChunk(builder *ledger.ChunkBuilder, writtenBytes int
 	return chunk, nil
 }
 
-// WriteBuffered writes the appended records to the file system, without fsync.
+// WriteBuffered writes the records that were appended before the call to the file system, without fsync.
 func (s *Store) WriteBuffered() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.writeBufferedLocked()
 }
 
+// writeBufferedLocked also needs writeMutex. It releases mutex during the writes, so appends may extend the buffer meanwhile.
 func (s *Store) writeBufferedLocked() error {
 	if s.terminalErr != nil || len(s.buffer) == 0 {
 		return s.terminalErr
 	}
-	chunk := s.getOpenChunkLocked()
-	if err := chunk.writeAt(s.buffer, chunk.writtenBytes); err != nil {
-		return err
+	chunk, frames, leafSlots := s.getOpenChunkLocked(), s.buffer, s.unwrittenLeaves
+	s.unwrittenLeaves = nil
+	s.mutex.Unlock()
+	err := chunk.writeAndHash(frames, chunk.writtenBytes)
+	for _, slot := range leafSlots {
+		s.writeLeafSlot(slot)
 	}
-	s.buffer = s.buffer[:0]
-	return nil
+	s.mutex.Lock()
+	if err == nil {
+		chunk.writtenBytes += int64(len(frames))
+		s.buffer = s.buffer[:copy(s.buffer, s.buffer[len(frames):])]
+	}
+	return err
 }
 
 // GetNextHeader returns the tree, the term and the time after the last appended record.

@@ -134,6 +134,25 @@ func TestAppendProceedsDuringFsync(t *testing.T) {
 	f.completeAndCompare(t, store)
 }
 
+func TestAppendProceedsDuringAWrite(t *testing.T) {
+	f, isArmed := newFixture(t, 200_000, 1500, 1), false
+	var store *Store
+	store = f.openStore(t, wrapFS(vfs.NewMem(), func(operation errorfs.Op) error {
+		if isArmed && operation.Kind == errorfs.OpFileWriteAt {
+			isArmed = false
+			require.False(t, store.MayAppendWrite(len(f.joinFrames(100, 200))))
+			return store.AppendFrames(f.joinFrames(100, 200))
+		}
+		return nil
+	}))
+	require.NoError(t, store.AppendFrames(f.joinFrames(0, 100)))
+	isArmed = true
+	require.NoError(t, store.WriteBuffered())
+	require.EqualValues(t, 200, store.GetLastID().Version)
+	f.checkRootHash(t, store, 150)
+	f.completeAndCompare(t, store)
+}
+
 func TestAppendResumesAfterFullDisk(t *testing.T) {
 	f := newFixture(t, 2048, 600, 1)
 	random, isFailing := rand.New(rand.NewPCG(1, 1)), false

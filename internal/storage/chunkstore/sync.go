@@ -61,11 +61,11 @@ func (s *Store) syncExclusively() error {
 }
 
 func (s *Store) writeAndListRanges() ([]writtenRange, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.writeBufferedLocked(); err != nil {
+	if err := s.WriteBuffered(); err != nil {
 		return nil, err
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	ranges := make([]writtenRange, len(s.unsealed))
 	for index, chunk := range s.unsealed {
 		ranges[index] = writtenRange{chunk: chunk, sizeBytes: chunk.writtenBytes}
@@ -199,6 +199,8 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() (err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.terminalErr = ErrClosed

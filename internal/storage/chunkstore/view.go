@@ -47,6 +47,10 @@ func (s *Store) openLocalView(version ledger.Version) (*chunkView, error) {
 	s.renameMutex.RLock()
 	defer s.renameMutex.RUnlock()
 	view, err := s.locateChunk(version)
+	if err == nil && !view.name.IsSealed() {
+		// The view includes the records in the buffer.
+		err = s.WriteBuffered()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,9 +65,6 @@ func (s *Store) locateChunk(version ledger.Version) (*chunkView, error) {
 	}
 	if name, isSealed := s.findSealedChunkLocked(version); isSealed {
 		return s.newView(name), nil
-	}
-	if err := s.writeBufferedLocked(); err != nil {
-		return nil, err
 	}
 	index := len(s.unsealed) - 1
 	for s.unsealed[index].getOpenName().FirstVersion > version {
