@@ -37,12 +37,12 @@ func TestPutDuringAScanLimitsTheRangeThatItRecords(t *testing.T) {
 		source := &testSource{active: memtable.NewTable(0, 0), database: database}
 		scanner := NewScanner(source)
 		for index := range 1000 {
-			source.active.AddWrites(memtable.Write{Key: formatQueueKey(index), Entry: transaction.Entry{ID: ledger.GenesisID, Deleted: true}})
+			source.active.AddWrites(nil, memtable.Write{Key: formatQueueKey(index), Entry: transaction.Entry{ID: ledger.GenesisID, Deleted: true}})
 		}
 		scan := transaction.ScanRange{Prefix: []byte("queue/"), Limit: 1, MaxBytes: 1 << 20}
 		merged, _ := scanner.openMergeIterator(memtable.ScanWindow{Prefix: "queue/", Start: "queue/", KeyCount: 1000})
 		put := memtable.Write{Key: formatQueueKey(500), Entry: transaction.Entry{ID: ledger.GenesisID}}
-		source.active.AddWrites(put)
+		source.active.AddWrites(nil, put)
 		if isOvertakenByFlush {
 			table, err := engine.CreateTable(fs, "delta")
 			require.NoError(t, err)

@@ -56,6 +56,24 @@ func (l *bufferList) addBytes(content []byte) bufferRange {
 	return bufferRange{l.arenaIndex, uint32(len(block) - len(content)), uint32(len(block))}
 }
 
+// retainedBuffer is an element of a bufferList whose parts are not copied. The zero value has no part.
+type retainedBuffer struct {
+	content []byte
+	index   uint32
+}
+
+func (l *bufferList) retainBuffer(content []byte) retainedBuffer {
+	l.buffers = append(l.buffers, content)
+	return retainedBuffer{content, uint32(len(l.buffers) - 1)}
+}
+
+// findPart reports whether part is a slice of b that is not empty.
+func (b retainedBuffer) findPart(part []byte) (_ bufferRange, found bool) {
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(part))) - uintptr(unsafe.Pointer(unsafe.SliceData(b.content)))
+	found = len(part) > 0 && len(part) <= len(b.content) && start <= uintptr(len(b.content)-len(part))
+	return bufferRange{b.index, uint32(start), uint32(start) + uint32(len(part))}, found
+}
+
 // getBytes never returns nil.
 func (l *bufferList) getBytes(located bufferRange) []byte {
 	if located.end == 0 {

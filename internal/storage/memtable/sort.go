@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -20,6 +21,8 @@ type SortedWrite struct {
 	Index uint32
 }
 
+var scratchBuffers = sync.Pool{New: func() any { return new([]SortedWrite) }}
+
 // SortWrites returns the last write of each key, in key order. No write may be added meanwhile.
 func (x *writeIndex) SortWrites() []SortedWrite {
 	writes := x.writes.Load()
@@ -33,7 +36,10 @@ func (x *writeIndex) SortWrites() []SortedWrite {
 			sorted = append(sorted, SortedWrite{Index: index})
 		}
 	}
-	sorter := keySorter{writes: writes, scratch: make([]SortedWrite, len(sorted))}
+	scratch := scratchBuffers.Get().(*[]SortedWrite)
+	defer scratchBuffers.Put(scratch)
+	*scratch = slices.Grow((*scratch)[:0], len(sorted))[:len(sorted)]
+	sorter := keySorter{writes: writes, scratch: *scratch}
 	sorter.sortFromOffset(sorted, 0)
 	return sorted
 }

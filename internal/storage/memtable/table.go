@@ -47,9 +47,9 @@ func NewTable(baseVersion ledger.Version, expectedKeyCount int) *Table {
 	}
 }
 
-// AddWrites copies added, but retains each large value.
-func (m *Table) AddWrites(added ...Write) {
-	m.addWrites(hashKey, added...)
+// AddWrites copies added, but may retain each large value and source, which holds the values or is nil.
+func (m *Table) AddWrites(source []byte, added ...Write) {
+	m.addWrites(hashKey, source, added...)
 }
 
 // GetWrites returns all writes so far. The result does not grow.

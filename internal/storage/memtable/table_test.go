@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/btree"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
 func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
@@ -21,7 +24,7 @@ func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
 		for range []int{1, ScanIndexStep, 4 * ScanIndexStep}[random.IntN(3)] {
 			key := fmt.Sprintf("%03d", random.IntN(1000))
 			lastWrites[key] = table.writes.Load().count
-			table.addWrites(hashKey, Write{Key: key})
+			table.addWrites(hashKey, nil, Write{Key: key})
 		}
 		prefix := "123"[:random.IntN(4)]
 		window := ScanWindow{Prefix: prefix, Start: fmt.Sprint(random.IntN(200)), KeyCount: []int{1, 20, math.MaxInt}[random.IntN(3)]}
@@ -39,5 +42,30 @@ func TestScanIndexIsCompleteForItsWindowAndImmutable(t *testing.T) {
 			require.Equal(t, previousValues, previous.Values())
 		}
 		previous, previousValues = index, index.Values()
+	}
+}
+
+func TestValuesAreEqualWhetherTheirSourceIsRetainedOrNot(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(5, 0)), NewTable(0, 0)
+	var expected [][]byte
+	for range 200 {
+		buffer := make([]byte, 1+random.IntN(2*maxCopiedBytes))
+		for index := range buffer {
+			buffer[index] = byte(random.Uint32())
+		}
+		drawSlice := func() []byte {
+			start := random.IntN(len(buffer))
+			return buffer[start : start+random.IntN(len(buffer)-start+1)]
+		}
+		// A value lies within the source, outside it, or across one of its ends.
+		var writes []Write
+		for range 1 + random.IntN(4) {
+			value := drawSlice()
+			writes, expected = append(writes, Write{Key: "key", Entry: transaction.Entry{Value: value}}), append(expected, bytes.Clone(value))
+		}
+		table.AddWrites(drawSlice(), writes...)
+	}
+	for index, value := range expected {
+		require.Equal(t, value, table.GetWrites().GetEntry(uint32(index)).Value)
 	}
 }

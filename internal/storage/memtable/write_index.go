@@ -46,12 +46,10 @@ func newWriteIndex(expectedKeyCount int) *writeIndex {
 }
 
 // addWrites indexes each write under computeHash of its key.
-func (x *writeIndex) addWrites(computeHash func(string) uint32, added ...Write) {
+func (x *writeIndex) addWrites(computeHash func(string) uint32, source []byte, added ...Write) {
 	writes := new(*x.writes.Load())
 	ordinal := writes.count
-	for _, write := range added {
-		writes.appendWrite(write)
-	}
+	writes.appendWrites(source, added)
 	x.writes.Store(writes)
 	x.reserveSlots(len(added))
 	var keyHashes [64]uint32

@@ -31,7 +31,7 @@ func TestWriteIndexMatchesAMap(t *testing.T) {
 					previousOrdinal = last + 1
 				}
 				expected[key] = writeCount
-				index.addWrites(computeHash, Write{Key: key})
+				index.addWrites(computeHash, nil, Write{Key: key})
 				require.Equal(t, previousOrdinal, index.findOrdinal(key, computeHash(key), writeCount))
 				require.Equal(t, writeCount+1, index.findOrdinal(key, computeHash(key), writeCount+1))
 			}

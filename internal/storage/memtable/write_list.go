@@ -5,7 +5,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const writeBlockSize = 256
+const (
+	writeBlockSize = 256
+	// The source of a batch is retained if its values are at least this part of it. They then need no allocation.
+	minRetainedValueDivisor = 3
+)
 
 // Write is one put or delete.
 type Write struct {
@@ -31,15 +35,28 @@ type WriteList struct {
 	keys, values bufferList
 }
 
-// appendWrite retains a large value, and copies everything else.
-func (l *WriteList) appendWrite(write Write) {
-	if l.count%writeBlockSize == 0 {
-		l.blocks = append(l.blocks, new([writeBlockSize]storedWrite))
+// appendWrites retains each large value and perhaps source, and copies everything else.
+func (l *WriteList) appendWrites(source []byte, added []Write) {
+	var retained retainedBuffer
+	valueBytes := 0
+	for index := range added {
+		valueBytes += len(added[index].Entry.Value)
 	}
-	*l.getStoredWrite(l.count) = storedWrite{
-		id: write.Entry.ID, key: l.keys.addBytes(AliasBytes(write.Key)), value: l.values.addBytes(write.Entry.Value), isDelete: write.Entry.Deleted,
+	if len(source) > 0 && valueBytes*minRetainedValueDivisor >= len(source) {
+		retained = l.values.retainBuffer(source)
 	}
-	l.count++
+	for index := range added {
+		if l.count%writeBlockSize == 0 {
+			l.blocks = append(l.blocks, new([writeBlockSize]storedWrite))
+		}
+		write := &added[index]
+		value, isRetained := retained.findPart(write.Entry.Value)
+		if !isRetained {
+			value = l.values.addBytes(write.Entry.Value)
+		}
+		*l.getStoredWrite(l.count) = storedWrite{id: write.Entry.ID, key: l.keys.addBytes(AliasBytes(write.Key)), value: value, isDelete: write.Entry.Deleted}
+		l.count++
+	}
 }
 
 func (l *WriteList) getStoredWrite(index uint32) *storedWrite {

@@ -9,8 +9,6 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const maxPresizedEntries = 24
-
 // page holds the outcomes that one client gained between two flush points. The
 // other fields of a client's newest page supersede those of its older pages.
 type page struct {
@@ -54,14 +52,22 @@ func encodePageKey(name string, ordinal uint64) []byte {
 // Changes is the difference between the pages of two consecutive flush points.
 // It shares no memory with the table.
 type Changes struct {
-	changes []pageChange
+	deleted []pageName
+	// pages has an element for each changed client, by its changeOrdinal, and added has their entries.
+	pages []newPage
+	added []addedEntry
 }
 
-type pageChange struct {
-	name      string
-	ordinal   uint64
-	isDeleted bool
-	page      page
+type pageName struct {
+	client  string
+	ordinal uint64
+}
+
+// newPage is zero for a client that is no longer active.
+type newPage struct {
+	pageName
+	isActive bool
+	page
 }
 
 // PageRow is the put or the delete of one page.
@@ -73,26 +79,24 @@ type PageRow struct {
 // TakeChanges returns one new page per client that changed since the last call,
 // and the deletes of wholly expired pages. ordinal must increase with each call.
 func (t *Table) TakeChanges(ordinal uint64) Changes {
-	changes := make([]pageChange, 0, 2*len(t.changed))
-	for _, changed := range t.changed {
+	changes := Changes{deleted: make([]pageName, 0, len(t.changed)), pages: make([]newPage, len(t.changed)), added: t.added}
+	for index, changed := range t.changed {
 		changed.pages = slices.DeleteFunc(changed.pages, func(stored pageReference) bool {
 			if changed.isActive && stored.highestNumber > changed.expiredThrough {
 				return false
 			}
-			changes = append(changes, pageChange{name: changed.name, ordinal: stored.ordinal, isDeleted: true})
+			changes.deleted = append(changes.deleted, pageName{changed.name, stored.ordinal})
 			return true
 		})
 		if changed.isActive {
-			entries := changed.removeExpired(changed.unflushed)
-			changed.pages = append(changed.pages, newPageReference(ordinal, entries))
-			changes = append(changes, pageChange{name: changed.name, ordinal: ordinal, page: page{
-				expiredThrough: changed.expiredThrough, activity: changed.activity, activeTime: changed.activeTime, entries: entries,
-			}})
+			changed.pages = append(changed.pages, pageReference{ordinal: ordinal, highestNumber: changed.highestAddedNumber})
+			changes.pages[index] = newPage{pageName{changed.name, ordinal}, true, page{expiredThrough: changed.expiredThrough, activity: changed.activity, activeTime: changed.activeTime}}
 		}
-		changed.isChanged, changed.flushedCount, changed.unflushed = false, min(len(changed.unflushed), maxPresizedEntries), nil
+		changed.changeOrdinal, changed.highestAddedNumber = 0, 0
 	}
-	t.changed = nil
-	return Changes{changes: changes}
+	// Growing a list of this size would stall a later batch.
+	t.changed, t.added = make([]*client, 0, len(t.changed)), make([]addedEntry, 0, len(t.added)+len(t.added)/16)
+	return changes
 }
 
 func (w *window) removeExpired(entries []entry) []entry {
@@ -101,13 +105,29 @@ func (w *window) removeExpired(entries []entry) []entry {
 
 // EncodeRows returns the changes in key order.
 func (c Changes) EncodeRows() []PageRow {
-	rows := make([]PageRow, len(c.changes))
-	for index := range c.changes {
-		change := &c.changes[index]
-		rows[index].Key = encodePageKey(change.name, change.ordinal)
-		if !change.isDeleted {
-			rows[index].Value = change.page.encodeValue()
+	// previous links each element of added to the one before it of the same client. Both lists hold indexes plus 1.
+	last, previous := make([]uint32, len(c.pages)), make([]uint32, len(c.added))
+	for index, added := range c.added {
+		previous[index], last[added.changeOrdinal-1] = last[added.changeOrdinal-1], uint32(index+1)
+	}
+	rows := make([]PageRow, 0, len(c.deleted)+len(c.pages))
+	for _, name := range c.deleted {
+		rows = append(rows, PageRow{Key: encodePageKey(name.client, name.ordinal)})
+	}
+	var entries []entry
+	for index, written := range c.pages {
+		if !written.isActive {
+			continue
 		}
+		entries = entries[:0]
+		for link := last[index]; link > 0; link = previous[link-1] {
+			if added := c.added[link-1].entry; added.number > written.expiredThrough {
+				entries = append(entries, added)
+			}
+		}
+		slices.Reverse(entries)
+		written.entries = entries
+		rows = append(rows, PageRow{Key: encodePageKey(written.client, written.ordinal), Value: written.encodeValue()})
 	}
 	slices.SortFunc(rows, func(left, right PageRow) int { return bytes.Compare(left.Key, right.Key) })
 	return rows

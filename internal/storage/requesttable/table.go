@@ -52,7 +52,13 @@ type Table struct {
 	clients      map[string]*client
 	byActivity   activityList
 	outcomeCount int
-	changed      []*client // since the last TakeChanges
+	// changed and added are those since the last TakeChanges. One list of entries saves each request a cache miss.
+	changed []*client
+	added   []addedEntry
+	// batchClients is the buffer of loadClients.
+	batchClients []*client
+	// loadedSum receives the loads of loadClients, which the compiler would otherwise omit.
+	loadedSum uint64
 }
 
 type client struct {
@@ -64,11 +70,17 @@ type client struct {
 	activity   uint64
 	activeTime ledger.Timestamp
 
-	isChanged bool
-	unflushed []entry
-	// flushedCount entries were in the last page. It sizes unflushed.
-	flushedCount int
-	pages        []pageReference
+	// changeOrdinal is the client's index in Table.changed plus 1, or 0.
+	changeOrdinal int
+	// highestAddedNumber is the highest of its entries in Table.added, or 0.
+	highestAddedNumber uint64
+	pages              []pageReference
+}
+
+// addedEntry belongs to the client with changeOrdinal.
+type addedEntry struct {
+	entry
+	changeOrdinal int
 }
 
 // New returns an empty table.
@@ -111,9 +123,12 @@ func (t *Table) GetLastNumber(name []byte) (number uint64, isActive bool) {
 // storeInactive receives the row of each client that becomes inactive.
 func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timestamp, stored map[string]InactiveClient, storeInactive func(name string, row InactiveClient)) {
 	now := t.computeTime(previousTime, batch.Time)
-	for index := range batch.Decisions {
+	for index, active := range t.loadClients(batch.Decisions) {
 		decision := &batch.Decisions[index]
-		active := t.clients[string(decision.Client)]
+		if active == nil {
+			// An earlier decision may have activated the client.
+			active = t.clients[string(decision.Client)]
+		}
 		if active == nil && t.limits.GetClientKind(decision.Client) == transaction.IdempotencyKeyClient {
 			// It has no further request, so it displaces no active client.
 			storeInactive(string(decision.Client), t.limits.newIdempotencyKeyRow(decision, batch.Time))
@@ -133,6 +148,25 @@ func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timesta
 		}
 		storeInactive(oldest.name, t.deactivateClient(oldest))
 	}
+}
+
+// loadClients returns the active client of each decision, or nil, and brings what an insertion will
+// access into the processor's cache. Within one short loop, the cache misses of many clients overlap.
+func (t *Table) loadClients(decisions []transaction.Decision) []*client {
+	clear(t.batchClients)
+	t.batchClients = t.batchClients[:0]
+	for index := range decisions {
+		t.batchClients = append(t.batchClients, t.clients[string(decisions[index].Client)])
+	}
+	var sum uint64
+	for _, active := range t.batchClients {
+		if active != nil && active.start < len(active.buffer) {
+			sum += active.buffer[active.start].number + active.buffer[len(active.buffer)-1].number + active.highestAddedNumber
+			sum += cmp.Or(active.older, active).activity + cmp.Or(active.newer, active).activity
+		}
+	}
+	t.loadedSum = sum
+	return t.batchClients
 }
 
 // computeTime returns the table's own time, which never runs faster than the batch time.
@@ -165,7 +199,7 @@ func (t *Table) deactivateClient(active *client) InactiveClient {
 	t.outcomeCount -= len(active.getEntries())
 	t.byActivity.removeClient(active)
 	delete(t.clients, active.name)
-	active.window, active.unflushed = window{}, nil
+	active.window = window{}
 	t.markChanged(active)
 	return row
 }
@@ -182,17 +216,15 @@ func (t *Table) recordActivity(active *client, now ledger.Timestamp) {
 func (t *Table) insertEntry(active *client, added entry) {
 	previousCount := len(active.getEntries())
 	if active.insertEntry(added) {
-		if active.unflushed == nil {
-			active.unflushed = make([]entry, 0, 1+active.flushedCount*5/4)
-		}
-		active.unflushed = append(active.unflushed, added)
+		t.markChanged(active)
+		t.added, active.highestAddedNumber = append(t.added, addedEntry{added, active.changeOrdinal}), max(active.highestAddedNumber, added.number)
 		t.outcomeCount += len(active.getEntries()) - previousCount
 	}
 }
 
 func (t *Table) markChanged(active *client) {
-	if !active.isChanged {
-		active.isChanged = true
+	if active.changeOrdinal == 0 {
 		t.changed = append(t.changed, active)
+		active.changeOrdinal = len(t.changed)
 	}
 }

@@ -103,7 +103,11 @@ func (w *window) insertEntry(added entry) bool {
 		target = append(target, w.getEntries()...)
 		w.buffer, w.start = target, 0
 	}
-	w.buffer = slices.Insert(w.buffer, w.start+index, added)
+	if index == len(w.getEntries()) {
+		w.buffer = append(w.buffer, added)
+	} else {
+		w.buffer = slices.Insert(w.buffer, w.start+index, added)
+	}
 	w.highestNumber = w.buffer[len(w.buffer)-1].number
 	if len(w.getEntries()) > transaction.RetainedOutcomeCount {
 		w.expiredThrough = w.buffer[w.start].number

@@ -16,6 +16,8 @@ import (
 // stagedBatch is a checked batch that has not yet changed the store.
 type stagedBatch struct {
 	progress
+	// The values of writes lie in frames.
+	frames     []byte
 	writes     []memtable.Write
 	isSnapshot bool
 	// irregularVersion, unless 0, has a record that contradicts the snapshot interval. A leader of an
@@ -52,7 +54,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 		staged.Expiry.ForgottenDates = staged.Expiry.ForgottenDates.ApplyBatchTime(parameters.requestLimits, s.applied.Time, staged.Time)
 	}
 	s.reportStagedSystemKeys(staged)
-	s.active.AddWrites(staged.writes...)
+	s.active.AddWrites(staged.frames, staged.writes...)
 	s.mutex.Lock()
 	if last := s.applied.LastID; staged.LastID.Term != last.Term {
 		s.active.Rows[string(encodeTermKey(last.Term))] = versionRange{first: s.applied.termFirstVersion, last: last.Version}.encodeRow()
@@ -67,6 +69,7 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 	s.mutex.Unlock()
 
 	clear(staged.writes)
+	staged.frames = nil
 	s.unflushedBytes += parameters.computeCostBytes(batch)
 	isRequested := batch != nil && batch.RequestsFlush
 	if !staged.isSnapshot && !isRequested && s.unflushedBytes < parameters.flushBytes && s.active.GetWrites().GetCount() < parameters.flushWriteCount {
@@ -149,6 +152,7 @@ func (b *stagedBatch) stageEntry(applied progress, position cluster.LogPosition,
 	case batch.FirstVersion != applied.LastID.Version+1:
 		return fmt.Errorf("batch first version is %d, expected %d", batch.FirstVersion, applied.LastID.Version+1)
 	}
+	b.frames = batch.Frames
 	for frames := batch.Frames; len(frames) > 0; {
 		if b.isSnapshot {
 			return fmt.Errorf("snapshot record %s does not end its batch", b.LastID)

@@ -141,7 +141,7 @@ func TestRetriedScanContinuesAfterTheRowsThatItSkipped(t *testing.T) {
 }
 
 func addVisibleWrite(store *Store, write memtable.Write) {
-	store.active.AddWrites(write)
+	store.active.AddWrites(nil, write)
 	store.publishStateLocked()
 }
 

@@ -24,7 +24,7 @@ func TestFlushDoesNotPublishTheBatchThatIsBeingApplied(t *testing.T) {
 	// ApplyEntry does this before it takes the mutex, and the flush ends in between.
 	nextID := ledger.TransactionID{Term: expected.position.Log.Term, Version: expected.position.LastID.Version + 1}
 	for _, key := range listAllKeys() {
-		store.active.AddWrites(memtable.Write{Key: string(key), Entry: transaction.Entry{ID: nextID, Value: []byte("unpublished")}})
+		store.active.AddWrites(nil, memtable.Write{Key: string(key), Entry: transaction.Entry{ID: nextID, Value: []byte("unpublished")}})
 	}
 	require.NoError(t, writeTestFlush(store, flush))
 
