@@ -11,13 +11,13 @@ import (
 const (
 	// From minDirectReadBytes on, a direct read saves more CPU time than its descriptor costs.
 	minDirectReadBytes = 32 << 10
-	// directBufferBytes holds a read of readBufferBytes at any offset.
-	directBufferBytes = readBufferBytes + DirectAlignmentBytes
+	// directReadBufferBytes holds a read of readBufferBytes at any offset.
+	directReadBufferBytes = readBufferBytes + DirectAlignmentBytes
 )
 
 var (
-	systemPageBytes = int64(os.Getpagesize())
-	directBuffers   = sync.Pool{New: func() any { return new(AllocateAligned(directBufferBytes)) }}
+	systemPageBytes   = int64(os.Getpagesize())
+	directReadBuffers = sync.Pool{New: func() any { return new(AllocateAligned(directReadBufferBytes)) }}
 )
 
 // ReopenDirect returns a second descriptor of an open file, with O_DIRECT. It also works after the file has been unlinked.
@@ -54,11 +54,11 @@ func readDirectly(descriptor uintptr, output []byte, offset int64) bool {
 		return false
 	}
 	defer func() { _ = unix.Close(direct) }() // The file is only read.
-	buffer := directBuffers.Get().(*[]byte)
-	defer directBuffers.Put(buffer)
+	buffer := directReadBuffers.Get().(*[]byte)
+	defer directReadBuffers.Put(buffer)
 	for len(output) > 0 {
 		skippedBytes := int(offset % DirectAlignmentBytes)
-		endBytes := min(skippedBytes+len(output), directBufferBytes)
+		endBytes := min(skippedBytes+len(output), directReadBufferBytes)
 		alignedBytes := (endBytes + DirectAlignmentBytes - 1) / DirectAlignmentBytes * DirectAlignmentBytes
 		if count, _ := unix.Pread(direct, (*buffer)[:alignedBytes], offset-int64(skippedBytes)); count < endBytes {
 			return false

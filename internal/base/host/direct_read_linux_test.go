@@ -10,7 +10,7 @@ import (
 )
 
 func TestDirectReadsReturnTheBytesOfAnyRangeAndCacheNone(t *testing.T) {
-	content, source := make([]byte, 3*directBufferBytes+123), rand.NewChaCha8([32]byte{})
+	content, source := make([]byte, 3*directReadBufferBytes+123), rand.NewChaCha8([32]byte{})
 	_, _ = source.Read(content)
 	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
 	require.NoError(t, err)
