@@ -79,7 +79,7 @@ var variants = []variant{
 		addedPath: "internal/testkit/bench/follow_leader.go",
 		replacements: []overlay.Replacement{
 			insertAfter("internal/model/cluster/stream_type.go", "package cluster", "import \"sync/atomic\"\nvar KnownLeaderID atomic.Int64"),
-			insertAfter("internal/server/node/instance.go", "status := i.replica.GetStatus()", "cluster.KnownLeaderID.Store(int64(status.LeaderID))"),
+			insertAfter("internal/server/instance/instance.go", "status := i.Replica.GetStatus()", "cluster.KnownLeaderID.Store(int64(status.LeaderID))"),
 			insertAfter("internal/server/httpapi/writes.go", "package httpapi", `import ("strconv"; "hubbard.example/ledgerkv/internal/model/cluster")`),
 			insertAfter("internal/server/httpapi/writes.go", "e.output.writeResult(request.Writes, result)",
 				`e.Response.Header.Set("Ledger-Leader-Id", strconv.FormatInt(cluster.KnownLeaderID.Load(), 10))`),

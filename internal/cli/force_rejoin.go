@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hubbard.example/ledgerkv/internal/server/node"
+	"hubbard.example/ledgerkv/internal/server/volume"
 )
 
 func newForceRejoinCommand() *cobra.Command {
@@ -36,7 +36,7 @@ If a majority is gone, use "ledgerkv recover", which issues no ID again.`,
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := node.ForceRejoin(ctx, dataDirectory); err != nil {
+			if err := volume.ForceRejoin(ctx, dataDirectory); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintln(command.OutOrStdout(), `The node took the request. Follow it with "ledgerkv status".`)

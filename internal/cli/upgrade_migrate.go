@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/server/node"
+	"hubbard.example/ledgerkv/internal/server/volume"
 )
 
 func newUpgradeMigrateCommand() *cobra.Command {
@@ -33,7 +33,7 @@ holds a CA of clients.`,
 				return err
 			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			wasAtVersion1, err := node.MigrateDataDirectory(command.Context(), nodeConfig, dataDirectory, memberAuthorities, logger)
+			wasAtVersion1, err := volume.MigrateDataDirectory(command.Context(), nodeConfig, dataDirectory, memberAuthorities, logger)
 			if err != nil {
 				return err
 			}

@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	maxLeaseCount = 64
+	// MaxBytesPerSecond bounds a copy. It is about 18 times what a cluster at full load produces, and less than half of a disk's bandwidth.
+	MaxBytesPerSecond = 384 << 20
+	maxLeaseCount     = 64
 	// transferBytes is the unit of reads, writes and writeback in a transfer.
 	transferBytes = 512 << 10
 )

@@ -44,6 +44,12 @@ type State struct {
 	UnconfirmedSourceID *ledger.NodeID
 	// LocalRebuildRetryAt is zero unless the node's own files have failed to repair Damage.
 	LocalRebuildRetryAt time.Time
+	// HasSnapshotDamage does not affect service.
+	HasSnapshotDamage bool
+	// IsDiverged is set once the node refuses service because its ledger differs from the cluster's.
+	IsDiverged bool
+	// IsClosedForRepair is unset while the replica opens, after which it may confirm a peer's copy.
+	IsClosedForRepair bool
 }
 
 // HasDamage reports whether the recorded damage is of kind.
@@ -71,6 +77,16 @@ func DecideDamage(state State, fault Fault) *Damage {
 // IsLocalRebuildDue reports whether the only voter may rebuild its store from its own files at now.
 func (s State) IsLocalRebuildDue(now time.Time) bool {
 	return !s.HasDamage(KindDigestMismatch) && now.After(s.LocalRebuildRetryAt)
+}
+
+// PrefersLocalRebuild reports whether a rebuild at now would start with the node's own files, as that of the only voter does.
+func (s State) PrefersLocalRebuild(hasOtherVoter bool, now time.Time) bool {
+	return !hasOtherVoter && s.IsLocalRebuildDue(now)
+}
+
+// CanRebuildLocally is PrefersLocalRebuild for a store that is damaged.
+func (s State) CanRebuildLocally(hasOtherVoter bool, now time.Time) bool {
+	return s.Damage != nil && s.PrefersLocalRebuild(hasOtherVoter, now)
 }
 
 // CanRepairRejectedBlockLocally reports whether the recorded damage is a rejected block, and a local rebuild is due at now.

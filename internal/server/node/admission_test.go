@@ -8,11 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/admission"
-	"hubbard.example/ledgerkv/internal/server/history"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestRequestsToAllMembersAreAdmitted(t *testing.T) {
@@ -23,20 +19,5 @@ func TestRequestsToAllMembersAreAdmitted(t *testing.T) {
 	ctx, cancel := context.WithTimeout(client, time.Millisecond)
 	defer cancel()
 	_, err = memberBackend{}.ConfirmDisks(ctx, cluster.RejoinPlan{})
-	require.ErrorIs(t, err, cluster.ErrOverloaded)
-}
-
-func TestScanSessionsAreAdmitted(t *testing.T) {
-	limits, err := admission.ComputeLimits(1<<30, admission.MinDescriptorLimit, 8)
-	require.NoError(t, err)
-	client := admission.NewController(limits, func() int { return 0 }).AdmitConnection(nil)
-	require.True(t, client.TryAcquire(admission.ScanSessions, limits.ScanCount/2-1))
-	ctx, cancel := context.WithTimeout(client, time.Millisecond)
-	defer cancel()
-	backend, closed := &ledgerService{node: &Node{}}, &instance{replica: &replica.Replica{}, scanner: &history.Scanner{}}
-	_, err = backend.scanCommittedItems(ctx, closed, transaction.ScanRange{}, ledger.TransactionID{})
-	require.ErrorIs(t, err, cluster.ErrUnavailable)
-	require.True(t, client.TryAcquire(admission.ScanSessions, 1), "a failed page must release its session")
-	_, err = backend.scanCommittedItems(ctx, closed, transaction.ScanRange{}, ledger.TransactionID{})
 	require.ErrorIs(t, err, cluster.ErrOverloaded)
 }

@@ -9,10 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/base/metric"
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
+	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -54,25 +56,25 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 	}, []string{"kind"})}
 	counting := newCountingBucket(bucket)
 	bucket, s.bucket, s.traffic = counting, counting, counting
-	scrubLimiter := newLimiter(n.config.ScrubBytesPerSecond)
-	limiters := map[archiver.Transfer]byteLimiter{
-		archiver.TransferChunk:       n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
-		archiver.TransferIncrement:   n.governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
-		archiver.TransferSnapshot:    n.governor.NewLimiter(settings.TransferBytesPerSecond/2, n.getStorePassRate),
-		archiver.TransferPrune:       n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
-		archiver.TransferAttestation: n.governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
+	scrubLimiter := pacing.NewFixedLimiter(n.config.ScrubBytesPerSecond)
+	limiters := map[archiver.Transfer]pacing.ByteLimiter{
+		archiver.TransferChunk:       n.disk.Governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
+		archiver.TransferIncrement:   n.disk.Governor.NewLimiter(settings.TransferBytesPerSecond, s.getUploadRate),
+		archiver.TransferSnapshot:    n.disk.Governor.NewLimiter(settings.TransferBytesPerSecond/2, n.disk.GetStorePassRate),
+		archiver.TransferPrune:       n.disk.Governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
+		archiver.TransferAttestation: n.disk.Governor.NewLimiter(settings.TransferBytesPerSecond, n.getPruneRate),
 		archiver.TransferScrub:       scrubLimiter,
 	}
 	s.archiver = archiver.NewArchiver(archiver.Options{
 		Bucket:              bucket,
 		Location:            settings.Location.String(),
 		Endpoint:            settings.Location.ResolveEndpoint(),
-		FS:                  n.fileSystem,
-		DataDirectory:       n.options.DataDirectory,
+		FS:                  n.disk.FS,
+		DataDirectory:       n.disk.Path,
 		Genesis:             n.config.Genesis,
 		Signer:              n.config.Signer,
 		RetentionBytes:      settings.LocalRetentionBytes,
-		IsDiskLow:           n.isDiskLow,
+		IsDiskLow:           n.disk.IsLow,
 		SnapshotInterval:    settings.SnapshotPeriod,
 		SnapshotCount:       settings.KeptSnapshotCount,
 		MaxLag:              settings.MaxLag,
@@ -84,7 +86,7 @@ func newArchiveService(stopping context.Context, n *Node) (*archiveService, erro
 			scrubLimiter.SetLimit(rate.Limit(max(bytesPerSecond, float64(n.config.ScrubBytesPerSecond))))
 		},
 		NewThrottle: func(ctx context.Context, transfer archiver.Transfer) pacing.Throttle {
-			return newThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
+			return pacing.NewThrottle(ctx, limiters[transfer], s.transferredBytes.WithLabelValues(string(transfer)))
 		},
 		Logger: n.logger,
 	})
@@ -98,33 +100,33 @@ func (s *archiveService) getUploadRate(growthBytesPerSecond float64) float64 {
 
 // getPruneRate is a pacing.NeedFunc. Free space matters more than commit waits.
 func (n *Node) getPruneRate(growthBytesPerSecond float64) float64 {
-	if n.isDiskLow() {
+	if n.disk.IsLow() {
 		return math.Inf(1)
 	}
 	return pacing.FollowLedger(growthBytesPerSecond)
 }
 
-func (s *archiveService) describeReplica(current *instance) archiver.Replica {
+func (s *archiveService) describeReplica(current *instance.Instance) archiver.Replica {
 	return archiver.Replica{
-		Chunks:               current.replica.GetChunks(),
-		Store:                current.replica.GetStore(),
-		GetCheckpointVersion: func() ledger.Version { return current.getStatus().Checkpoint.Version },
-		GetLastTransaction:   func() ledger.Version { return current.replica.GetStore().GetPosition().LastTransaction },
+		Chunks:               current.Replica.GetChunks(),
+		Store:                current.Replica.GetStore(),
+		GetCheckpointVersion: func() ledger.Version { return current.GetStatus().Checkpoint.Version },
+		GetLastTransaction:   func() ledger.Version { return current.Replica.GetStore().GetPosition().LastTransaction },
 		GetClusterVersion:    s.node.GetClusterVersion,
 		WaitUntilCurrent: func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, archiveReadTimeout)
 			defer cancel()
-			if _, err := s.node.waitUntilCurrent(ctx); err != nil {
+			if _, err := s.node.replicas.WaitUntilCurrent(ctx); err != nil {
 				return err
 			}
-			return current.waitForVersion(ctx, current.replica.GetStore().GetPosition().LastID.Version)
+			return current.WaitForVersion(ctx, current.Replica.GetStore().GetPosition().LastID.Version)
 		},
-		GetChain:         func() []ledger.Handover { return current.getStatus().Chain },
-		ListLiveMembers:  s.node.listLiveVoters,
-		GetExemptLeader:  current.getExemptLeader,
+		GetChain:         func() []ledger.Handover { return current.GetStatus().Chain },
+		ListLiveMembers:  s.node.peers.ListLiveVoters,
+		GetExemptLeader:  current.GetExemptLeader,
 		CollectStatement: s.collectStatement,
 		ReportDamage: func(err error) {
-			_ = s.node.ledger.readChunks(current, func(*chunkstore.Store) error { return err })
+			_ = current.ReadChunks(func(*chunkstore.Store) error { return err })
 		},
 	}
 }
@@ -133,32 +135,15 @@ func (s *archiveService) describeReplica(current *instance) archiver.Replica {
 func (s *archiveService) collectStatement(ctx context.Context, index cluster.LogIndex, holderID ledger.NodeID) ([]byte, error) {
 	const maxAttemptCount, retryDelay = 5, time.Second
 	for attemptCount := 1; ; attemptCount++ {
-		statement, err := s.node.repairs.hashes.collectStatement(ctx, index, holderID)
+		statement, err := s.node.hashes.CollectStatement(ctx, index, holderID)
 		if err == nil || attemptCount == maxAttemptCount || !timing.SleepContext(ctx, retryDelay) {
 			return statement, err
 		}
 	}
 }
 
-// getExemptLeader returns the argument of cluster.OrderForBulkWork. Release 0.2.0 orders the members by ID alone, and all must agree.
-func (i *instance) getExemptLeader() ledger.NodeID {
-	if status := i.getStatus(); status.ClusterVersion >= ledger.ClusterVersion3 {
-		return status.LeaderID
-	}
-	return 0
-}
-
-func (n *Node) listLiveVoters() (ids []ledger.NodeID) {
-	for _, member := range n.listMemberStatuses() {
-		if member.Connected && !member.IsLearner {
-			ids = append(ids, member.ID)
-		}
-	}
-	return ids
-}
-
 // newReader returns the source of the pruned chunks of current, which works until ctx ends or the node begins to stop.
-func (s *archiveService) newReader(ctx context.Context, current *instance) *archive.Reader {
+func (s *archiveService) newReader(ctx context.Context, current *instance.Instance) *archive.Reader {
 	ctx, cancel := context.WithCancel(ctx)
 	stopWatching := context.AfterFunc(s.stopping, cancel)
 	context.AfterFunc(ctx, func() { stopWatching() })
@@ -182,8 +167,8 @@ func (s *archiveService) getChunkSource() catchup.ChunkSource {
 }
 
 // archiveLedger archives and prunes, unless the store is damaged.
-func (s *archiveService) archiveLedger(ctx context.Context, current *instance) {
-	if s != nil && !s.node.repairs.needsRebuild() {
+func (s *archiveService) archiveLedger(ctx context.Context, current *instance.Instance) {
+	if s != nil && !s.node.health.NeedsRebuild() {
 		s.archiver.Run(ctx, s.describeReplica(current))
 	}
 }
@@ -204,8 +189,8 @@ func (s *archiveService) getStatus() *cluster.ArchiveStatus {
 		AlarmCount:        len(local.Alarms),
 		Alarms:            local.Alarms[:min(len(local.Alarms), maxStatusAlarmCount)],
 	}
-	if current := s.node.instance.Load(); current != nil {
-		chunks := current.replica.GetChunks()
+	if current := s.node.replicas.Load(); current != nil {
+		chunks := current.Replica.GetChunks()
 		if status.PrunedVersion = chunks.GetFirstLocalVersion() - 1; !chunks.IsIncomplete() {
 			status.ArchivedVersion = max(status.ArchivedVersion, status.PrunedVersion)
 		}
@@ -223,7 +208,7 @@ func (s *archiveService) listCollectors() []prometheus.Collector {
 			func() float64 { return getValue(s.getStatus()) }))
 	}
 	addGauge("alarms", "Archived objects that differ or are missing.", func(s *cluster.ArchiveStatus) float64 { return float64(s.AlarmCount) })
-	addGauge("reachable", "0 while an archive task fails and is retried.", func(s *cluster.ArchiveStatus) float64 { return convertBool(s.Failure == "") })
+	addGauge("reachable", "0 while an archive task fails and is retried.", func(s *cluster.ArchiveStatus) float64 { return metric.ConvertBool(s.Failure == "") })
 	addGauge("archived_version", "Last version that this node has found in the archive.", func(s *cluster.ArchiveStatus) float64 { return float64(s.ArchivedVersion) })
 	addGauge("pruned_version", "Last version that has no local copy.", func(s *cluster.ArchiveStatus) float64 { return float64(s.PrunedVersion) })
 	addGauge("snapshot_version", "Version of the newest archived snapshot.", func(s *cluster.ArchiveStatus) float64 { return float64(s.SnapshotVersion) })

@@ -20,16 +20,19 @@ const (
 	reserveMarginBytes = 4 << 20
 )
 
-// allocateReserve sets that space aside before the replica opens. It fails only on a
+// closedArchive implements supervisor.Archive.
+type closedArchive struct {
+	*archiver.Archiver
+	node *Node
+}
+
+// AllocateReserve sets that space aside before the replica opens. It fails only on a
 // full disk, where the replica must stay closed: it would use the space that pruning needs.
-func (s *archiveService) allocateReserve() error {
-	if s == nil {
-		return nil
-	}
-	_, resumeBytes, err := s.node.getDiskSpace()
+func (s closedArchive) AllocateReserve() error {
+	_, resumeBytes, err := s.node.disk.GetSpace()
 	if err == nil {
 		// At most half of resumeBytes, so that a node which resumes can write.
-		err = s.node.preallocateFile(datadir.ReserveFileName, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2)))
+		err = s.node.disk.PreallocateFile(datadir.ReserveFileName, min(s.node.config.Genesis.ChunkSizeBytes+reserveMarginBytes, int64(resumeBytes/2)))
 	}
 	if iofault.Classify(err) == iofault.Full {
 		return fmt.Errorf("reserve disk space for pruning: %w", err)
@@ -39,33 +42,30 @@ func (s *archiveService) allocateReserve() error {
 	return nil
 }
 
-// reclaimSpace releases the reserve, and archives and prunes until ctx ends. The replica is closed.
-func (s *archiveService) reclaimSpace(ctx context.Context) error {
-	if s == nil {
-		return nil
-	}
+// ReclaimSpace releases the reserve, and archives and prunes until ctx ends. The replica is closed.
+func (s closedArchive) ReclaimSpace(ctx context.Context) error {
 	n := s.node
-	if err := os.Remove(n.getDataPath(datadir.ReserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(n.disk.GetPath(datadir.ReserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// The upload of a snapshot retains tables that the store no longer needs.
-	if err := os.RemoveAll(n.getDataPath(datadir.ArchiveStagingDirectoryName)); err != nil {
+	if err := os.RemoveAll(n.disk.GetPath(datadir.ArchiveStagingDirectoryName)); err != nil {
 		return err
 	}
 	state, err := store.ReadPruningState(n.getStoreOptions())
 	if err != nil {
 		return err
 	}
-	chunks, err := n.openLedger()
+	chunks, err := n.copies.OpenLedger()
 	if err != nil {
 		return err
 	}
-	s.archiver.ReclaimSpace(ctx, archiver.Replica{
+	s.Archiver.ReclaimSpace(ctx, archiver.Replica{
 		Chunks:               chunks,
 		GetCheckpointVersion: func() ledger.Version { return state.CheckpointVersion },
 		GetClusterVersion:    n.GetClusterVersion,
 		GetChain:             func() []ledger.Handover { return state.Chain },
-		ListLiveMembers:      s.node.listLiveVoters,
+		ListLiveMembers:      s.node.peers.ListLiveVoters,
 		ReportDamage:         func(error) {}, // The next replica finds it again.
 	}, state.LastPrunableVersion)
 	return chunks.Close()

@@ -30,7 +30,7 @@ func listClockAlarms(status ledgerclock.Status) (alarms []string) {
 func (m *maintainer) logClockAlarms(ctx context.Context) {
 	limiter := rate.Sometimes{Interval: time.Minute}
 	for timing.SleepUntilTick(ctx, maxClockOffset) {
-		if alarms := listClockAlarms(m.getReplicaStatus().Clock); len(alarms) > 0 {
+		if alarms := listClockAlarms(m.replicas.GetStatus().Clock); len(alarms) > 0 {
 			limiter.Do(func() { m.logger.Error("clock alarm", "alarms", alarms) })
 		}
 	}

@@ -40,3 +40,9 @@ func (m *commitMetrics) listLookupCollectors() (collectors []prometheus.Collecto
 	}
 	return collectors
 }
+
+func (n *Node) recordStep(step stage.Step, duration time.Duration) {
+	if n.commitMetrics.recordStep(step, duration); step == stage.StepWALSync {
+		n.disk.Governor.RecordSync(duration)
+	}
+}

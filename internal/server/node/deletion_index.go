@@ -11,8 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/server/admission"
-	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
@@ -30,15 +29,15 @@ const (
 
 // newDeletionIndex takes the bucket of the archive, or nil.
 func (n *Node) newDeletionIndex(indexed deletionindex.Replica, bucket objectstore.Bucket) (*deletionindex.Index, error) {
-	directory, err := objectstore.Open(objectstore.Location{Directory: n.getDataPath(datadir.DeletionsDirectoryName)}, objectstore.Options{})
+	directory, err := objectstore.Open(objectstore.Location{Directory: n.disk.GetPath(datadir.DeletionsDirectoryName)}, objectstore.Options{})
 	if err != nil {
 		return nil, err
 	}
 	genesis := n.config.Genesis
 	options := deletionindex.Options{
 		Replica: indexed, HistoryStart: genesis.GetFirstAvailableVersion(), TombstoneLimit: n.config.TombstoneLimit,
-		PollInterval: indexPollInterval, Logger: n.logger, WaitForBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, pacing.FollowLedger).WaitN,
-		WaitForRebuildBytes: n.governor.NewLimiter(maxIndexBytesPerSecond, func(float64) float64 { return maxIndexBytesPerSecond }).WaitN,
+		PollInterval: indexPollInterval, Logger: n.logger, WaitForBytes: n.disk.Governor.NewLimiter(maxIndexBytesPerSecond, pacing.FollowLedger).WaitN,
+		WaitForRebuildBytes: n.disk.Governor.NewLimiter(maxIndexBytesPerSecond, func(float64) float64 { return maxIndexBytesPerSecond }).WaitN,
 	}
 	if bucket != nil {
 		options.IsShared, options.AcceptedLossVersion = true, n.config.Archive.AcceptedLossVersion
@@ -52,37 +51,17 @@ func (n *Node) newDeletionIndex(indexed deletionindex.Replica, bucket objectstor
 	return deletionindex.New(options), nil
 }
 
-// newDeleteFinder calls releaseSource before it reads the index, so that no worker waits for the archive.
-func (s *ledgerService) newDeleteFinder(ctx context.Context, current *instance, releaseSource func()) history.DeleteFinder {
-	resource := admission.Workers
-	if s.node.config.Archive != nil {
-		resource = admission.RemoteReaders
-	}
-	return func(key []byte, first, last ledger.Version) (ledger.Version, error) {
-		if first > current.replica.GetStore().GetPosition().Expiry.Horizon {
-			return 0, nil
-		}
-		releaseSource()
-		var slot admission.Slot
-		defer slot.Release()
-		if err := slot.Acquire(ctx, resource, nil); err != nil {
-			return 0, err
-		}
-		return current.deletions.FindDelete(ctx, key, first, last)
-	}
-}
-
 func (n *Node) listIndexAlarms() []string {
-	if current := n.instance.Load(); current != nil {
-		return current.deletions.ListAlarms()
+	if current := n.replicas.Load(); current != nil {
+		return current.Deletions.ListAlarms()
 	}
 	return nil
 }
 
 // getExpiry returns the zero value while no replica is open.
 func (n *Node) getExpiry() store.Expiry {
-	if current := n.instance.Load(); current != nil {
-		return current.replica.GetStore().GetPosition().Expiry
+	if current := n.replicas.Load(); current != nil {
+		return current.Replica.GetStore().GetPosition().Expiry
 	}
 	return store.Expiry{}
 }
@@ -90,15 +69,15 @@ func (n *Node) getExpiry() store.Expiry {
 // indexedReplica implements deletionindex.Replica.
 type indexedReplica struct {
 	node    *Node
-	current *instance
+	current *instance.Instance
 }
 
 func (r indexedReplica) GetPosition() store.Position {
-	return r.current.replica.GetStore().GetPosition()
+	return r.current.Replica.GetStore().GetPosition()
 }
 
 func (r indexedReplica) GetEntry(key []byte) (entry transaction.Entry, err error) {
-	err = r.current.readStore(func(committed *store.Store) (err error) {
+	err = r.current.ReadStore(func(committed *store.Store) (err error) {
 		entry, err = committed.GetEntry(key)
 		return err
 	})
@@ -109,7 +88,7 @@ func (r indexedReplica) CountOldTombstones(limit uint64) (count uint64, err erro
 	if r.node.config.Genesis.GetGenesisAt(ledger.GenesisID.Version).GetClusterVersion() > ledger.ClusterVersion1 {
 		return 0, nil
 	}
-	err = r.current.readStore(func(committed *store.Store) (err error) {
+	err = r.current.ReadStore(func(committed *store.Store) (err error) {
 		count, err = committed.CountTombstones(limit)
 		return err
 	})
@@ -119,10 +98,10 @@ func (r indexedReplica) CountOldTombstones(limit uint64) (count uint64, err erro
 func (r indexedReplica) VisitBodies(ctx context.Context, first, last ledger.Version, visit func(body []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
 	defer cancel()
-	if err := r.current.waitForVersion(ctx, last); err != nil {
+	if err := r.current.WaitForVersion(ctx, last); err != nil {
 		return err
 	}
-	return r.node.ledger.readChunks(r.current, func(chunks *chunkstore.Store) error {
+	return r.current.ReadChunks(func(chunks *chunkstore.Store) error {
 		reader := chunks.NewRecordReader()
 		defer reader.Close()
 		return reader.VisitBodies(first, last, visit)
@@ -132,7 +111,7 @@ func (r indexedReplica) VisitBodies(ctx context.Context, first, last ledger.Vers
 func (r indexedReplica) WaitUntilCurrent(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
 	defer cancel()
-	_, err := r.node.waitUntilCurrent(ctx)
+	_, err := r.node.replicas.WaitUntilCurrent(ctx)
 	return err
 }
 
@@ -140,23 +119,23 @@ func (r indexedReplica) SubmitRequest(ctx context.Context, request transaction.R
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
 	defer cancel()
 	results := make([]transaction.Result, 1)
-	clientBackend{r.node}.SubmitRequests(ctx, []transaction.Request{request}, results, false)
+	r.node.replicas.SubmitRequests(ctx, []transaction.Request{request}, results, false)
 	return results[0]
 }
 
 // CountPrecedingVoters counts from the end of cluster.OrderForBulkWork. A learner follows the voters with higher IDs, and is never first.
 func (r indexedReplica) CountPrecedingVoters() int {
-	voterIDs, ownID := r.node.listLiveVoters(), r.node.config.NodeID
-	index, isVoter := slices.BinarySearch(voterIDs, ownID)
-	if !isVoter {
+	voterIDs, ownID := r.node.peers.ListLiveVoters(), r.node.config.NodeID
+	index, IsVoter := slices.BinarySearch(voterIDs, ownID)
+	if !IsVoter {
 		return len(voterIDs) - index + 1
 	}
-	return len(voterIDs) - 1 - slices.Index(cluster.OrderForBulkWork(voterIDs, r.current.getExemptLeader()), ownID)
+	return len(voterIDs) - 1 - slices.Index(cluster.OrderForBulkWork(voterIDs, r.current.GetExemptLeader()), ownID)
 }
 
 func (r indexedReplica) PrepareLocation() error {
 	if r.node.archive == nil {
-		return durable.CreateDirectoryIfMissing(r.node.fileSystem, r.node.getDataPath(datadir.DeletionsDirectoryName), 0o750)
+		return durable.CreateDirectoryIfMissing(r.node.disk.FS, r.node.disk.GetPath(datadir.DeletionsDirectoryName), 0o750)
 	}
 	if r.node.archive.archiver.GetStatus().RestorableVersion == 0 {
 		return errors.New("the archive is not known to hold this ledger's records")
@@ -168,5 +147,5 @@ func (r indexedReplica) RemoveFormerLocation() error {
 	if r.node.archive == nil {
 		return nil
 	}
-	return r.node.fileSystem.RemoveAll(r.node.getDataPath(datadir.DeletionsDirectoryName))
+	return r.node.disk.FS.RemoveAll(r.node.disk.GetPath(datadir.DeletionsDirectoryName))
 }

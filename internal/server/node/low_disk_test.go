@@ -17,6 +17,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/volume"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
@@ -24,10 +25,12 @@ import (
 type lowDiskFileSystem struct {
 	vfs.FS
 	isLow atomic.Bool
+	// isQueried is set only after the node has created its services.
+	isQueried atomic.Bool
 }
 
 func (f *lowDiskFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if f.isLow.Load() {
+	if f.isQueried.Store(true); f.isLow.Load() {
 		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1000}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
@@ -49,20 +52,20 @@ func startSingleNode(t *testing.T) (*maintainer, *lowDiskFileSystem) {
 	go func() { result <- n.runOnFileSystem(t.Context(), options, fileSystem) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	require.Eventually(t, func() bool {
-		if !n.hasOpenedReplica.Load() || !n.GetStatus().Ready {
+		if !fileSystem.isQueried.Load() || !n.GetStatus().Ready {
 			return false
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		request := transaction.Request{Writes: []transaction.Write{{Key: []byte("key"), Value: make([]byte, 40<<10)}}}
-		clientBackend{n}.SubmitRequests(ctx, []transaction.Request{request}, make([]transaction.Result, 1), false)
-		return n.instance.Load().replica.GetChunks().CountSealedChunks() >= 2
+		n.replicas.SubmitRequests(ctx, []transaction.Request{request}, make([]transaction.Result, 1), false)
+		return n.replicas.Load().Replica.GetChunks().CountSealedChunks() >= 2
 	}, 2*time.Minute, 10*time.Millisecond)
-	return newMaintainer(n, n.instance.Load()), fileSystem
+	return newMaintainer(n, n.replicas.Load()), fileSystem
 }
 
 func (m *maintainer) createRetainedFile(t *testing.T, directoryName string) string {
-	path := filepath.Join(m.getDataPath(directoryName), "retained")
+	path := filepath.Join(m.disk.GetPath(directoryName), "retained")
 	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, make([]byte, 1<<20), 0o600)))
 	return path
 }
@@ -77,15 +80,15 @@ func TestLowDiskDeletesDamagedOriginalsOnlyAfterTheRepair(t *testing.T) {
 			case "not ready":
 				m.stopping.Store(true)
 			case "missing chunk":
-				require.NoError(t, os.Remove(filepath.Join(m.getDataPath(datadir.LedgerDirectoryName), m.current.replica.GetChunks().ListSealedChunks()[0].String())))
+				require.NoError(t, os.Remove(filepath.Join(m.disk.GetPath(datadir.LedgerDirectoryName), m.current.Replica.GetChunks().ListSealedChunks()[0].String())))
 			}
 			fileSystem.isLow.Store(true)
 			if state == "repaired" {
 				// The node's own periodic check deletes them.
-				require.Eventually(t, func() bool { return len(measureFiles(paths, nil)) == 0 }, 30*time.Second, 10*time.Millisecond, "the originals stay")
+				require.Eventually(t, func() bool { return len(volume.MeasureFiles(paths, nil)) == 0 }, 30*time.Second, 10*time.Millisecond, "the originals stay")
 			} else {
 				m.releaseExcessRetainers()
-				require.Len(t, measureFiles(paths, nil), len(paths), "an original is deleted before the repair")
+				require.Len(t, volume.MeasureFiles(paths, nil), len(paths), "an original is deleted before the repair")
 			}
 		})
 	}
@@ -96,7 +99,7 @@ func TestLowDiskCancelsTheScrubWhichFreesItsFilesAndStartsAgain(t *testing.T) {
 	var path string
 	callCount := 0
 	// Each pass over this small store calls the throttle once. The store's lock excludes the node's own scrub meanwhile.
-	require.NoError(t, m.verifyDigest(t.Context(), func(int) error {
+	require.NoError(t, m.scrubber.VerifyDigest(t.Context(), func(int) error {
 		if callCount++; callCount == 1 {
 			path = m.createRetainedFile(t, datadir.ScrubbedStateDirectoryName)
 			require.False(t, m.releaseExcessRetainers(), "the disk has space")
@@ -109,5 +112,5 @@ func TestLowDiskCancelsTheScrubWhichFreesItsFilesAndStartsAgain(t *testing.T) {
 		return nil
 	}), "the cancellation ends the scrub")
 	require.Equal(t, 2, callCount, "the pass is not canceled and repeated")
-	require.NoError(t, m.current.replica.GetStore().GetDamage())
+	require.NoError(t, m.current.Replica.GetStore().GetDamage())
 }

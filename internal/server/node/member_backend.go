@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -19,21 +20,21 @@ type memberBackend struct{ *Node }
 
 // ListMembers implements service.MemberBackend.
 func (b memberBackend) ListMembers(ctx context.Context) (service.MemberList, error) {
-	current, err := b.waitUntilCurrent(ctx)
+	current, err := b.replicas.WaitUntilCurrent(ctx)
 	if err == nil {
-		err = current.waitForStatus(ctx)
+		err = current.WaitForStatus(ctx)
 	}
 	if err != nil {
 		return service.MemberList{}, err
 	}
-	return b.describeMembers(current.getStatus()), nil
+	return b.describeMembers(current.GetStatus()), nil
 }
 
 func (b memberBackend) describeMembers(status replica.Status) service.MemberList {
 	list := service.MemberList{
 		LedgerID: b.config.Genesis.LedgerID, Version: status.Membership.Version, HighestID: status.Membership.HighestID,
 		ClusterVersion: status.ClusterVersion, LeaderID: status.LeaderID, IsChanging: status.IsChanging || membership.HasRemainingSteps(status.Membership),
-		FirstHeldVersions: b.listFirstHeldVersions(status.Membership),
+		FirstHeldVersions: b.copies.ListFirstHeldVersions(status.Membership),
 	}
 	for _, node := range status.Membership.Nodes {
 		list.Members = append(list.Members, b.config.ResolveAddresses(node))
@@ -64,15 +65,15 @@ func (b memberBackend) checkChange(ctx context.Context, change membership.Change
 	if change.Kind != membership.RemoveMember {
 		return 0, nil
 	}
-	current, err := b.waitUntilCurrent(ctx)
+	current, err := b.replicas.WaitUntilCurrent(ctx)
 	if err == nil {
-		err = current.waitForStatus(ctx)
+		err = current.WaitForStatus(ctx)
 	}
 	if err != nil {
 		return 0, err
 	}
-	status := current.getStatus()
-	if err = b.checkRequestedRemoval(ctx, current, status.Membership, change.Node.ID, change.IsDiskLost); err != nil && status.IsChanging {
+	status := current.GetStatus()
+	if err = b.copies.CheckRequestedRemoval(ctx, current, status.Membership, change.Node.ID, change.IsDiskLost); err != nil && status.IsChanging {
 		// The change in progress may be an earlier attempt of this one, so a refusal is not final.
 		err = fmt.Errorf("%w: the members are changing", cluster.ErrUnavailable)
 	}
@@ -80,20 +81,20 @@ func (b memberBackend) checkChange(ctx context.Context, change membership.Change
 }
 
 func (b memberBackend) submitChange(ctx context.Context, change membership.Change, checkedVersion ledger.Version) (service.MemberList, error) {
-	current, err := b.getInstance()
+	current, err := b.replicas.GetInstance()
 	if err != nil {
 		return service.MemberList{}, err
 	}
 	var status replica.Status
 	completion := make(chan error, 1)
-	held := &replica.MemberChange{Change: change, Deadline: getDeadline(ctx), CheckedVersion: checkedVersion, OnComplete: func(err error) {
+	held := &replica.MemberChange{Change: change, Deadline: instance.GetDeadline(ctx), CheckedVersion: checkedVersion, OnComplete: func(err error) {
 		if err == nil {
-			status = current.replica.GetStatus()
+			status = current.Replica.GetStatus()
 		}
 		completion <- err
 	}}
-	if err := current.postRequest(func() error {
-		current.replica.ChangeMembers(held)
+	if err := current.PostRequest(func() error {
+		current.Replica.ChangeMembers(held)
 		return nil
 	}); err != nil {
 		return service.MemberList{}, err

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"hubbard.example/ledgerkv/internal/base/metric"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 )
@@ -14,15 +15,14 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	addGauge := func(name, help string, getValue func(replica.Status) float64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Name: name, Help: help},
-			func() float64 { return getValue(n.getReplicaStatus()) }))
+		registry.MustRegister(metric.NewGauge(name, help, func() float64 { return getValue(n.replicas.GetStatus()) }))
 	}
-	addGauge("ready", "1 if the node can serve reads and writes.", func(replica.Status) float64 { return convertBool(n.GetStatus().Ready) })
-	addGauge("leader", "1 if the node is the leader.", func(s replica.Status) float64 { return convertBool(s.Role == cluster.RoleLeader) })
+	addGauge("ready", "1 if the node can serve reads and writes.", func(replica.Status) float64 { return metric.ConvertBool(n.GetStatus().Ready) })
+	addGauge("leader", "1 if the node is the leader.", func(s replica.Status) float64 { return metric.ConvertBool(s.Role == cluster.RoleLeader) })
 	addGauge("rejoin_waiting", "1 while the node may not vote because it cannot verify its disk with enough peers.", func(s replica.Status) float64 {
-		return convertBool(s.Rejoin != "" && s.Rejoin != cluster.RejoinJoined)
+		return metric.ConvertBool(s.Rejoin != "" && s.Rejoin != cluster.RejoinJoined)
 	})
-	addGauge("diverged", "1 if the node has stopped serving because its ledger differs from the cluster's.", func(replica.Status) float64 { return convertBool(n.repairs.isDiverged.Load()) })
+	addGauge("diverged", "1 if the node has stopped serving because its ledger differs from the cluster's.", func(replica.Status) float64 { return metric.ConvertBool(n.health.GetState().IsDiverged) })
 	addGauge("term", "Current Raft term.", func(s replica.Status) float64 { return float64(s.Term) })
 	addGauge("leader_timeout_seconds", "Silence after which the node suspects a leader.", func(s replica.Status) float64 { return s.LeaderTimeout.Seconds() })
 	addGauge("rollback_epoch", "Rollbacks of speculative state since the replica was opened.", func(s replica.Status) float64 { return float64(s.RollbackEpoch) })
@@ -39,15 +39,16 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("deferred_version", "Last version of the old chunks that a rebuilt node has not yet copied, or 0.", func(replica.Status) float64 { return float64(n.getLastDeferredVersion()) })
 	addGauge("deletion_index_alarms", "1 if extending or rebuilding the deletion index has failed for a minute.", func(replica.Status) float64 { return float64(len(n.listIndexAlarms())) })
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
-	registry.MustRegister(n.repairs.metrics.listCollectors()...)
+	registry.MustRegister(n.health.Metrics.ListCollectors()...)
+	registry.MustRegister(n.scrubs.ListCollectors()...)
 	registry.MustRegister(storeCollector{n}, n.admission, n.commitMetrics)
 	registry.MustRegister(n.commitMetrics.listLookupCollectors()...)
 	registry.MustRegister(n.fileMetrics...)
-	registry.MustRegister(n.security.listCollectors()...)
-	registry.MustRegister(n.ledger.listCollectors()...)
+	registry.MustRegister(n.security.ListCollectors()...)
+	registry.MustRegister(n.ledger.ListCollectors()...)
 	registry.MustRegister(n.archive.listCollectors()...)
 	registry.MustRegister(n.listVersionCollectors()...)
-	registry.MustRegister(n.backups.newTimestampGauge())
+	registry.MustRegister(n.backups.NewTimestampGauge())
 	return registry
 }
 
@@ -61,9 +62,20 @@ func getFailoverStallSeconds(status replica.Status) float64 {
 	return status.Replication.FailoverStallSeconds
 }
 
-func convertBool(value bool) float64 {
-	if value {
-		return 1
+// countUserKeys excludes the system keys from the store's keyCount.
+func (n *Node) countUserKeys(keyCount uint64) uint64 {
+	if n.getExpiry().ManifestVersion != 0 {
+		keyCount -= min(keyCount, 1)
 	}
-	return 0
+	if current := n.replicas.Load(); current != nil && current.Replica.GetStore().GetRules() != nil {
+		keyCount -= min(keyCount, 1)
+	}
+	if n.copies.HasDeclarations() {
+		keyCount -= min(keyCount, 1)
+	}
+	keyCount -= min(keyCount, n.succession.GetView().KeyCount)
+	if n.config.Insecure {
+		return keyCount
+	}
+	return keyCount - min(keyCount, uint64(n.security.Principals.GetKeyCount()))
 }

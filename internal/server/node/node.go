@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hubbard.example/ledgerkv/internal/base/host"
@@ -25,20 +24,28 @@ import (
 	"hubbard.example/ledgerkv/internal/base/trash"
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
-	"hubbard.example/ledgerkv/internal/replication/sitecopy"
 	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/backupsource"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/copies"
+	"hubbard.example/ledgerkv/internal/server/health"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/instance"
+	"hubbard.example/ledgerkv/internal/server/ledgerread"
+	"hubbard.example/ledgerkv/internal/server/onlinerepair"
+	"hubbard.example/ledgerkv/internal/server/peerset"
+	"hubbard.example/ledgerkv/internal/server/scrub"
+	"hubbard.example/ledgerkv/internal/server/security"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/server/statereview"
 	"hubbard.example/ledgerkv/internal/server/successor"
+	"hubbard.example/ledgerkv/internal/server/supervisor"
+	"hubbard.example/ledgerkv/internal/server/volume"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	leadershipTransferTimeout = time.Second
-	drainTimeout              = 5 * time.Second
-)
+const drainTimeout = 5 * time.Second
 
 // Options configures a node.
 type Options struct {
@@ -58,45 +65,37 @@ type Options struct {
 
 // Node is a running server.
 type Node struct {
-	options          Options
-	config           *config.Config
-	logger           *slog.Logger
-	fileSystem       vfs.FS
-	fileMetrics      []prometheus.Collector
-	commitMetrics    *commitMetrics
-	governor         *pacing.Governor
-	storeBytes       atomic.Uint64
-	localLedgerBytes atomic.Int64
-	directory        *dataDirectory
-	transport        *transport.Transport
-	sites            *sitecopy.Coordinator
-	repairs          *repairState
-	ledger           *ledgerService
-	admission        *admission.Controller
-	security         security
-	members          *memberState
-	archive          *archiveService
-	backups          *backupService
-	succession       *successor.Tracker
-	announced        atomic.Pointer[announcedMembers]
-	// rebuildBudget counts the bytes that this node reads for rebuilding peers.
-	rebuildBudget *pacing.Budget
-	// probes holds the rejoin probes that arrive while no replica is open.
-	probes             chan peerProbe
-	loggedAdmins       loggedAdminCache
-	declarations       atomic.Pointer[declarations]
-	pendingDeclaration pendingDeclaration
+	options       Options
+	config        *config.Config
+	logger        *slog.Logger
+	disk          *volume.Disk
+	directory     *volume.Directory
+	fileMetrics   []prometheus.Collector
+	commitMetrics *commitMetrics
+	admission     *admission.Controller
+	security      security.Authority
+	peers         *peerset.Set
+	replicas      *instance.Holder
+	health        *health.Tracker
+	scrubs        *scrub.Progress
+	hashes        *statereview.Service
+	ledger        *ledgerread.Service
+	backups       *backupsource.Service
+	succession    *successor.Tracker
+
+	// A standby has none of these.
+	archive     *archiveService
+	copies      *copies.Service
+	supervisor  *supervisor.Supervisor
+	sourceRoute onlinerepair.SourceRoute
+
+	announced    atomic.Pointer[announcedMembers]
+	loggedAdmins loggedAdminCache
 	// ledgerClock belongs to the loop of the open replica. It keeps the time for the next one.
 	ledgerClock *ledgerclock.Clock
-	// openThrottle ends a long store.Open at shutdown. The supervisor sets it before it opens anything.
+	// openThrottle ends a long store.Open at shutdown. It is set before the supervisor runs.
 	openThrottle pacing.Throttle
-
-	// instance is nil while no replica is open; unavailableReason then says why.
-	instance          atomic.Pointer[instance]
-	unavailableReason atomic.Pointer[string]
-	stopping          atomic.Bool
-	// hasOpenedReplica is set once the current call of runReplica has opened the data directory.
-	hasOpenedReplica atomic.Bool
+	stopping     atomic.Bool
 }
 
 // Run serves until ctx ends, then transfers leadership, drains and returns nil.
@@ -116,32 +115,39 @@ func Run(ctx context.Context, options Options) error {
 // initialize prepares what a member and a standby node share, for serving the ledger of served. closeDirectory releases the data directory.
 func (n *Node) initialize(options Options, base vfs.FS, served *ledger.Genesis) (closeDirectory func() error, err error) {
 	fileSystem := newCountingFileSystem(base, options.DataDirectory)
-	n.options, n.config, n.logger, n.fileSystem, n.repairs = options, options.Config, options.Logger, fileSystem, newRepairState()
+	n.options, n.config, n.logger = options, options.Config, options.Logger
+	n.disk = &volume.Disk{Path: options.DataDirectory, FS: fileSystem}
 	n.ledgerClock = ledgerclock.New(n.config.Signer.GetNodeID(), ledgerclock.RoundNumber(rand.Uint32()))
 	n.fileMetrics, n.commitMetrics = fileSystem.collectors, newCommitMetrics()
-	n.governor = pacing.NewGovernor(fileSystem.counters[n.getDataPath(datadir.LedgerDirectoryName)].getWrittenBytes)
+	n.disk.Governor = pacing.NewGovernor(fileSystem.counters[n.disk.GetPath(datadir.LedgerDirectoryName)].getWrittenBytes)
 	if n.admission, err = n.newAdmissionController(); err != nil {
 		return nil, err
 	}
-	n.rebuildBudget = n.admission.GetBudgets().Workers.NewBudget(minRebuildBytesPerSecond)
-	n.ledger = newLedgerService(n)
-	n.probes = make(chan peerProbe, maxQueuedProbes)
-	n.setUnavailableReason("starting")
-	n.members = newMemberState(options)
-	if n.security, err = loadSecurity(n.config, options.DataDirectory, n.logger); err != nil {
+	n.peers = peerset.New(n.config, options.PeerRoutes, n.logger)
+	n.health, n.scrubs = health.NewTracker(n.disk.Path, n.logger), new(scrub.Progress)
+	n.replicas = &instance.Holder{Genesis: served, Health: n.health, ReportsRemoval: n.peers.ReportsRemoval.Load, MayForward: n.mayForward}
+	n.replicas.SetUnavailableReason("starting")
+	if n.security, err = security.Load(n.config, options.DataDirectory, n.logger); err != nil {
 		return nil, err
 	}
 	if n.succession, err = successor.NewTracker(served, n.config.Directory, n.logger); err != nil {
 		return nil, err
 	}
-	if n.directory, err = openDataDirectory(options); err != nil {
+	if n.directory, err = volume.OpenDirectory(volume.DirectoryOptions{Config: n.config, DataDirectory: n.disk.Path, RuntimeDirectory: options.RuntimeDirectory}); err != nil {
 		return nil, err
 	}
-	trashFileSystem := trash.Start(n.fileSystem, options.DataDirectory)
-	n.fileSystem = trashFileSystem
+	trashFileSystem := trash.Start(n.disk.FS, options.DataDirectory)
+	n.disk.FS = trashFileSystem
+	if n.config.Standby != nil {
+		// The directories and the certificate of a standby already belong to the successor. Everything else concerns the followed ledger.
+		followed := *n.config
+		followed.Genesis = served
+		n.config = &followed
+	}
+	n.createSharedServices()
 	return func() error {
 		trashFileSystem.Stop()
-		return n.directory.close()
+		return n.directory.Close()
 	}, nil
 }
 
@@ -150,46 +156,48 @@ func (n *Node) runOnFileSystem(ctx context.Context, options Options, base vfs.FS
 	if err != nil {
 		return err
 	}
-	defer n.members.saves.Wait()
+	defer n.peers.WaitForSaves()
 	defer func() { err = errors.Join(err, closeDirectory()) }()
-	if !n.directory.hasJoined && slices.Contains(n.config.Genesis.GetMemberIDs(), n.config.NodeID) {
+	if !n.directory.HasJoined && slices.Contains(n.config.Genesis.GetMemberIDs(), n.config.NodeID) {
 		if err := checkCreationTime(n.config.Genesis, time.Now()); err != nil {
 			return err
 		}
 	}
-	n.backups = newBackupService(n)
 	if n.archive, err = newArchiveService(ctx, n); err != nil {
 		return err
 	}
 
+	n.createMemberServices()
 	peerListener, clientListener, err := n.listen(ctx)
 	if err != nil {
 		return err
 	}
 	n.startTransport(peerListener)
-	defer func() { err = errors.Join(err, n.transport.Close()) }()
+	defer func() { err = errors.Join(err, n.peers.Transport.Close()) }()
 	return n.serveUntilStopped(ctx, clientListener, peerListener.Addr())
 }
 
 func (n *Node) startTransport(listener net.Listener) {
-	// An announcement can arrive before Start returns, and updatePeers uses the transport.
-	n.members.updateMutex.Lock()
-	defer n.members.updateMutex.Unlock()
-	n.sites = n.newSiteCoordinator()
-	n.transport = transport.Start(transport.Options{
+	n.peers.GetLedgerGrowth = func() float64 {
+		_, growth := n.disk.Governor.GetRates()
+		return growth
+	}
+	n.peers.Start(func() transport.Options { return n.getTransportOptions(listener) })
+}
+
+func (n *Node) getTransportOptions(listener net.Listener) transport.Options {
+	return transport.Options{
 		NodeID:      n.config.NodeID,
 		LedgerID:    n.config.Genesis.LedgerID,
 		GenesisHash: n.config.Genesis.ComputeHash(),
-		MinVersion:  n.directory.identity,
+		MinVersion:  n.directory.Identity,
 		Listener:    listener,
-		Identity:    n.security.identity,
-		Peers:       n.members.getPeers(),
+		Identity:    n.security.Identity,
 		OnRemoved:   n.handleRemoval,
 		Handler:     peerHandler{n},
-		Routes:      n.backups.addPeerRoutes(n.security.addPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.addScanStateRoute(n.addRelayRoutes(n.sites.AddRoute(n.repairs))))))),
+		Routes:      n.backups.AddPeerRoutes(n.security.AddPrincipalsRoute(memberBackend{n}.addRejoinRoute(n.addReadinessRoute(n.ledger.AddScanStateRoute(n.ledger.AddRelayRoutes(n.peers.Sites.AddRoute(n.hashes.AddRoute(&n.sourceRoute)))))))),
 		Logger:      n.logger,
-	})
-	n.members.setPeers = n.transport.SetPeers
+	}
 }
 
 func (n *Node) getServiceOptions() service.Options {
@@ -200,9 +208,9 @@ func (n *Node) getServiceOptions() service.Options {
 		Backups:            n.backups,
 		Genesis:            n.config.Genesis,
 		Logger:             n.logger,
-		Principals:         n.security.principals,
-		GetLocalPrincipals: n.security.saved.getNewestTable,
-		GetMajorityTime:    func() time.Time { return n.getReplicaStatus().Clock.MajorityTime },
+		Principals:         n.security.Principals,
+		GetLocalPrincipals: n.security.GetLocalPrincipals,
+		GetMajorityTime:    func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
 		Succession:         n.succession,
 		StandbySource:      n.backups,
 	}
@@ -216,20 +224,21 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Registry:         n.newMetricsRegistry(),
 		Logger:           n.logger,
 		GetAdvertisement: n.getAdvertisement,
-		IsMemberReady:    n.isMemberReady,
+		IsMemberReady:    n.peers.IsMemberReady,
 		LoopbackOnly:     n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors, supervisorErrors := make(chan error, 1), make(chan error, 1)
 	// The replica must outlive ctx: it carries the leadership transfer and the last requests.
 	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReplica()
-	go func() { serverErrors <- server.Serve(n.security.secureClientListener(clientListener)) }()
-	defer n.security.maintainFiles(func() bool { return n.GetStatus().Ready })()
-	go n.security.followPeerPrincipals(replicaContext, n.transport, n.GetStatus)
+	go func() { serverErrors <- server.Serve(n.security.SecureClientListener(clientListener)) }()
+	defer n.security.MaintainFiles(func() bool { return n.GetStatus().Ready })()
+	go n.security.FollowPeerPrincipals(replicaContext, n.peers.Transport, n.GetStatus)
 	go n.pollStandbys(replicaContext)
-	go n.backups.pollCompletions(replicaContext)
-	go n.commitPendingDeclarations(replicaContext)
-	go func() { supervisorErrors <- (&supervisor{Node: n}).superviseReplica(replicaContext) }()
+	go n.backups.PollCompletions(replicaContext)
+	go n.copies.CommitPendingDeclarations(replicaContext)
+	n.openThrottle = func(int) error { return replicaContext.Err() }
+	go func() { supervisorErrors <- n.supervisor.Run(replicaContext) }()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "peer_address", peerAddress.String())
 
 	select {
@@ -241,10 +250,10 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	}
 	n.logger.Info("stopping")
 	n.stopping.Store(true)
-	if current := n.instance.Load(); current != nil {
-		current.waitUntilTailIsSigned()
-		if n.members.hasOtherVoter(n.config.NodeID) {
-			current.resign(leadershipTransferTimeout)
+	if current := n.replicas.Load(); current != nil {
+		current.WaitUntilTailIsSigned()
+		if n.peers.HasOtherVoter(n.config.NodeID) {
+			current.Resign()
 		}
 	}
 	err = errors.Join(err, n.drainClients(server))
@@ -278,8 +287,4 @@ func (n *Node) listen(ctx context.Context) (peerListener, clientListener net.Lis
 		return nil, nil, errors.Join(fmt.Errorf("listen for clients: %w", err), peerListener.Close())
 	}
 	return peerListener, clientListener, nil
-}
-
-func (n *Node) setUnavailableReason(format string, arguments ...any) {
-	n.unavailableReason.Store(new(redactQuotedText(fmt.Sprintf(format, arguments...))))
 }

@@ -2,11 +2,9 @@ package node
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
@@ -27,7 +25,7 @@ type loggedAdminCache struct {
 // ListLoggedAdmins implements service.MemberBackend.
 func (b memberBackend) ListLoggedAdmins(ctx context.Context) []transaction.Item {
 	cache := &b.loggedAdmins
-	if current := b.instance.Load(); current == nil || current.getStatus().Rejoin == cluster.RejoinJoined || !cache.mutex.TryLock() {
+	if current := b.replicas.Load(); current == nil || current.GetStatus().Rejoin == cluster.RejoinJoined || !cache.mutex.TryLock() {
 		return nil
 	}
 	defer cache.mutex.Unlock()
@@ -40,15 +38,4 @@ func (b memberBackend) ListLoggedAdmins(ctx context.Context) []transaction.Item 
 		cache.loadedAt = time.Now()
 	}
 	return cache.items
-}
-
-// selectAdminItems returns the records of those principals that are admins of every key in the committed table.
-func (s security) selectAdminItems(items []transaction.Item) (selected []transaction.Item) {
-	for _, item := range items {
-		name, isPrincipal := strings.CutPrefix(string(item.Key), transaction.PrincipalKeyPrefix)
-		if principal := s.principals.GetPrincipal(name); isPrincipal && principal != nil && principal.Allows(access.Admin, nil) {
-			selected = append(selected, item)
-		}
-	}
-	return selected
 }

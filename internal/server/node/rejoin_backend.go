@@ -17,6 +17,8 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -46,10 +48,10 @@ type rejoinReport struct {
 
 // GetRejoinPlan implements service.MemberBackend.
 func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) (plan cluster.RejoinPlan, principalItems []transaction.Item, _ error) {
-	if b.members.isRemoved.Load() {
+	if b.peers.IsRemoved.Load() {
 		return plan, nil, fmt.Errorf("%w: node %d was removed from the cluster", cluster.ErrUnavailable, b.config.NodeID)
 	}
-	release, err := admitPeerRequests(ctx)
+	release, err := admission.AdmitPeerRequests(ctx)
 	if err != nil {
 		return plan, nil, err
 	}
@@ -70,7 +72,7 @@ func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) 
 }
 
 func (b memberBackend) getVoterSets() [][]ledger.NodeID {
-	if voterSets := b.members.view.Load().knownMembership.GetVoterSets(); len(voterSets) > 0 {
+	if voterSets := b.peers.GetKnownMembership().GetVoterSets(); len(voterSets) > 0 {
 		return voterSets
 	}
 	return [][]ledger.NodeID{b.config.Genesis.GetMemberIDs()}
@@ -94,7 +96,7 @@ func (b memberBackend) addRunningCommits(ctx context.Context, nodes []cluster.Re
 
 // ConfirmDisks implements service.MemberBackend.
 func (b memberBackend) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error) {
-	release, err := admitPeerRequests(ctx)
+	release, err := admission.AdmitPeerRequests(ctx)
 	if err != nil {
 		return plan, err
 	}
@@ -115,7 +117,7 @@ func (b memberBackend) ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan
 // queryRejoinNodes asks the nodes in parallel, and confirms the disks of confirmedStartIDs.
 func (b memberBackend) queryRejoinNodes(ctx context.Context, ids []ledger.NodeID, confirmedStartIDs map[ledger.NodeID]uint64, principalName string) []rejoinReport {
 	// A silent peer must leave time for the response.
-	ctx, cancel := context.WithTimeout(ctx, min(rejoinPeerTimeout, time.Until(getDeadline(ctx))/2))
+	ctx, cancel := context.WithTimeout(ctx, min(rejoinPeerTimeout, time.Until(instance.GetDeadline(ctx))/2))
 	defer cancel()
 	nodes := make([]rejoinReport, len(ids))
 	var queries sync.WaitGroup
@@ -140,25 +142,25 @@ func (b memberBackend) queryRejoinNode(ctx context.Context, id ledger.NodeID, qu
 }
 
 func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery) (node rejoinReport, err error) {
-	current := b.instance.Load()
-	if current == nil && b.repairs.isDiverged.Load() {
-		return node, fmt.Errorf("node refuses service: %s", *b.unavailableReason.Load())
+	current := b.replicas.Load()
+	if current == nil && b.health.GetState().IsDiverged {
+		return node, fmt.Errorf("node refuses service: %s", b.replicas.GetUnavailableReason())
 	} else if current == nil {
-		return node, fmt.Errorf("%w: %s", errReplicaReopening, *b.unavailableReason.Load())
+		return node, fmt.Errorf("%w: %s", errReplicaReopening, b.replicas.GetUnavailableReason())
 	}
 	if node.RejoinNode, err = b.confirmOwnDisk(ctx, current, query.confirmedStartID); node.State == cluster.RejoinJoined {
 		node.RunningCommit, node.Committed = node.Committed, cluster.RejoinPosition{}
 	}
-	if err != nil || query.principalName == "" || b.security.principals == nil {
+	if err != nil || query.principalName == "" || b.security.Principals == nil {
 		return node, err
 	}
-	uncertainItems, err := b.security.applyLoggedPrincipals(ctx, current, node.Committed.Index)
+	uncertainItems, err := b.security.ApplyLoggedPrincipals(ctx, current, node.Committed.Index)
 	if query.principalName == everyAdminName {
-		node.PrincipalItems = b.security.selectAdminItems(uncertainItems)
+		node.PrincipalItems = b.security.SelectAdminItems(uncertainItems)
 		return node, err
 	}
 	key := transaction.GetPrincipalKey(query.principalName)
-	if principal := b.security.principals.GetPrincipal(query.principalName); principal != nil {
+	if principal := b.security.Principals.GetPrincipal(query.principalName); principal != nil {
 		node.PrincipalItems = append(node.PrincipalItems, transaction.Item{Key: key, Value: principal.Encode(), ID: principal.ID})
 	}
 	for _, item := range slices.Backward(uncertainItems) {
@@ -171,41 +173,25 @@ func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery)
 }
 
 // confirmOwnDisk only describes the node if confirmedStartID is 0.
-func (b memberBackend) confirmOwnDisk(ctx context.Context, current *instance, confirmedStartID uint64) (cluster.RejoinNode, error) {
-	node, err := current.describeRejoin(ctx, 0)
+func (b memberBackend) confirmOwnDisk(ctx context.Context, current *instance.Instance, confirmedStartID uint64) (cluster.RejoinNode, error) {
+	node, err := current.DescribeRejoin(ctx, 0)
 	if err != nil || node.State != cluster.RejoinWaiting {
 		return node, err
 	}
 	isConfirmed := confirmedStartID == node.StartID
-	if err := b.directory.host.checkLastMarker(isConfirmed); err != nil {
+	if err := b.directory.Host.CheckLastMarker(isConfirmed); err != nil {
 		node.State, node.Error = cluster.RejoinUnconfirmable, err.Error()
 	} else if isConfirmed {
-		return current.describeRejoin(ctx, confirmedStartID)
+		return current.DescribeRejoin(ctx, confirmedStartID)
 	}
 	return node, nil
 }
 
-func (i *instance) describeRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
-	result := make(chan cluster.RejoinNode, 1)
-	i.postAction(func() {
-		if confirmedStartID != 0 {
-			i.replica.ConfirmDisk(confirmedStartID)
-		}
-		result <- i.replica.DescribeRejoin()
-	})
-	select {
-	case node = <-result:
-		return node, nil
-	case <-ctx.Done():
-		return node, ctx.Err()
-	}
-}
-
 func (b memberBackend) fetchPeerRejoin(ctx context.Context, peerID ledger.NodeID, query rejoinQuery) (node rejoinReport, err error) {
-	if !b.transport.IsConnected(peerID) {
+	if !b.peers.Transport.IsConnected(peerID) {
 		return node, fmt.Errorf("not connected to node %d", b.config.NodeID)
 	}
-	response, err := b.transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(query.confirmedStartID, 10)}, principalHeader: {query.principalName}})
+	response, err := b.peers.Transport.Get(ctx, peerID, rejoinPath, http.Header{confirmedStartHeader: {strconv.FormatUint(query.confirmedStartID, 10)}, principalHeader: {query.principalName}})
 	if err != nil {
 		return node, err
 	}

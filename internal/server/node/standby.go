@@ -15,15 +15,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/host"
-	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/server/httpapi"
+	"hubbard.example/ledgerkv/internal/server/instance"
+	"hubbard.example/ledgerkv/internal/server/ledgerread"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -56,15 +57,11 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 	n, promoted := new(Node), make(chan struct{})
 	s := &standbyNode{clientBackend: clientBackend{n}, settings: options.Config.Standby, files: standby.Directory(options.DataDirectory), promoted: promoted}
 	s.markPromoted = sync.OnceFunc(func() { close(promoted) })
-	// The directories and the certificate already belong to the successor.
 	closeDirectory, err := n.initialize(options, base, s.settings.Followed)
 	if err != nil {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, closeDirectory()) }()
-	followed := *n.config
-	followed.Genesis = s.settings.Followed
-	n.config, n.backups = &followed, newBackupService(n)
 	if n.config.Archive != nil {
 		if s.bucket, err = n.config.OpenArchive(); err != nil {
 			return false, fmt.Errorf("configure the archive: %w", err)
@@ -81,7 +78,7 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 		if follower, err = s.serveClients(ctx); err == nil {
 			promotion, err = s.files.ReadPromotion()
 		}
-		syncMarker = n.directory.syncMarker
+		syncMarker = n.directory.SyncMarker
 	}
 	if promotion == nil {
 		if follower != nil {
@@ -114,8 +111,8 @@ func (s *standbyNode) serveClients(ctx context.Context) (*standby.Follower, erro
 		LoopbackOnly: s.config.Insecure && listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors := make(chan error, 1)
-	go func() { serverErrors <- server.Serve(s.security.secureClientListener(listener)) }()
-	defer s.security.maintainFiles(func() bool { return s.GetStatus().Ready })()
+	go func() { serverErrors <- server.Serve(s.security.SecureClientListener(listener)) }()
+	defer s.security.MaintainFiles(func() bool { return s.GetStatus().Ready })()
 	s.logger.Info("listening as a standby", "client_address", listener.Addr().String(), "followed_ledger_id", s.config.Genesis.LedgerID)
 
 	workerContext, stopWorkers := context.WithCancel(ctx)
@@ -146,9 +143,9 @@ const loadSampleInterval = 50 * time.Millisecond
 // superviseFollower keeps the data directory open until ctx ends, and returns its stopped Follower, or nil.
 // It never deletes damaged files, since they may be the last copy.
 func (s *standbyNode) superviseFollower(ctx context.Context) *standby.Follower {
-	var retries backoff
+	var retries timing.Backoff
 	for ctx.Err() == nil {
-		s.setUnavailableReason("opening its data directory, or copying its base snapshot")
+		s.replicas.SetUnavailableReason("opening its data directory, or copying its base snapshot")
 		follower, err := standby.Open(ctx, s.getFollowerOptions())
 		if err == nil {
 			s.failure.Store(nil)
@@ -160,8 +157,8 @@ func (s *standbyNode) superviseFollower(ctx context.Context) *standby.Follower {
 		if ctx.Err() == nil {
 			s.failure.Store(&err)
 			s.logger.Error("the standby must reopen its data directory; if that is damaged, restart the node with an empty one", "error", err)
-			s.setUnavailableReason("%v", err)
-			timing.SleepContext(ctx, retries.getNextDelay(maxRepairDelay))
+			s.replicas.SetUnavailableReason("%v", err)
+			timing.SleepContext(ctx, retries.GetNextDelay(repair.MaxRetryDelay))
 		}
 	}
 	return nil
@@ -169,12 +166,10 @@ func (s *standbyNode) superviseFollower(ctx context.Context) *standby.Follower {
 
 // runFollower serves reads from follower until it fails or ctx ends. No read uses it afterwards.
 func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Follower) (err error) {
-	current := &instance{
-		replica: replica.NewReadOnly(s.config.Genesis, follower.GetStore(), follower.GetChunks()), follower: follower,
-		events: stage.NewMailbox[stage.Event](), gates: newReadGates(s.admission.GetLimits()), getter: history.NewGetter(), scanner: s.newScanner(),
-	}
-	defer current.scanner.Close()
-	if current.deletions, err = s.newDeletionIndex(standbyIndexedReplica{indexedReplica{s.Node, current}}, s.bucket); err != nil {
+	current := instance.New(s.admission.GetLimits())
+	current.Replica, current.Follower, current.Scanner = replica.NewReadOnly(s.config.Genesis, follower.GetStore(), follower.GetChunks()), follower, s.ledger.NewScanner()
+	defer current.Scanner.Close()
+	if current.Deletions, err = s.newDeletionIndex(standbyIndexedReplica{indexedReplica{s.Node, current}}, s.bucket); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -184,32 +179,28 @@ func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Followe
 		follower.GetChunks().SetArchive(archive.NewWithAncestors(s.bucket, s.config.Genesis).NewReader(ctx, follower.GetVerifier))
 	} else {
 		// With an archive, the cluster keeps the index there.
-		workers.Go(func() { current.deletions.Maintain(ctx) })
+		workers.Go(func() { current.Deletions.Maintain(ctx) })
 	}
 	var damage error
-	workers.Go(func() { current.expireScans(ctx) })
+	workers.Go(func() { ledgerread.ExpireScans(ctx, current) })
 	workers.Go(func() {
-		if waitForSignal(ctx, current.events.Signal) {
-			damage = current.events.Drain(nil)[0]()
-			cancel()
-		}
+		damage = current.WaitForError(ctx)
+		cancel()
 	})
-	s.instance.Store(current)
+	s.replicas.Store(current)
 	err = follower.Run(ctx)
-	s.setUnavailableReason("reopening its data directory")
-	s.instance.Store(nil)
+	s.replicas.SetUnavailableReason("reopening its data directory")
+	s.replicas.Store(nil)
 	cancel()
 	workers.Wait()
-	current.lifetime.Lock()
-	defer current.lifetime.Unlock()
-	current.closed = true
+	current.EndUse()
 	return errors.Join(err, damage)
 }
 
 func (s *standbyNode) getFollowerOptions() standby.Options {
 	options := standby.Options{Store: s.getStoreOptions(), BaseVersion: s.settings.BaseVersion, Logger: s.logger}
 	options.Store.SystemObserver = func(items []transaction.Item, version ledger.Version) {
-		s.security.applySystemItems(items, version)
+		s.security.ApplySystemItems(items, version)
 		s.succession.ApplyItems(items)
 	}
 	httpClient, scheme := s.newNodeClient(s.config.Genesis.LedgerID)

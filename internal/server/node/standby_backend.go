@@ -9,13 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"hubbard.example/ledgerkv/internal/base/reactor"
+	"hubbard.example/ledgerkv/internal/base/metric"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/membership"
-	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/server/health"
+	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/ledger"
@@ -23,49 +24,22 @@ import (
 
 var errStandby = fmt.Errorf("%w: it is a standby; send this request to the cluster", cluster.ErrUnavailable)
 
-// waitForFollower is waitUntilReadable on a standby.
-func (i *instance) waitForFollower(ctx context.Context, consistency service.Consistency) error {
-	if !consistency.Session || consistency.MinID.Version > i.follower.GetProgress().LastID.Version {
-		reactor.GetTask(ctx).Detach()
-	}
-	if consistency.Session {
-		return i.follower.WaitUntilDecided(ctx, consistency.MinID)
-	}
-	return i.follower.WaitUntilCurrent(ctx)
-}
-
-// getFollowerStatus is getStatus on a standby.
-func (i *instance) getFollowerStatus() replica.Status {
-	progress := i.follower.GetProgress()
-	status := replica.Status{
-		Committed: progress.LastID, ClusterVersion: progress.ClusterVersion, KeyCount: progress.KeyCount,
-		Checkpoint: progress.Checkpoint, CheckpointNote: progress.Note, Chain: progress.Handovers, Membership: progress.Membership,
-	}
-	status.Role, status.Term = cluster.RoleStandby, progress.LastID.Term
-	if i.follower.IsHeld() {
-		status.Detail = "a promotion has stopped it from following; finish that with `ledgerkv standby promote`, or end it with `ledgerkv standby cancel`"
-	} else if err := progress.CheckCurrent(); err != nil {
-		status.Detail = err.Error()
-	}
-	return status
-}
-
 // getProgress returns the zero value while the data directory is closed.
 func (s *standbyNode) getProgress() standby.Progress {
-	if current := s.instance.Load(); current != nil {
-		return current.follower.GetProgress()
+	if current := s.replicas.Load(); current != nil {
+		return current.Follower.GetProgress()
 	}
 	return standby.Progress{}
 }
 
 // GetStatus implements service.Backend.
 func (s *standbyNode) GetStatus() cluster.Status {
-	local, progress := s.getReplicaStatus(), s.getProgress()
+	local, progress := s.replicas.GetStatus(), s.getProgress()
 	status := cluster.Status{
 		NodeID: s.config.NodeID, Role: cluster.RoleStandby, Term: local.Term, Committed: local.Committed, Members: []cluster.MemberStatus{},
 		ClusterName: s.config.Genesis.Name, LedgerID: s.config.Genesis.LedgerID, Build: cluster.OwnBuild, Upgrade: cluster.UpgradeNone,
-		ClusterVersion: s.GetClusterVersion(), MinClusterVersion: s.directory.identity.GetMinClusterVersion(),
-		Detail:            cmp.Or(s.security.describeExpiredCertificate(), s.describeSuccession(), local.Detail),
+		ClusterVersion: s.GetClusterVersion(), MinClusterVersion: s.directory.Identity.GetMinClusterVersion(),
+		Detail:            cmp.Or(s.security.DescribeExpiredCertificate(), s.describeSuccession(), local.Detail),
 		Successor:         s.succession.GetView().Successor,
 		CheckpointVersion: local.Checkpoint.Version,
 		Standby:           &cluster.StandbyStatus{SuccessorID: s.settings.Successor.LedgerID, LagSeconds: progress.GetLag().Seconds()},
@@ -73,11 +47,11 @@ func (s *standbyNode) GetStatus() cluster.Status {
 	if status.Ready = status.Detail == ""; local.Checkpoint.Version != 0 {
 		status.CheckpointRoot = local.Checkpoint.Root.String()
 	}
-	if current := s.instance.Load(); current != nil {
-		status.Standby.BaseVersion = current.follower.GetBaseVersion()
+	if current := s.replicas.Load(); current != nil {
+		status.Standby.BaseVersion = current.Follower.GetBaseVersion()
 	}
 	if failure := cmp.Or(s.failure.Load(), &progress.Failure); *failure != nil {
-		status.Standby.Failure = redactQuotedText((*failure).Error())
+		status.Standby.Failure = health.RedactQuotedText((*failure).Error())
 	}
 	return status
 }
@@ -89,15 +63,15 @@ func (s *standbyNode) newMetricsRegistry() *prometheus.Registry {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "ledgerkv", Subsystem: "standby", Name: name, Help: help},
 			func() float64 { return getValue(s.GetStatus()) }))
 	}
-	addGauge("ready", "1 if the standby node serves reads.", func(status cluster.Status) float64 { return convertBool(status.Ready) })
+	addGauge("ready", "1 if the standby node serves reads.", func(status cluster.Status) float64 { return metric.ConvertBool(status.Ready) })
 	addGauge("lag_seconds", "Upper bound on the age of the oldest write that the standby node lacks.", func(status cluster.Status) float64 { return status.Standby.LagSeconds })
 	addGauge("other_base", "1 if the standby node started from another snapshot than its standby's, so that it does not count in a promotion.", func(status cluster.Status) float64 {
-		return convertBool(s.instance.Load() != nil && status.Standby.BaseVersion != s.settings.BaseVersion)
+		return metric.ConvertBool(s.replicas.Load() != nil && status.Standby.BaseVersion != s.settings.BaseVersion)
 	})
 	addGauge("applied_version", "Last version in the standby node's store.", func(status cluster.Status) float64 { return float64(status.Committed.Version) })
 	registry.MustRegister(s.fileMetrics...)
-	registry.MustRegister(s.security.listCollectors()...)
-	registry.MustRegister(s.ledger.listCollectors()...)
+	registry.MustRegister(s.security.ListCollectors()...)
+	registry.MustRegister(s.ledger.ListCollectors()...)
 	return registry
 }
 
@@ -132,15 +106,15 @@ func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, reques
 	if promotion, err := s.files.ReadPromotion(); err != nil || promotion != nil {
 		return nil, cmp.Or(err, fmt.Errorf("%w: the node is already promoted", standby.ErrRefused))
 	}
-	current, err := s.getInstance()
+	current, err := s.replicas.GetInstance()
 	if err != nil {
 		return nil, err
 	}
 	// The step's own requests can outlast ctx, whose memory the next request uses.
-	stepContext, cancel := context.WithDeadline(context.Background(), getDeadline(ctx))
+	stepContext, cancel := context.WithDeadline(context.Background(), instance.GetDeadline(ctx))
 	defer cancel()
-	err = current.useReplica(func() (err error) {
-		report, err = current.follower.ExecuteStep(stepContext, step, request, proof)
+	err = current.UseReplica(func() (err error) {
+		report, err = current.Follower.ExecuteStep(stepContext, step, request, proof)
 		return err
 	})
 	return report, err

@@ -17,8 +17,8 @@ func (c storeCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (c storeCollector) Collect(output chan<- prometheus.Metric) {
 	var metrics store.Metrics
-	if current := c.node.instance.Load(); current != nil {
-		metrics = current.replica.GetStore().GetMetrics()
+	if current := c.node.replicas.Load(); current != nil {
+		metrics = current.Replica.GetStore().GetMetrics()
 	}
 	addMetric := func(name, help string, valueType prometheus.ValueType, value float64) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("ledgerkv_store_"+name, help, nil, nil), valueType, value)

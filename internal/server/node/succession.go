@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -10,11 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/standby"
-	"hubbard.example/ledgerkv/internal/storage/chunkstore"
-	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // announcedMembers caches the advertisement that getAdvertisement has derived from members.
@@ -25,7 +20,7 @@ type announcedMembers struct {
 
 // getAdvertisement adds the succession key and the standby to the members. The tag covers both, so a client receives each change once.
 func (n *Node) getAdvertisement() *cluster.Advertisement {
-	members, announcement := n.members.getAdvertisement(), n.succession.GetView().Announcement
+	members, announcement := n.peers.GetAdvertisement(), n.succession.GetView().Announcement
 	if announcement == "" {
 		return members
 	}
@@ -42,10 +37,10 @@ func (n *Node) getAdvertisement() *cluster.Advertisement {
 func (n *Node) newNodeClient(ledgerID string) (httpClient *http.Client, scheme string) {
 	transport := &http.Transport{MaxIdleConnsPerHost: transfer.MaxConcurrency + 1}
 	httpClient = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	if n.security.identity == nil {
+	if n.security.Identity == nil {
 		return httpClient, "http://"
 	}
-	transport.TLSClientConfig = n.security.identity.NewClientPortDialConfig(ledgerID)
+	transport.TLSClientConfig = n.security.Identity.NewClientPortDialConfig(ledgerID)
 	return httpClient, "https://"
 }
 
@@ -71,47 +66,4 @@ func (n *Node) describeSuccession() string {
 	default:
 		return err.Error()
 	}
-}
-
-// ReadPosition implements service.StandbySource.
-func (s *backupService) ReadPosition(ctx context.Context) (succession.Position, error) {
-	current, err := s.node.waitUntilCurrent(ctx)
-	if err != nil {
-		return succession.Position{}, err
-	}
-	id := current.replica.GetChunks().GetConfirmedID()
-	root, err := readDiskUntilDone(ctx, current.gates.chunks, func() (root ledger.Hash, err error) {
-		err = s.node.ledger.readChunks(current, func(chunks *chunkstore.Store) (err error) {
-			root, err = chunks.GetRootHash(id.Version)
-			return err
-		})
-		return root, err
-	})
-	return succession.Position{LastID: id, Root: root.String()}, err
-}
-
-// ReadRefusals implements service.StandbySource.
-func (s *backupService) ReadRefusals(ctx context.Context) ([]byte, error) {
-	current, err := s.node.waitUntilCurrent(ctx)
-	if err != nil {
-		return nil, err
-	}
-	fence := s.node.succession.GetView().Fence
-	exportContext, cancel := context.WithDeadline(context.Background(), getDeadline(ctx))
-	defer cancel()
-	// One export runs at a time, which bounds the memory.
-	refusals, err := readDiskUntilDone(ctx, s.stagings, func() (refusals []byte, err error) {
-		err = current.readStore(func(committed *store.Store) (err error) {
-			refusals, err = committed.ExportRefusals(standby.MaxRefusalBytes, exportContext.Err)
-			return err
-		})
-		return refusals, err
-	})
-	if errors.Is(err, store.ErrTooManyRefusals) {
-		err = fmt.Errorf("%w: %w", standby.ErrRefused, err)
-	}
-	if fence.FencedFor == "" || fence != s.node.succession.GetView().Fence {
-		fence.FenceVersion = 0
-	}
-	return standby.EncodeRefusals(fence.FenceVersion, refusals), err
 }

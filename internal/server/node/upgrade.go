@@ -1,36 +1,16 @@
 package node
 
 import (
-	"context"
-
 	"github.com/prometheus/client_golang/prometheus"
 
+	"hubbard.example/ledgerkv/internal/base/metric"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // GetClusterVersion returns a cluster version that is known to be active. Any goroutine may call it.
 func (n *Node) GetClusterVersion() ledger.ClusterVersion {
-	return max(n.config.Genesis.GetClusterVersion(), n.getReplicaStatus().ClusterVersion)
-}
-
-// ConfirmClusterVersion implements service.LedgerBackend.
-func (s *ledgerService) ConfirmClusterVersion(ctx context.Context, minimum ledger.ClusterVersion) (ledger.ClusterVersion, error) {
-	if version := s.node.GetClusterVersion(); version >= minimum {
-		return version, nil
-	}
-	current, err := s.node.waitUntilCurrent(ctx)
-	if err == nil {
-		err = current.waitForStatus(ctx)
-	}
-	return s.node.GetClusterVersion(), err
-}
-
-func (n *Node) getMemberBuild(id ledger.NodeID) cluster.Build {
-	if id == n.config.NodeID {
-		return cluster.OwnBuild
-	}
-	return n.transport.GetPeerBuild(id)
+	return n.replicas.GetClusterVersion()
 }
 
 func (n *Node) getUpgradeState(members []cluster.MemberStatus) cluster.UpgradeState {
@@ -38,7 +18,7 @@ func (n *Node) getUpgradeState(members []cluster.MemberStatus) cluster.UpgradeSt
 	for index, member := range members {
 		builds[index] = member.Build
 	}
-	return cluster.GetUpgradeState(n.GetClusterVersion(), n.directory.identity.GetMinClusterVersion(), builds)
+	return cluster.GetUpgradeState(n.GetClusterVersion(), n.directory.Identity.GetMinClusterVersion(), builds)
 }
 
 func (n *Node) listVersionCollectors() []prometheus.Collector {
@@ -50,7 +30,7 @@ func (n *Node) listVersionCollectors() []prometheus.Collector {
 		newGauge("cluster_version", "Highest cluster version that the node knows to be active.", nil, func() float64 { return float64(n.GetClusterVersion()) }),
 		newGauge("max_cluster_version", "Highest cluster version that the binary supports.", nil, func() float64 { return float64(ledger.MaxClusterVersion) }),
 		newGauge("upgrade_finalize_pending", "1 if every member supports a higher cluster version than the active one.", nil, func() float64 {
-			return convertBool(n.getUpgradeState(n.listMemberStatuses()) == cluster.UpgradeFinalizePending)
+			return metric.ConvertBool(n.getUpgradeState(n.peers.ListStatuses()) == cluster.UpgradeFinalizePending)
 		}),
 	}
 }

@@ -28,11 +28,11 @@ func init() {
 	register("pipelined-response-is-held", httpapi, "TestResponseDoesNotWaitForTheNextPipelinedRequest", "must still wait",
 		"server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = (")
 	register("peer-requests-are-not-counted", "server/node", "TestRequestsToAllMembersAreAdmitted", "overloaded",
-		"server/node/admission.go", "client.Acquire(ctx, admission.PeerRequests, 1)", "client.Acquire(ctx, admission.PeerRequests, 0)")
+		"server/admission/peer_requests.go", "client.Acquire(ctx, PeerRequests, 1)", "client.Acquire(ctx, PeerRequests, 0)")
 	register("principal-changes-are-not-counted", httpapi, "TestQueuedPrincipalChangesDoNotDelayAnotherPrincipal", "never satisfied",
 		"server/service/principals.go", "Acquire(call, admission.PrincipalChanges, 1)", "Acquire(call, admission.PrincipalChanges, 0)")
-	register("scan-sessions-are-not-counted", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
-		"server/node/as_of.go", "Acquire(ctx, admission.ScanSessions, 1)", "Acquire(ctx, admission.ScanSessions, 0)")
+	register("scan-sessions-are-not-counted", "server/ledgerread", "TestScanSessionsAreAdmitted", "overloaded",
+		"server/ledgerread/as_of.go", "Acquire(ctx, admission.ScanSessions, 1)", "Acquire(ctx, admission.ScanSessions, 0)")
 	register("scan-eviction-ignores-principal", "server/history", "TestScansOfOnePrincipalKeepTheIndexOfAnother", "empty pages",
 		"server/history/scanner.go", "current.principal = principal", "current.principal = principal[:0]")
 	register("finished-scan-evicts-running-scan", "server/history", "TestFinishedScansAreEvictedBeforeRunningScans", "running scan",
@@ -41,7 +41,7 @@ func init() {
 		"server/history/scanner.go", "count > len(s.sessions)/4", "count > 0")
 	register("scan-with-snapshot-is-evicted-first", "server/history", "TestLongestIdleScanIsEvictedWhileSnapshotsAreScarce", "running scan",
 		"server/history/scanner.go", "candidate.usedAt.Compare(first.usedAt)", "s.getExpiryLocked(candidate).Compare(s.getExpiryLocked(first))")
-	register("pages-take-every-scan-session", "server/node", "TestScanSessionsAreAdmitted", "overloaded",
+	register("pages-take-every-scan-session", "server/ledgerread", "TestScanSessionsAreAdmitted", "overloaded",
 		"server/admission/limits.go", "scanCount / 2", "scanCount")
 	register("revocation-conflicts-with-every-change", "model/access", "TestRevocationDependsOnOtherPrincipalsOnlyForAClusterAdmin", "conditions for manager",
 		"model/access/change.go", "if record.Revoked && previous != nil", "if false && previous != nil")

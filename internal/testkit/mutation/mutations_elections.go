@@ -95,7 +95,7 @@ func init() {
 			replaceText("replication/consensus/responder.go", "(r.isDiskCurrent || r.hasValidMarker)", "r.isDiskCurrent")),
 		newSimulationMutation("elections/read-only-node-counts-as-intact", "TestNodeThatStoresNoRegistrationCountsAsLostAndQueriesItsPeers", "recovering",
 			replaceText("replication/consensus/responder.go", "disk.metadata.Disk = rejoin.DiskLost", "")),
-		newElectionUnitMutation("elections/suspect-state-is-rebuilt-locally", "./internal/server/node", "TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally", "the local rebuild after",
+		newElectionUnitMutation("elections/suspect-state-is-rebuilt-locally", "./internal/server/supervisor", "TestOnlyAChecksumMismatchOfAnOpenStoreIsRepairedLocally", "the local rebuild after",
 			replaceText("replication/repair/state.go", "s.HasDamage(KindRejectedBlock) && ", "s.Damage != nil && ")),
 		newSimulationMutation("elections/saturated-leader-stays", "TestOnlyALeaderWithSaturatedLinksIsReplaced", "the number of elections",
 			replaceText("replication/detector/saturation.go", "minQueueDelay = 250 * time.Millisecond", "minQueueDelay = time.Hour")),

@@ -11,9 +11,9 @@ func init() {
 		replaceText("storage/archiver/deferred.go", "next <= versions.Last;", "false;"),
 		replaceText("storage/archiver/deferred.go", "if !isTrusted {", "if !isTrusted && false {"))
 	register("skip-what-a-peer-holds", processes, "TestRebuildsKeepTheChunkThatTheArchiveHasLost/wipes", "has skipped the damaged chunk",
-		replaceText("server/node/deferred_chunks.go", "= survey.GetFirstHeldVersion()", "= survey.GetFirstHeldVersion() + last"))
+		replaceText("server/copies/deferred.go", "= survey.GetFirstHeldVersion()", "= survey.GetFirstHeldVersion() + last"))
 	register("ready-without-copies", processes, "TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies", "the next wipe would lose a chunk",
-		replaceText("server/node/deferred_chunks.go", "!current.hasConfirmedCopies.Load()", "false"))
+		replaceText("server/copies/deferred.go", "!g.hasConfirmedCopies.Load()", "false"))
 	register("remove-without-verification", processes, "TestRemovalVerifiesTheRemainingCopies", "the last intact copy was removed",
 		replaceText("server/node/member_backend.go", "change.Kind != membership.RemoveMember {", "true {"))
 	register("remove-before-the-replacement-has-copied", "./internal/replication/membership", "TestRunningNodeStaysUntilItsReplacementHasTheOldChunks", "a holder is removed",
@@ -25,28 +25,28 @@ func init() {
 	register("copy-before-declaring", catchup, "TestReceiverDeclaresItsFirstVersionBeforeItCopies", "the copy precedes its declaration",
 		replaceText("replication/catchup/ledger.go", "&& !s.hasDeclared", "&& s.hasDeclared"))
 	register("copy-old-chunks-before-declaring", processes, "TestNewMemberDeclaresTheOldChunksThatItCopies", "the declaration omits its files",
-		replaceText("server/node/deferred_chunks.go", ", !copier.declareNextChunk(ctx):", ":"),
-		replaceText("server/node/maintainer.go", " maintenance.maintainDeclaration,", ""))
+		replaceText("server/copies/deferred.go", ", !copier.declareNextChunk(ctx):", ":"),
+		replaceText("server/copies/service.go", ", g.maintainDeclaration}", "}"))
 	register("silent-member-holds-everything", processes, "TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger/9000", "bytes read from the archive",
-		replaceText("server/node/removal_check.go", "first := n.getFirstHeldVersion(current.getStatus().Membership, id)", "first := ledger.Version(1)"))
+		replaceText("server/copies/removal.go", "first := g.getFirstHeldVersion(g.current.GetStatus().Membership, id)", "first := ledger.Version(1)"))
 	register("remove-a-learner-unchecked", processes, "TestRemovalOfAStoppedLearnerKeepsItsLastCopy", "the holder of the last copy is removed",
-		replaceText("server/node/removal_check.go", "!isMember || slices.Equal", "!isMember || !members.IsVoter(removedID) || slices.Equal"))
-	register("declaration-omits-detached-files", "./internal/server/node", "TestDeclarationCoversDetachedFiles", "first held version",
-		replaceText("server/node/held_versions.go", "first = min(first, detached.First)", "_ = detached"))
-	register("forget-an-uncommitted-declaration", "./internal/server/node", "TestVoterThatCopiesWithoutALeaderKeepsItsDeclarationPending", "pending version",
-		replaceText("server/node/held_versions.go", "n.pendingDeclaration.lowerVersion(first)", ""))
-	register("clear-an-unconfirmed-declaration", "./internal/server/node", "TestPendingDeclarationStaysUntilAPeerConfirmsIt", "requested declarations",
-		replaceText("server/node/held_versions.go", "&& request(ledger.Version(first)) {", "&& (request(ledger.Version(first)) || true) {"))
+		replaceText("server/copies/removal.go", "!isMember || slices.Equal", "!isMember || !members.IsVoter(removedID) || slices.Equal"))
+	register("declaration-omits-detached-files", "./internal/server/copies", "TestDeclarationCoversDetachedFiles", "first held version",
+		replaceText("server/copies/declarations.go", "first = min(first, detached.First)", "_ = detached"))
+	register("forget-an-uncommitted-declaration", "./internal/server/copies", "TestVoterThatCopiesWithoutALeaderKeepsItsDeclarationPending", "pending version",
+		replaceText("server/copies/declarations.go", "s.pendingDeclaration.lowerVersion(first)", ""))
+	register("clear-an-unconfirmed-declaration", "./internal/server/copies", "TestPendingDeclarationStaysUntilAPeerConfirmsIt", "requested declarations",
+		replaceText("server/copies/declarations.go", "&& request(ledger.Version(first)) {", "&& (request(ledger.Version(first)) || true) {"))
 	register("reuse-the-read-of-an-exchanged-object", archive, "TestEarlierReadCountsOnlyForAnUnchangedObject", "an exchanged object counts as verified",
 		replaceText("storage/archive/chunk_layout.go", ", Revision: object.Revision}", "}"))
-	register("declarations-survive-a-restore", "./internal/server/node", "TestDeclarationsFromBeforeARestoreAreIgnored", "declaration of another disk",
-		replaceText("server/node/held_versions.go", "held = nil", "_ = held"))
+	register("declarations-survive-a-restore", "./internal/server/copies", "TestDeclarationsFromBeforeARestoreAreIgnored", "declaration of another disk",
+		replaceText("server/copies/declarations.go", "held = nil", "_ = held"))
 	register("upgrade-beside-an-undeclared-learner", "./internal/replication/membership", "TestUpgradeWaitsForLearnersThatCouldNotDeclare", "counts as empty",
 		replaceText("replication/membership/upgrade.go", "node.IsLearner &&", "false &&"))
 	register("disk-lost-applies-to-a-cut-off-member", processes, "TestLostDiskOfAConnectedMemberIsNotBelieved", "the holder of the last copy is removed",
-		replaceText("server/node/lost_members.go", "if <-answers {", "if <-answers && false {"))
+		replaceText("server/peerset/queries.go", "if <-answers {", "if <-answers && false {"))
 	register("replace-an-unreachable-holder", processes, "TestUnreachableHolderStaysUntilItReconnectsOrItsDiskIsLost/reconnects", "the holder of the last copy is removed",
-		replaceText("server/node/removal_check.go", "isLost: m.current.isLost}); err == nil {", "isLost: m.current.isLost}); err == nil || true {"))
+		replaceText("server/copies/removal.go", "isLost: g.isLost}); err == nil {", "isLost: g.isLost}); err == nil || true {"))
 	register("removal-waits-for-copying-voters", "./internal/testkit/simulation", "TestDownVoterIsRemovedWhileOtherVotersCopyOldChunks", "the removal waits for the copies",
 		replaceText("replication/replica/member_changes.go", "hasCheckEnded && request.IsRemoval", "false && request.IsRemoval"))
 	register("obsolete-archive-read-continues", catchup, "TestArchiveReadEndsWhenTheSilentMemberIsRemovedOrAnswers/removed", "result of the archive read",
@@ -69,8 +69,8 @@ func init() {
 		replaceText("replication/catchup/chunk_sources.go", "s.OmitsArchive || ", ""))
 	register("repair-a-range-only-from-its-start", catchup, "TestPeersSupplyTheEndOfAMissingRangeWithoutAnArchive", "are not copied",
 		replaceText("storage/chunkstore/repair.go", "s.findReplaceableRange(first)", "s.findSealedChunk(first)"))
-	register("queue-a-report-behind-the-archive", "./internal/server/node", "TestDamageReportCancelsARepairFromTheArchive", "waits for the archive",
-		replaceText("server/node/repair_online.go", "\t\t\t\tcancel()\n", ""))
+	register("queue-a-report-behind-the-archive", "./internal/server/onlinerepair", "TestDamageReportCancelsARepairFromTheArchive", "waits for the archive",
+		replaceText("server/onlinerepair/chunks.go", "\t\t\t\tcancel()\n", ""))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
 		replaceText("storage/archiver/pruner.go", "p.archive.VerifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)", "nil"))
 	register("prune-an-unsynced-name", archive, "TestChunkIsPrunedOnlyAfterADurableRead", "may not be synced",
@@ -147,5 +147,5 @@ func init() {
 	register("reuse-before-the-unlink-is-synced", "./internal/base/trash", "TestFileIsReusedOnlyAfterTheRemovalOfEachLinkIsDurable", "can bring back the other link",
 		replaceText("base/trash/directories.go", "f.syncTree(filepath.Dir(f.directory), syncs)", "f.syncTree(f.directory, syncs)"))
 	register("no-alarm-for-missing-chunks", processes, "TestNodeThatLacksOldChunksSaysSo", "raise no alarm",
-		replaceText("server/node/deferred_chunks.go", "len(damaged) > 0", "len(damaged) < 0"))
+		replaceText("server/node/alarms.go", "len(damaged) > 0", "len(damaged) < 0"))
 }

@@ -68,8 +68,8 @@ func init() {
 			replaceText("storage/chunkstore/sync.go", "\t\tif err := written.chunk.flushFile(vfs.File.SyncData)", "\t\twritten.chunk.syncFile, _ = s.fs.Open(s.getChunkPath(written.chunk.getOpenName()))\n\t\tif err := written.chunk.flushFile(vfs.File.SyncData)")),
 		newMutation("irregular-snapshot-point-diverges", "./internal/storage/store", "TestCommittedRecordThatContradictsTheSnapshotIntervalIsApplied", "Received unexpected error",
 			replaceText("storage/store/apply.go", "b.irregularVersion = record.ID.Version", "return ErrDiverged")),
-		newMutation("comparison-timer-restarts", "./internal/server/node", "TestDailyComparisonKeepsItsTimerAcrossRestarts", "Should be true",
-			replaceText("server/node/scrub_position.go", "cmp.Or(stored.ComparedAt, now)", "now")),
+		newMutation("comparison-timer-restarts", "./internal/server/scrub", "TestDailyComparisonKeepsItsTimerAcrossRestarts", "Should be true",
+			replaceText("server/scrub/progress.go", "cmp.Or(stored.ComparedAt, now)", "now")),
 		newMutation("restore-omits-digest-offset", "./tests", "TestBackupAndRecoveryKeepALedgerWithAWrongRecord", "digest-offsets.json",
 			replaceText("admin/restore/data_directory.go", "writer.Store.ExportDigestOffset(directory)", "error(nil)")),
 	)

@@ -9,7 +9,7 @@ func init() {
 	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
 		{"receipt-of-any-author", service, receipt, "refusal of another author's record", "server/service/proofs.go", "isAuthor && !write.Replaces", "!write.Replaces"},
 		{"receipt-of-replaced-value", service, receipt, "refusal of a replaced value", "server/service/proofs.go", " && !write.Replaces && write.PreviousVersion == 0", ""},
-		{"cursor-of-another-ledger", "./tests", "TestConformanceOfWatchFiltersAndCursors", "transaction_invalid", "server/node/watch.go", "GetGenesis().CheckCursor(*after)", "GetGenesis().CheckCursor(ledger.Cursor{})"},
+		{"cursor-of-another-ledger", "./tests", "TestConformanceOfWatchFiltersAndCursors", "transaction_invalid", "server/ledgerread/watch.go", "GetGenesis().CheckCursor(*after)", "GetGenesis().CheckCursor(ledger.Cursor{})"},
 		{"watch-authorizes-one-prefix", "./tests", "TestConformanceOfWatchFiltersAndCursors", "permission_denied", "server/service/history.go", "filter.Prefixes...)", "filter.Prefixes[0])"},
 		{"every-filter-is-exempt", "./internal/server/watch", "TestDistinctFiltersOfOnePrefixNeedTheBudget", "without a budget", "server/watch/batch.go", "!isExempt && !hasBudget", "false"},
 		{"usage-discloses-every-key", "./tests", limit, "keys of a caller without audit", "server/service/usage.go", "access.Audit|access.Admin, []byte(key)", "access.AllRights, []byte(key)"},

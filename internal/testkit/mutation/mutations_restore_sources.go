@@ -126,13 +126,13 @@ func init() {
 	register("unsigned-snapshot-withdrawn", "admin/backup/snapshot_check.go", "stored.OpenStatement(c.verifier); err == nil {", "stored.OpenStatement(c.verifier); err != nil {\n\t\treturn archive.ErrDamaged\n\t} else {",
 		"./tests", stepTest, "no restore after")
 	const startTest = "TestLedgerWithoutHistoryIsBackedUpFromItsStartAndBetweenSnapshotPoints"
-	register("no-flush-point", "server/node/backup.go", "== 0 && acceptsFlushPoint", "== 0 && false", "./tests", startTest, "no signed snapshot")
-	register("no-oldest-snapshot", "server/node/backup.go", "selection == archive.SelectOldest", "false", "./tests", startTest, "is not less than")
+	register("no-flush-point", "server/backupsource/leases.go", "== 0 && acceptsFlushPoint", "== 0 && false", "./tests", startTest, "no signed snapshot")
+	register("no-oldest-snapshot", "server/backupsource/leases.go", "selection == archive.SelectOldest", "false", "./tests", startTest, "is not less than")
 	register("trust-file-limit", "server/config/config.go", "path, ledger.MaxTrustFileBytes", "path, maxFileBytes",
 		"./internal/admin/backup", "TestTrustFileHoldsEveryChainThatFitsARecord", "exceeds the limit")
 	register("location-upgraded-silently", "admin/backup/destination.go", "!= 0 && !c.options.UpgradeLocation", "!= 0 && false",
 		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "Not equal")
-	register("outdated-job-continues-location", "server/node/backup.go", "plan.ClusterVersion > maxClusterVersion", "false",
+	register("outdated-job-continues-location", "server/backupsource/leases.go", "plan.ClusterVersion > maxClusterVersion", "false",
 		"./tests", "TestUpgradeKeepsEvidenceValidInBothVerifiers", "a backup job of the previous release")
 	register("addition-retry-conflicts", "server/service/addition.go", "case isLost && mayBeReplayed:", "case false:",
 		"./tests", "TestRetryOfAnAdditionWithoutItsRecordHasAnUnknownOutcome", "not_submitted")

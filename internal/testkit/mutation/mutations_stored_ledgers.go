@@ -74,6 +74,6 @@ func init() {
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "the silent peer may have the chunk")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > s.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")
-	register("peers-not-asked", "server/node/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",
-		"./internal/server/node", "TestDeferredChunkIsReadFromAnySourceThatHasIt", "the archive fails to")
+	register("peers-not-asked", "server/copies/chunk_reader.go", "{r.archiveReader, r.peers}", "{r.archiveReader}",
+		"./internal/server/copies", "TestDeferredChunkIsReadFromAnySourceThatHasIt", "the archive fails to")
 }

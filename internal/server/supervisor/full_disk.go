@@ -1,0 +1,54 @@
+package supervisor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/replication/repair"
+	"hubbard.example/ledgerkv/internal/storage/store"
+)
+
+// maxDiskDelay spaces the retries if writes fail although the file system
+// reports free space, as under a quota or without free inodes.
+const maxDiskDelay = 30 * time.Second
+
+// waitForDiskSpace returns when the disk has enough free space, or ctx ends.
+func (s *Supervisor) waitForDiskSpace(ctx context.Context, cause error) {
+	s.Logger.Error("disk is full; not serving until space is free", "cause", cause)
+	s.Replicas.SetUnavailableReason("disk is full: %v", cause)
+	s.Health.Metrics.DiskFull.Set(1)
+	defer s.Health.Metrics.DiskFull.Set(0)
+	options := s.GetStoreOptions()
+	// Opening the store removes the partial files of the failed write, which may
+	// be what fills the disk. Any failure recurs when the replica opens.
+	_ = store.RemoveInterruptedPasses(options)
+	if committed, err := store.Open(options); err == nil {
+		_ = committed.Close()
+	}
+	reclaimContext, stopReclaiming := context.WithCancel(ctx)
+	var reclaimer sync.WaitGroup
+	defer reclaimer.Wait()
+	defer stopReclaiming()
+	reclaimer.Go(func() {
+		for retries := (timing.Backoff{}); s.Archive != nil && timing.SleepContext(reclaimContext, retries.GetNextDelay(maxDiskDelay)); {
+			err := s.Archive.ReclaimSpace(reclaimContext)
+			if err == nil {
+				return
+			}
+			s.Logger.Warn("cannot prune while the disk is full", "error", err)
+		}
+	})
+	for delay := max(s.diskBackoff.GetNextDelay(maxDiskDelay), repair.PollInterval); timing.SleepContext(ctx, delay); delay = repair.PollInterval {
+		freeBytes, resumeBytes, err := s.Disk.GetSpace()
+		if err != nil || freeBytes >= resumeBytes {
+			s.Logger.Info("retrying after a full disk", "free_bytes", freeBytes)
+			return
+		}
+		s.Replicas.SetUnavailableReason("disk is full: %s has %s free, and the node resumes at %s",
+			options.DataDirectory, humanize.IBytes(freeBytes), humanize.IBytes(resumeBytes))
+	}
+}
