@@ -4,11 +4,13 @@ package tests
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +69,36 @@ func TestExamplesHandOverExactlyOnce(t *testing.T) {
 			require.Equal(t, []string{match[2], match[1]}, match[3:])
 		}
 	})
+}
+
+func TestPortAcceptsEachVerifiedDepartureOnce(t *testing.T) {
+	t.Parallel()
+	ctx, directory := newContext(t), t.TempDir()
+	program, receiptPath := filepath.Join(directory, "porttransfer"), filepath.Join(directory, "receipt.json")
+	require.NoError(t, runBuild("go", "build", "-o", program, "../examples/porttransfer"))
+	origin := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	destination := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	runTransfer := func(port *localcluster.Cluster, arguments ...string) string {
+		output, _ := exec.CommandContext(ctx, program, append([]string{"-credentials", port.AdminDirectory}, arguments...)...).CombinedOutput()
+		return string(output)
+	}
+	recordArrival := func(container, portName, trustPath, receipt string) string {
+		require.NoError(t, os.WriteFile(receiptPath, []byte(receipt), 0o600))
+		return runTransfer(destination, "arrive", container, portName, trustPath, receiptPath)
+	}
+	getHistory := func() string {
+		return runCommand(ctx, t, "history", "container/C1", "--credentials", destination.AdminDirectory)
+	}
+
+	runCommand(ctx, t, "put", "container/C1", "yard", "--credentials", origin.AdminDirectory)
+	require.Contains(t, runTransfer(origin, "depart", "C1", "truck", "hull"), `is "yard", expected "truck"`)
+	receipt := runTransfer(origin, "depart", "C1", "yard", "hull")
+	require.Contains(t, runTransfer(origin, "depart", "C1", "yard", "oslo"), `is "departed to hull"`)
+
+	require.Contains(t, recordArrival("C1", "hull", destination.TrustPath, receipt), "the receipt is not from")
+	require.Contains(t, recordArrival("C2", "hull", origin.TrustPath, receipt), "did not send container/C2")
+	require.Contains(t, recordArrival("C1", "oslo", origin.TrustPath, receipt), "did not send container/C1 to oslo")
+	require.Contains(t, recordArrival("C1", "hull", origin.TrustPath, receipt), "arrived as")
+	require.Contains(t, recordArrival("C1", "hull", origin.TrustPath, runTransfer(origin, "depart", "C1", "yard", "hull")), "has already arrived")
+	require.Equal(t, 1, strings.Count(getHistory(), "quay"))
 }
