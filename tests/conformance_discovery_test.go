@@ -43,16 +43,16 @@ func TestConformanceWhenEveryNodeIsReplaced(t *testing.T) {
 			Credentials: issueTerminalCredentials(ctx, t, c.AdminDirectory, "idle", "--certificate", "--grant", "read,write"), DiscoveryIntervalSeconds: 0.1,
 		}
 		busy, idle := startDriver(ctx, t, program, busyConfiguration), startDriver(ctx, t, program, idleConfiguration)
-		busy.openOutbox(t.TempDir())
-		entries, results := newScanEntries("scan/", 500), busy.runCommand(conformance.Command{Operation: conformance.StartSender})
+		entries, sendScans := newScanEntries("scan/", 500), startScanSender(t, busy)
+		var results []conformance.Message
 		for next := range slices.Chunk(entries, 100) {
 			replaced := c.Nodes[0]
 			added := c.addNode(replaced.ID)
 			expectedCount := len(results) + len(next)
-			results = append(results, busy.appendEntries(next[:50]...)...)
+			results = append(results, sendScans(next[:50]...)...)
 			waitUntil(ctx, t, "the idle client has the new node", func() bool { return slices.Contains(idle.getEndpoints(), added.Endpoint) })
 			c.requireRemoved(replaced)
-			for results = append(results, busy.appendEntries(next[50:]...)...); len(results) < expectedCount; {
+			for results = append(results, sendScans(next[50:]...)...); len(results) < expectedCount; {
 				results = append(results, busy.readMessage())
 			}
 			c.requireVoters()
@@ -77,6 +77,29 @@ func TestConformanceWhenEveryNodeIsReplaced(t *testing.T) {
 			require.Equal(t, "restarted", runCommand(ctx, t, "get", "key", "--credentials", busyConfiguration.Credentials))
 		}
 	})
+}
+
+// startScanSender returns a function that sends entries of newScanEntries, through an outbox if the client has one.
+// That function returns the results that have arrived meanwhile, and d.readMessage returns the others.
+func startScanSender(t *testing.T, d *driverProcess) func(...conformance.Entry) []conformance.Message {
+	if hasOutbox(t) {
+		d.openOutbox(t.TempDir())
+		require.Empty(t, d.runCommand(conformance.Command{Operation: conformance.StartSender}))
+		return d.appendEntries
+	}
+	var sequence uint64
+	return func(entries ...conformance.Entry) (results []conformance.Message) {
+		for _, entry := range entries {
+			messages, completion := d.tryCommand(newCommit(entry))
+			sequence++
+			result := conformance.Message{Sequence: sequence, Reference: entry.Reference, Code: completion.Code, Outcome: completion.Outcome}
+			if len(messages) > 0 {
+				result.TransactionID = messages[0].TransactionID
+			}
+			results = append(results, result)
+		}
+		return results
+	}
 }
 
 const mockLedgerID = "0123456789abcdef0123456789abcdef"

@@ -65,9 +65,9 @@ func hasFeature(language string, feature clientFeature) bool {
 	case "external":
 		return !slices.Contains(strings.Fields(os.Getenv(omittedFeaturesVariable)), string(feature))
 	case "java":
-		return feature == featureCore || feature == featureOutbox
+		return slices.Contains([]clientFeature{featureCore, featureOutbox, featureDiscovery, featureSuccession}, feature)
 	case "typescript":
-		return feature == featureCore
+		return slices.Contains([]clientFeature{featureCore, featureDiscovery, featureSuccession}, feature)
 	}
 	return true
 }

@@ -27,7 +27,7 @@ func startPostgres(ctx context.Context, t *testing.T) string {
 		t.Skip("needs the Debian packages postgresql and python3-psycopg")
 	}
 	// The path of a socket has at most 107 bytes, which t.TempDir can exceed.
-	directory, err := os.MkdirTemp("", "pg") //nolint:usetesting
+	directory, err := os.MkdirTemp("", "pg")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	createCommand := func(program string, arguments ...string) *exec.Cmd {

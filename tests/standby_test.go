@@ -446,16 +446,30 @@ func TestDrillOfALostSite(t *testing.T) {
 	runCommand(ctx, t, "audit", "verify", standby.Nodes[0].GetLedgerDirectory(), "--trust", standby.TrustPath, "--allow-unsigned", "--archive", location, "--s3-credentials", s3test.WriteCredentialsFile(t, s3test.SecretAccessKey))
 }
 
+// sendEntries starts to execute entries, through the open outbox if the client has one. It does not wait for the results.
+func sendEntries(t *testing.T, d *driverProcess, entries ...conformance.Entry) {
+	if hasOutbox(t) {
+		d.appendEntries(entries...)
+		d.sendCommand(flushCommand)
+	} else {
+		d.sendCommand(newCommit(entries...))
+	}
+}
+
 func TestConformanceOfSuccession(t *testing.T) {
 	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 		standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
 		configuration := conformance.Configuration{Credentials: issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "gate", "--grant", "read,write")}
 		d, directory, increment := startDriver(ctx, t, program, configuration), t.TempDir(), formatEntry(`{"writes":[{"key":"count","add":1}]}`)
-		d.openOutbox(directory)
-		d.appendEntries(increment, increment)
-		image := readOutboxLog(t, directory)
-		kept := d.runCommand(flushCommand)
+		var image []byte
+		firstCommand := newCommit(increment, increment)
+		if hasOutbox(t) {
+			d.openOutbox(directory)
+			d.appendEntries(increment, increment)
+			image, firstCommand = readOutboxLog(t, directory), flushCommand
+		}
+		kept := d.runCommand(firstCommand)
 		keptID, err := ledger.ParseTransactionID(kept[1].TransactionID)
 		require.NoError(t, err)
 		waitForStandby(ctx, t, keptID, standby.Nodes...)
@@ -465,8 +479,7 @@ func TestConformanceOfSuccession(t *testing.T) {
 		startNodes(t, standby.Nodes...)
 
 		// The batch is on its way to the lost cluster when the standby is promoted.
-		d.appendEntries(increment, increment)
-		d.sendCommand(flushCommand)
+		sendEntries(t, d, increment, increment)
 		waitUntil(ctx, t, "the standby is promoted", func() bool {
 			return tryJSONCommand(ctx, t, new(promotion.Result), listFailoverArguments(cluster, standby)...)
 		})
@@ -493,6 +506,9 @@ func TestConformanceOfSuccession(t *testing.T) {
 		require.Equal(t, "not_submitted", completion.Outcome, "the client returned to the predecessor")
 		d.killProcess()
 
+		if !hasOutbox(t) {
+			return
+		}
 		startNodes(t, standby.Nodes...)
 		waitUntilSuperseded(ctx, t, cluster.Nodes...)
 		configuration.TimeoutSeconds = 0
@@ -518,9 +534,10 @@ func TestConformanceOfSuccessionOfASilentCluster(t *testing.T) {
 			require.NoError(t, node.Pause())
 		}
 		drivers[0].sendCommand(newCommit(formatEntry(`{"writes":[{"key":"caller","add":1}]}`)))
-		drivers[1].openOutbox(t.TempDir())
-		drivers[1].appendEntries(formatEntry(`{"writes":[{"key":"scanner","add":1}]}`))
-		drivers[1].sendCommand(flushCommand)
+		if hasOutbox(t) {
+			drivers[1].openOutbox(t.TempDir())
+		}
+		sendEntries(t, drivers[1], formatEntry(`{"writes":[{"key":"scanner","add":1}]}`))
 		runCommand(ctx, t, listFailoverArguments(cluster, standby)...)
 		for index, key := range []string{"caller", "scanner"} {
 			message := drivers[index].readMessage()
@@ -580,14 +597,13 @@ func TestConformanceOfPlannedSwitch(t *testing.T) {
 		watcher.sendCommand(conformance.Command{Operation: conformance.Watch, Key: "watched/", Position: ledger.GenesisID.String(), Number: 2})
 		require.Equal(t, first, watcher.readMessage())
 
-		entries := newScanEntries("scan/", 300)
-		d.openOutbox(t.TempDir())
-		results := d.runCommand(conformance.Command{Operation: conformance.StartSender})
+		entries, sendScans := newScanEntries("scan/", 300), startScanSender(t, d)
+		var results []conformance.Message
 		var group sync.WaitGroup
 		defer group.Wait()
 		group.Go(func() { switchToStandby(ctx, t, cluster, standby) })
 		for _, entry := range entries {
-			results = append(results, d.appendEntries(entry)...)
+			results = append(results, sendScans(entry)...)
 			time.Sleep(5 * time.Millisecond)
 		}
 		for len(results) < len(entries) {

@@ -20,3 +20,13 @@ OkHttp removes the path segments `.` and `..` even when they are escaped, as bro
 **Bugs that the suite found at the first run.** An escaped dot in a transaction ID is not decoded in a path. The Java call read `isDone` twice, and took an attempt that had succeeded in between for a failed one.
 
 **Not done.** Nothing ran on Android or Windows.
+
+## Discovery and succession, added later
+
+The first version left both out to stay near 1,000 lines. Then a promotion would have needed new settings on exactly the terminals that ports have most of, so both clients got them, at about 400 lines for TypeScript and 500 for Java.
+
+- A succession ends the running call, and the transport starts a new one with the same body. The call itself therefore knows one ledger, and its retry rules did not change. Only the flag "may be submitted" carries over.
+- Both clients compared session tokens by version alone. A successor can continue from a lower version, so they now compare the term first.
+- Node's agent resumes TLS sessions without calling `checkServerIdentity`, so the removal of a node replaces the endpoint's agent. Java checks the certificate in a network interceptor before each request instead.
+- Java takes Ed25519 from the platform. Writing the curve arithmetic again, as the Python client must, was rejected: older platforms can register a provider. That case was not run.
+- The tests of both features assumed an outbox. They now send plain commits through a client that has none.

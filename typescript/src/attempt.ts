@@ -31,6 +31,8 @@ export interface Failure {
 export class Attempt {
   readonly startTime = performance.now();
   responseTime?: number;
+  /** It is set once the headers have arrived, with any status. */
+  response?: IncomingMessage;
   result?: Response | Failure;
   /** It is false while no byte was sent, and after an answer that rules this attempt out. */
   mayBeSubmitted = false;
@@ -99,6 +101,7 @@ export class Attempt {
   async #receiveResponse(message: IncomingMessage): Promise<void> {
     const status = message.statusCode ?? 0;
     const parts: Buffer[] = [];
+    this.response = message;
     if (status === 200) {
       this.responseTime = performance.now();
     }

@@ -16,18 +16,25 @@ export function computeBackoffMs(failureCount: number): number {
 
 export interface CallPlan {
   request: Request;
-  /** They are in the order in which to try them. */
-  endpoints: Endpoint[];
+  /** It returns another array once the members have changed. */
+  getEndpoints(): Endpoint[];
   hedging: HedgingPolicy;
   attemptTimeoutMs: number;
   /** It is a time of `performance.now`. */
   deadline: number;
   signals: AbortSignal[];
   startAttempt(endpoint: Endpoint, attemptIndex: number, onChange: () => void): Attempt;
+  /** It receives each attempt that has a result. */
+  recordAttempt(attempt: Attempt): void;
 }
 
 /** Sends one request to as many nodes as it takes to get a final response. Every attempt has the same body. */
 export class Call {
+  /** It is set if the call failed because no endpoint is suitable, and is the last of them. */
+  unsuitableEndpoint?: Endpoint;
+  #members: Endpoint[] = [];
+  /** `#members` in the order in which to try them. */
+  #endpoints: Endpoint[] = [];
   #running: Attempt[] = [];
   #attemptCount = 0;
   #failureCount = 0;
@@ -63,7 +70,8 @@ export class Call {
     for (;;) {
       for (const attempt of this.#running) {
         if (attempt.result) {
-          this.#releaseAttempt(attempt);
+          this.plan.recordAttempt(this.#releaseAttempt(attempt));
+          this.#updateEndpoints();
           if (!("error" in attempt.result)) {
             this.#recordWinner(attempt);
             return attempt.result;
@@ -71,6 +79,7 @@ export class Call {
           this.#scheduleRetry(attempt.endpoint, attempt.result);
         }
       }
+      this.#updateEndpoints();
       this.#dropDuplicateResponse();
       const now = performance.now();
       if (this.plan.signals.some((signal) => signal.aborted)) {
@@ -89,11 +98,18 @@ export class Call {
     }
   }
 
+  #updateEndpoints(): void {
+    if (this.#members !== this.plan.getEndpoints()) {
+      this.#members = this.plan.getEndpoints();
+      this.#endpoints = this.#members.toSorted((left, right) => Number(left.isPenalized) - Number(right.isPenalized));
+    }
+  }
+
   /** A response that is arriving, or a full set of attempts, gets a competitor only once per attempt timeout. */
   #getNextAttemptTime(): number {
     const isBusy = this.#running.length >= MAX_CONCURRENT_ATTEMPTS || this.#running.some((attempt) => attempt.responseTime);
     const hedgeDelayMs = this.plan.hedging.getDelayMs(this.plan.request.body?.length ?? 0);
-    const canHedge = this.#running.length < this.plan.endpoints.length;
+    const canHedge = this.#running.length < this.#endpoints.length;
     return this.#retryTime ?? this.#lastStartTime + (isBusy || !canHedge ? Math.max(this.plan.attemptTimeoutMs, hedgeDelayMs) : hedgeDelayMs);
   }
 
@@ -105,7 +121,7 @@ export class Call {
     if (this.#retryTime === undefined) {
       this.plan.hedging.recordHedge();
     }
-    const { endpoints } = this.plan;
+    const endpoints = this.#endpoints;
     const start = this.#attemptCount % endpoints.length;
     const candidates = [...endpoints.slice(start), ...endpoints.slice(0, start)];
     const endpoint = candidates.find((candidate) => this.#running.every((attempt) => attempt.endpoint !== candidate)) ?? candidates[0]!;
@@ -135,13 +151,14 @@ export class Call {
   /** Throws the error if it ends the call. */
   #scheduleRetry(endpoint: Endpoint, { error, action }: Failure): void {
     this.#unsuitable = action === "unsuitable" ? [...this.#unsuitable, endpoint] : [];
-    const hasNoSuitableEndpoint = this.#unsuitable.length >= MIN_UNSUITABLE_COUNT && new Set(this.#unsuitable).size === this.plan.endpoints.length;
+    const hasNoSuitableEndpoint = this.#unsuitable.length >= MIN_UNSUITABLE_COUNT && this.#endpoints.every((member) => this.#unsuitable.includes(member));
     if (action === "stop" || hasNoSuitableEndpoint) {
+      this.unsuitableEndpoint = hasNoSuitableEndpoint ? endpoint : undefined;
       throw error;
     }
     this.#lastError = error;
-    const roundCount = Math.floor(++this.#failureCount / this.plan.endpoints.length);
-    const needsBackoff = error.code === "overloaded" || this.#failureCount % this.plan.endpoints.length === 0;
+    const roundCount = Math.floor(++this.#failureCount / this.#endpoints.length);
+    const needsBackoff = error.code === "overloaded" || this.#failureCount % this.#endpoints.length === 0;
     this.#retryTime = performance.now() + (needsBackoff ? computeBackoffMs(roundCount) : 0);
   }
 }

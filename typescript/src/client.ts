@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Response } from "./attempt";
 import { computeBackoffMs } from "./call";
 import {
-  decodeCommit, decodeEvent, decodeItem, encodeTransaction, escapeText, formatPath, getObjects, getString, getTransactionId, getVersion,
+  decodeCommit, decodeEvent, decodeItem, encodeTransaction, escapeText, formatPath, getObjects, getString, getTransactionId, isLaterId,
   type Json, type Query,
 } from "./codec";
 import { LedgerError } from "./errors";
@@ -139,6 +139,11 @@ export class Client {
     return (await this.#readPath(`/v1/transactions/${encodeURIComponent(id)}/receipt`, {}, options)).text;
   }
 
+  /** Returns the URLs in use, which follow the cluster's members. */
+  getEndpoints(): string[] {
+    return this.#transport.endpoints.map((endpoint) => endpoint.url);
+  }
+
   /** Ends every running call with the code `canceled`. An idle client does not keep the process alive, so this is optional. */
   closeClient(): void {
     this.#transport.closeTransport();
@@ -153,7 +158,7 @@ export class Client {
   }
 
   #recordId(id: TransactionId): void {
-    if (this.#lastSeenId === undefined || getVersion(id) > getVersion(this.#lastSeenId)) {
+    if (this.#lastSeenId === undefined || isLaterId(id, this.#lastSeenId)) {
       this.#lastSeenId = id;
     }
   }

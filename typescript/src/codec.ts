@@ -76,8 +76,10 @@ export function getTransactionId(object: Json, name = "transaction_id"): Transac
   return id;
 }
 
-export function getVersion(id: TransactionId): bigint {
-  return BigInt(id.slice(id.indexOf(".") + 1));
+/** The term comes first, because a successor continues in a higher term from a version that can be lower. */
+export function isLaterId(id: TransactionId, other: TransactionId): boolean {
+  const [[term, version], [otherTerm, otherVersion]] = [id, other].map((text) => text.split(".").map(BigInt)) as [[bigint, bigint], [bigint, bigint]];
+  return term > otherTerm || (term === otherTerm && version > otherVersion);
 }
 
 function decodeValue(object: Json): Buffer {

@@ -25,5 +25,6 @@ export function loadCredentials(directory: string): Credentials {
     authorities: readText("ca.crt"),
     certificate: readText("client.crt"),
     key: readText("client.key"),
+    membersFile: join(directory, "discovered.json"),
   };
 }

@@ -2,7 +2,7 @@ import { lookup, type LookupAddress } from "node:dns";
 import http from "node:http";
 import https from "node:https";
 import { isIP, type LookupFunction } from "node:net";
-import { createSecureContext } from "node:tls";
+import { checkServerIdentity, createSecureContext, type PeerCertificate } from "node:tls";
 
 import type { ClientOptions } from "./model";
 
@@ -11,32 +11,31 @@ const PENALTY_MS = 5_000;
 
 /** One URL with its pool of connections. */
 export class Endpoint {
+  /** The last tag of the members that this endpoint has sent. */
+  membersTag = "0";
+  /** It is true from a failure until the next success. */
+  hasFailed = false;
   readonly #url: URL;
   readonly #host: string;
-  readonly #agent: http.Agent;
   readonly #lookup: LookupFunction;
   /** New connections start at the host's next address in sorted order, since a resolver may rotate its answers. */
   #failedAddress = "";
   #penaltyEnd = 0;
+  #agent: http.Agent;
+  #refusedUris: string[] = [];
 
-  constructor(readonly url: string, options: ClientOptions) {
+  /** With `certifiedLedgerId`, only a node of that ledger receives a request. */
+  constructor(readonly url: string, private readonly options: ClientOptions, private readonly certifiedLedgerId?: string) {
     this.#url = new URL(url);
     if (!["http:", "https:"].includes(this.#url.protocol) || this.#url.href !== `${this.#url.origin}/`) {
       throw new TypeError(`endpoint is ${url}, expected http://HOST:PORT or https://HOST:PORT`);
     }
     this.#host = this.#url.hostname.replace(/^\[|\]$/g, "");
     this.#lookup = options.lookup ?? lookup;
-    if (this.#url.protocol === "https:") {
-      this.#agent = new https.Agent({
-        keepAlive: true,
-        servername: isIP(this.#host) ? "" : this.#host.replace(/\.$/, ""),
-        secureContext: createSecureContext({ ca: options.authorities, cert: options.certificate, key: options.key }),
-      });
-    } else if (options.token === undefined || /^(localhost|::1|127(\.\d+){3})$/.test(this.#host)) {
-      this.#agent = new http.Agent({ keepAlive: true });
-    } else {
+    if (this.#url.protocol === "http:" && options.token !== undefined && !/^(localhost|::1|127(\.\d+){3})$/.test(this.#host)) {
       throw new TypeError(`endpoint ${url} would send the token without TLS, expected https`);
     }
+    this.#agent = this.#createAgent();
   }
 
   get isPenalized(): boolean {
@@ -66,10 +65,49 @@ export class Endpoint {
   /** It also closes the idle connections, because a load balancer diverts only new ones. */
   recordFailedAddress(address: string): void {
     this.#failedAddress = address;
-    Object.values(this.#agent.freeSockets).flat().forEach((socket) => socket?.destroy());
+    this.#closeIdleConnections();
+  }
+
+  /** `uris` name removed nodes, whose certificates stay valid. */
+  refuseCertificates(uris: string[]): void {
+    if (uris.join() !== this.#refusedUris.join()) {
+      this.#refusedUris = uris;
+      this.retireConnections();
+    }
+  }
+
+  /** Lets running attempts finish, but reuses neither their connections nor their TLS sessions, which would skip the check of the certificate. */
+  retireConnections(): void {
+    this.#agent.maxFreeSockets = 0;
+    this.#closeIdleConnections();
+    this.#agent = this.#createAgent();
   }
 
   closeConnections(): void {
     this.#agent.destroy();
+  }
+
+  #closeIdleConnections(): void {
+    Object.values(this.#agent.freeSockets).flat().forEach((socket) => socket?.destroy());
+  }
+
+  #createAgent(): http.Agent {
+    return this.#url.protocol === "http:" ? new http.Agent({ keepAlive: true }) : new https.Agent({
+      keepAlive: true,
+      servername: isIP(this.#host) ? "" : this.#host.replace(/\.$/, ""),
+      secureContext: createSecureContext({ ca: this.options.authorities, cert: this.options.certificate, key: this.options.key }),
+      checkServerIdentity: (host, certificate) => checkServerIdentity(host, certificate) ?? this.#checkMembership(certificate),
+    });
+  }
+
+  #checkMembership({ subjectaltname }: PeerCertificate): Error | undefined {
+    // Node quotes and escapes a name that has a comma, so no name can pose as two.
+    const uris = subjectaltname?.split(", ").filter((name) => name.startsWith("URI:")).map((name) => name.slice("URI:".length)) ?? [];
+    if (uris.some((uri) => this.#refusedUris.includes(uri))) {
+      return new Error("the certificate names a node that was removed");
+    } else if (this.certifiedLedgerId !== undefined && !uris.some((uri) => uri.startsWith(`ledgerkv://${this.certifiedLedgerId}/node/`))) {
+      return new Error(`the certificate names no node of ledger ${this.certifiedLedgerId}`);
+    }
+    return undefined;
   }
 }

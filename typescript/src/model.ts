@@ -100,6 +100,17 @@ export interface Credentials {
   authorities?: string;
   certificate?: string;
   key?: string;
+  /** It keeps the discovered members and any successor across restarts. */
+  membersFile?: string;
+}
+
+/** Says that another ledger has replaced the client's. */
+export interface Succession {
+  predecessorId: string;
+  successorId: string;
+  /** Any later transaction of the predecessor is lost, even if it was reported as committed. */
+  lastKeptTransactionId: TransactionId;
+  addresses: string[];
 }
 
 export interface ClientOptions extends Credentials {
@@ -111,6 +122,12 @@ export interface ClientOptions extends Credentials {
   timeoutMs?: number;
   /** An attempt fails after this long without a byte. The default is 5,000. */
   attemptTimeoutMs?: number;
+  /** With false, the client uses only `endpoints`, and follows no successor. */
+  discoverMembers?: boolean;
+  /** An idle client asks for the members this often. The default is 30,000. */
+  discoveryIntervalMs?: number;
+  /** It is called when the client has begun to follow a promoted standby or a restored cluster. */
+  onSuccession?: (succession: Succession) => void;
   /** It replaces `dns.lookup`. */
   lookup?: LookupFunction;
 }

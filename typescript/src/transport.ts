@@ -3,24 +3,31 @@ import { validateHeaderValue, type OutgoingHttpHeaders } from "node:http";
 
 import { Attempt, type Request, type Response } from "./attempt";
 import { Call } from "./call";
-import { Endpoint } from "./endpoint";
+import type { Endpoint } from "./endpoint";
+import { LedgerError } from "./errors";
 import { HedgingPolicy } from "./hedging";
-import type { ClientOptions } from "./model";
+import { Members } from "./members";
+import type { ClientOptions, Succession } from "./model";
+import { SuccessorSearch } from "./successor_search";
 
 /** A node sends a progress event twice a second. */
 const WATCH_SILENCE_MS = 3_000;
 /** A proxy may route only the path of writes, whose status 405 has the same headers. */
 const PROBE_PATHS = ["/healthz", "/v1/transactions"];
+/** A call without an answer asks the standby this often whether it was promoted. */
+const SILENCE_INTERVAL_MS = 2_000;
+const DISCOVERY_TIMEOUT_MS = 2_000;
 const DAY_MS = 86_400_000;
 
-/** Connects calls to the nodes of one ledger. */
+/** Connects calls to the nodes of one ledger, and then of its successors. */
 export class Transport {
-  /** The preferred one is first. */
-  readonly endpoints: Endpoint[];
+  readonly #members: Members;
+  readonly #search: SuccessorSearch;
   readonly #options: ClientOptions;
-  readonly #closing = new AbortController();
+  readonly #closing = createController();
   readonly #policies = new Map<string, HedgingPolicy>();
-  #ledgerId?: string;
+  #leaving = createController();
+  #isIdle = true;
   /** `probeTime` is the local time of the last probe, and `clockOffsetMs` how far the cluster's clock was ahead. */
   #probeTime = -Infinity;
   #clockOffsetMs = 0;
@@ -32,41 +39,59 @@ export class Transport {
       throw new TypeError(`endpoints is [${endpoints.join(", ")}], expected at least one URL, and preferredEndpoint among them`);
     }
     validateHeaderValue("Authorization", options.token ?? "");
-    this.endpoints = [...new Set([...endpoints.slice(start), ...endpoints.slice(0, start)])].map((url) => new Endpoint(url, options));
+    this.#members = new Members([...new Set([...endpoints.slice(start), ...endpoints.slice(0, start)])], options);
+    this.#search = new SuccessorSearch(this.#members, options, (succession) => this.#leaveLedger(succession));
     this.#options = options;
-    this.#ledgerId = options.ledgerId;
-    setMaxListeners(0, this.#closing.signal);
+    if (this.#members.scheme) {
+      Transport.#startDiscovery(new WeakRef(this), options.discoveryIntervalMs ?? 30_000);
+    }
   }
 
   get ledgerId(): string | undefined {
-    return this.#ledgerId;
+    return this.#members.ledgerId;
   }
 
-  /** `deadline` is a time of `performance.now`. */
+  get endpoints(): Endpoint[] {
+    return this.#members.endpoints;
+  }
+
+  /** It is aborted when the client leaves its present ledger. */
+  get leavingSignal(): AbortSignal {
+    return this.#leaving.signal;
+  }
+
+  /** `deadline` is a time of `performance.now`. After a succession, the request goes to the successor under its unchanged request ID. */
   async sendRequest(request: Request, deadline: number, signal?: AbortSignal): Promise<Response> {
-    const attemptTimeoutMs = request.kind === "watch" ? WATCH_SILENCE_MS : (this.#options.attemptTimeoutMs ?? 5_000);
-    // A scan takes longer than a get, so each route has its own latencies.
-    const route = request.path.replace(/^(\/v1\/\w+[/?]?).*/, "$1");
-    const hedging = this.#policies.get(route) ?? new HedgingPolicy();
-    this.#policies.set(route, hedging);
-    const response = await new Call({
-      request, hedging, attemptTimeoutMs, deadline,
-      endpoints: this.endpoints.toSorted((left, right) => Number(left.isPenalized) - Number(right.isPenalized)),
-      signals: signal ? [signal, this.#closing.signal] : [this.#closing.signal],
-      startAttempt: (endpoint, attemptIndex, onChange) => {
-        const pathIndex = Math.floor(attemptIndex / this.endpoints.length) % PROBE_PATHS.length;
-        const path = request.kind === "probe" ? PROBE_PATHS[pathIndex]! : request.path;
-        return new Attempt(endpoint, { ...request, path }, this.#createHeaders(request), attemptTimeoutMs, onChange);
-      },
-    }).executeRequest();
-    const ledgerId = response.message.headers["ledger-id"]?.toString();
-    this.#ledgerId ??= ledgerId;
-    if (ledgerId !== undefined && ledgerId !== this.#ledgerId) {
-      // A concurrent first call has chosen another ledger.
-      response.message.destroy();
-      return this.sendRequest(request, deadline, signal);
+    this.#isIdle = false;
+    const silenceTimer = setInterval(() => this.#search.askStandby(), SILENCE_INTERVAL_MS);
+    try {
+      for (let mayBeSubmitted = false; ;) {
+        const { leavingSignal } = this;
+        const call = this.#createCall(request, deadline, [leavingSignal, this.#closing.signal, ...(signal ? [signal] : [])]);
+        try {
+          const response = await call.executeRequest();
+          const ledgerId = response.message.headers["ledger-id"]?.toString();
+          this.#members.bindLedger(ledgerId);
+          if (!leavingSignal.aborted && (ledgerId ?? this.ledgerId) === this.ledgerId) {
+            return response;
+          }
+          // The client has left that ledger, or a concurrent first call has chosen another.
+          response.message.destroy();
+          mayBeSubmitted = true;
+        } catch (error) {
+          if (!(error instanceof LedgerError) || error.outcome === "refused") {
+            throw error;
+          }
+          mayBeSubmitted ||= error.outcome === "unknown";
+          const isBusy = call.unsuitableEndpoint && await this.#search.followStatements(call.unsuitableEndpoint.url);
+          if (!isBusy && !leavingSignal.aborted) {
+            throw mayBeSubmitted && request.kind === "write" ? Object.assign(error, { outcome: "unknown" }) : error;
+          }
+        }
+      }
+    } finally {
+      clearInterval(silenceTimer);
     }
-    return response;
   }
 
   /**
@@ -84,14 +109,80 @@ export class Transport {
 
   closeTransport(): void {
     this.#closing.abort();
-    this.endpoints.forEach((endpoint) => endpoint.closeConnections());
+    this.#members.closeConnections();
   }
 
-  #createHeaders(request: Request): OutgoingHttpHeaders {
+  /** The timer refers to the transport weakly, so that it keeps neither an unused client nor the process alive. */
+  static #startDiscovery(reference: WeakRef<Transport>, intervalMs: number): void {
+    const timer = setInterval(() => {
+      const transport = reference.deref();
+      if (!transport || transport.#closing.signal.aborted) {
+        clearInterval(timer);
+        return;
+      }
+      if (transport.#isIdle) {
+        transport.sendRequest({ kind: "read", path: "/v1/whoami" }, performance.now() + DISCOVERY_TIMEOUT_MS).catch(() => {});
+      } else {
+        transport.#isIdle = true;
+      }
+    }, intervalMs / 2).unref();
+  }
+
+  #createCall(request: Request, deadline: number, signals: AbortSignal[]): Call {
+    const attemptTimeoutMs = request.kind === "watch" ? WATCH_SILENCE_MS : (this.#options.attemptTimeoutMs ?? 5_000);
+    // A scan takes longer than a get, so each route has its own latencies.
+    const route = request.path.replace(/^(\/v1\/\w+[/?]?).*/, "$1");
+    const hedging = this.#policies.get(route) ?? new HedgingPolicy();
+    this.#policies.set(route, hedging);
+    const { leavingSignal } = this;
+    return new Call({
+      request, hedging, attemptTimeoutMs, deadline, signals,
+      getEndpoints: () => this.endpoints,
+      startAttempt: (endpoint, attemptIndex, onChange) => {
+        const pathIndex = Math.floor(attemptIndex / this.endpoints.length) % PROBE_PATHS.length;
+        const path = request.kind === "probe" ? PROBE_PATHS[pathIndex]! : request.path;
+        return new Attempt(endpoint, { ...request, path }, this.#createHeaders(request, endpoint), attemptTimeoutMs, onChange);
+      },
+      recordAttempt: (attempt) => leavingSignal.aborted || this.#recordAttempt(attempt),
+    });
+  }
+
+  #recordAttempt({ endpoint, response, result }: Attempt): void {
+    const ledgerId = response?.headers["ledger-id"]?.toString();
+    const failure = result && "error" in result ? result : undefined;
+    if (!failure) {
+      endpoint.hasFailed = false;
+      this.#members.bindLedger(ledgerId);
+    }
+    if (response && this.ledgerId !== undefined && (ledgerId ?? this.ledgerId) === this.ledgerId) {
+      this.#members.recordAdvertisement(endpoint, response.headers);
+    }
+    if (failure && failure.action !== "stop" && failure.error.code !== "overloaded") {
+      this.#members.recordFailure(endpoint);
+      this.#search.recordFailure(endpoint, failure.action === "unsuitable");
+    }
+  }
+
+  #leaveLedger(succession: Succession): void {
+    const leaving = this.#leaving;
+    this.#leaving = createController();
+    leaving.abort();
+    // An exception of the program must not interrupt the adoption of a further successor.
+    queueMicrotask(() => this.#options.onSuccession?.(succession));
+  }
+
+  #createHeaders(request: Request, endpoint: Endpoint): OutgoingHttpHeaders {
     return {
-      "Ledger-Id": this.#ledgerId ?? "*",
+      "Ledger-Id": this.ledgerId ?? "*",
+      ...(this.#members.scheme ? { "Ledger-Members": endpoint.membersTag } : {}),
       ...(this.#options.token === undefined ? {} : { Authorization: `Bearer ${this.#options.token}` }),
       ...(request.body === undefined ? {} : { "Content-Type": "application/json" }),
     };
   }
+}
+
+function createController(): AbortController {
+  const controller = new AbortController();
+  setMaxListeners(0, controller.signal);
+  return controller;
 }

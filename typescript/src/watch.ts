@@ -17,21 +17,22 @@ export async function* watchLedger(transport: Transport, prefix: string | string
   for (let failureCount = 0; ; await sleep(computeBackoffMs(failureCount++))) {
     const { message } = await transport.sendRequest({ kind: "watch", path: formatPath("/v1/watch", { ...filter, after }) }, Infinity, signal);
     const closeStream = (): void => void message.destroy();
-    signal?.addEventListener("abort", closeStream);
+    const { ledgerId, leavingSignal } = transport;
+    [signal, leavingSignal].forEach((cause) => cause?.addEventListener("abort", closeStream));
     try {
       for await (const { type, data } of readEvents(message)) {
         if (type === "error") {
           break; // If the cause lasts, the next request is refused with it.
         }
         if (type === "") {
-          yield { ...decodeEvent(data, getObjects(data, "writes")), cursor: `${getTransactionId(data)}@${transport.ledgerId}` };
+          yield { ...decodeEvent(data, getObjects(data, "writes")), cursor: `${getTransactionId(data)}@${ledgerId}` };
         }
         if (type === "" || type === "progress") {
           [after, failureCount] = [getTransactionId(data), 0];
         }
       }
     } finally {
-      signal?.removeEventListener("abort", closeStream);
+      [signal, leavingSignal].forEach((cause) => cause?.removeEventListener("abort", closeStream));
       closeStream();
     }
   }

@@ -10,6 +10,7 @@ interface Configuration {
   preferred_endpoint?: string;
   timeout_seconds: number;
   attempt_timeout_seconds: number;
+  discovery_interval_seconds: number;
   host_addresses?: string[];
   rotates_addresses?: boolean;
 }
@@ -41,6 +42,7 @@ const client = new Client({
   preferredEndpoint: configuration.preferred_endpoint,
   timeoutMs: 1000 * configuration.timeout_seconds,
   attemptTimeoutMs: 1000 * configuration.attempt_timeout_seconds,
+  discoveryIntervalMs: 1000 * configuration.discovery_interval_seconds,
   lookup: createMockLookup(configuration),
 });
 let pendingWrite: PendingWrite | undefined;
@@ -115,6 +117,8 @@ async function executeCommand({ operation, key, session, position, number, entri
         }
       }
       return;
+    case "get_endpoints":
+      return client.getEndpoints().toSorted().forEach((url) => printMessage({ key: url }));
     case "get_receipt":
       return printMessage({ value: Buffer.from(await client.getReceipt(position)).toString("base64") });
     default:

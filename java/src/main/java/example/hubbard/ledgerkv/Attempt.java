@@ -61,6 +61,7 @@ final class Attempt implements Callback {
   /** This network interceptor runs once the connection is ready, and before the first byte of the request. */
   static Response interceptExchange(Interceptor.Chain chain) throws IOException {
     Attempt attempt = (Attempt) chain.request().tag();
+    attempt.endpoint.checkMembership(chain.connection().handshake());
     synchronized (attempt) {
       if (attempt.call.isCanceled()) {
         throw new IOException("the attempt was canceled");

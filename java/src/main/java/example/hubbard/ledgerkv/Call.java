@@ -12,17 +12,24 @@ final class Call {
   /** One address can lead to several nodes, of which only some serve another ledger. */
   private static final int MIN_UNSUITABLE_COUNT = 5;
   private static final long NO_RETRY = -1;
+  /** A call without an answer asks the standby this often whether it was promoted. */
+  private static final long SILENCE_INTERVAL_MS = 2_000;
   /** A proxy may route only the path of writes, whose status 405 has the same headers. */
   private static final String[] PROBE_PATHS = {"/healthz", "/v1/transactions"};
 
+  /** It is set if the call failed because no endpoint is suitable, and is the last of them. */
+  Endpoint unsuitableEndpoint;
   private final Transport transport;
   private final Request request;
   private final HedgingPolicy hedging;
-  /** They are in the order in which to try them. */
-  private final List<Endpoint> endpoints;
+  /** The ledger that every attempt names, or null if the client has none yet. */
+  private final String ledgerId;
   private final Semaphore changes = new Semaphore(0);
   private final List<Attempt> running = new ArrayList<>();
   private final List<Endpoint> unsuitable = new ArrayList<>();
+  private List<Endpoint> members;
+  /** The members in the order in which to try them. */
+  private List<Endpoint> endpoints;
   private int attemptCount;
   private int failureCount;
   private String lastFailure = "none";
@@ -30,12 +37,13 @@ final class Call {
   /** It is the time at which an attempt is due in place of a failed one. */
   private long retryMs;
   private boolean mayBeSubmitted;
+  private long nextSilenceMs = Deadline.readClockMs() + SILENCE_INTERVAL_MS;
 
-  Call(Transport transport, Request request, HedgingPolicy hedging, List<Endpoint> endpoints) {
+  Call(Transport transport, Request request, HedgingPolicy hedging, String ledgerId) {
     this.transport = transport;
     this.request = request;
     this.hedging = hedging;
-    this.endpoints = endpoints;
+    this.ledgerId = ledgerId;
   }
 
   /** Returns the attempt that succeeded. The error of a write has an outcome that covers every attempt. */
@@ -55,7 +63,10 @@ final class Call {
       for (Attempt attempt : new ArrayList<>(running)) {
         if (!attempt.isDone) {
           continue;
-        } else if (attempt.error == null) {
+        }
+        transport.recordAttempt(attempt, ledgerId);
+        updateEndpoints();
+        if (attempt.error == null) {
           running.remove(attempt);
           hedging.recordLatency((attempt.responseMs < 0 ? Deadline.readClockMs() : attempt.responseMs) - attempt.startMs);
           running.stream().filter(other -> other.startMs < attempt.startMs).forEach(other -> other.endpoint.penalizeEndpoint());
@@ -66,10 +77,27 @@ final class Call {
       }
       dropDuplicateResponse();
       deadline.checkDeadline(lastFailure);
+      if (ledgerId != null && !ledgerId.equals(transport.getLedgerId())) {
+        throw new LedgerException("wrong_ledger", "the client has left ledger " + ledgerId);
+      } else if (Deadline.readClockMs() >= nextSilenceMs) {
+        nextSilenceMs += SILENCE_INTERVAL_MS;
+        transport.search.askStandby();
+      }
+      updateEndpoints();
       if (Deadline.readClockMs() >= getNextAttemptMs()) {
         startAttempt();
       }
       deadline.waitForSignal(changes, getNextAttemptMs() - Deadline.readClockMs());
+    }
+  }
+
+  private void updateEndpoints() {
+    if (members != transport.members.endpoints) {
+      members = transport.members.endpoints;
+      List<Endpoint> penalized = new ArrayList<>();
+      endpoints = new ArrayList<>();
+      members.forEach(endpoint -> (endpoint.isPenalized() ? penalized : endpoints).add(endpoint));
+      endpoints.addAll(penalized);
     }
   }
 
@@ -92,7 +120,7 @@ final class Call {
     Endpoint endpoint = candidates.stream().filter(candidate -> running.stream().noneMatch(attempt -> attempt.endpoint == candidate)).findFirst().orElse(candidates.get(0));
     String probePath = PROBE_PATHS[attemptCount++ / endpoints.size() % PROBE_PATHS.length];
     Request sent = request.kind == Request.Kind.PROBE ? new Request(request.kind, probePath, null) : request;
-    running.add(new Attempt(endpoint, sent, transport.createHeaders(), changes).startAttempt());
+    running.add(new Attempt(endpoint, sent, transport.createHeaders(endpoint, ledgerId), changes).startAttempt());
     lastStartMs = Deadline.readClockMs();
     retryMs = NO_RETRY;
   }
@@ -122,6 +150,7 @@ final class Call {
       unsuitable.clear();
     }
     if (failed.action == Attempt.Action.STOP || unsuitable.size() >= MIN_UNSUITABLE_COUNT && unsuitable.containsAll(endpoints)) {
+      unsuitableEndpoint = unsuitable.isEmpty() ? null : failed.endpoint;
       throw failed.error;
     }
     lastFailure = failed.error.getMessage();

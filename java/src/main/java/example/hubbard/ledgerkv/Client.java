@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A connection to one cluster, which threads can share. Each write executes at most once, however often it is retried. Every call blocks. */
 public final class Client implements Closeable {
@@ -152,12 +153,17 @@ public final class Client implements Closeable {
   @Override
   public void close() {
     isClosed = true;
-    transport.closeIdleConnections();
+    transport.closeTransport();
+  }
+
+  /** Returns the URLs in use, which follow the cluster's members. */
+  public List<String> getEndpoints() {
+    return transport.members.endpoints.stream().map(endpoint -> endpoint.url).collect(Collectors.toList());
   }
 
   /** Makes later session reads include id, and returns it. */
   synchronized String recordId(String id) {
-    if (lastSeenId == null || Codec.getVersion(id) > Codec.getVersion(lastSeenId)) {
+    if (lastSeenId == null || Codec.isLaterId(id, lastSeenId)) {
       lastSeenId = id;
     }
     return id;

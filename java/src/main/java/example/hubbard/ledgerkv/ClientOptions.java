@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import okhttp3.Dns;
 import okio.BufferedSource;
 import okio.Okio;
@@ -34,6 +35,14 @@ public final class ClientOptions {
   public Duration timeout = Duration.ofSeconds(10);
   /** An attempt fails after this long without a byte. */
   public Duration attemptTimeout = Duration.ofSeconds(5);
+  /** With false, the client uses only endpoints, and follows no successor. */
+  public boolean discoverMembers = true;
+  /** It keeps the discovered members and any successor across restarts. */
+  public Path membersFile;
+  /** An idle client asks for the members this often. */
+  public Duration discoveryInterval = Duration.ofSeconds(30);
+  /** It is called on another thread when the client has begun to follow a promoted standby or a restored cluster. */
+  public Consumer<Succession> onSuccession;
   public Dns resolver = Dns.SYSTEM;
 
   /** Reads a directory that `ledgerkv principal add` wrote. Each file is optional. */
@@ -51,6 +60,7 @@ public final class ClientOptions {
     options.authorities = readText(directory.resolve("ca.crt"));
     options.certificate = readText(directory.resolve("client.crt"));
     options.key = readText(directory.resolve("client.key"));
+    options.membersFile = directory.resolve("discovered.json");
     return options;
   }
 

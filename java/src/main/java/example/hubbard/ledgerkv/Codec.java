@@ -5,6 +5,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,8 +119,12 @@ final class Codec {
     return id;
   }
 
-  static long getVersion(String transactionId) {
-    return Long.parseLong(transactionId.substring(transactionId.indexOf('.') + 1));
+  /** The term comes first, because a successor continues in a higher term from a version that can be lower. */
+  static boolean isLaterId(String id, String other) {
+    String[] numbers = id.split("\\.");
+    String[] otherNumbers = other.split("\\.");
+    int termOrder = new BigInteger(numbers[0]).compareTo(new BigInteger(otherNumbers[0]));
+    return termOrder > 0 || termOrder == 0 && Long.parseLong(numbers[1]) > Long.parseLong(otherNumbers[1]);
   }
 
   /** Returns null unless json is an error of a node. Its outcome is set only if it is final for every attempt. */

@@ -60,9 +60,12 @@ public final class Outbox implements Closeable {
         try {
           sendEntries(entries, handler);
         } catch (LedgerException failure) {
+          boolean hasLeftLedger = ledgerId != null && !ledgerId.equals(client.transport.getLedgerId());
           ledgerId = null;
-          // An earlier call or process may have submitted the entry.
-          throw failure.withOutcome(Outcome.UNKNOWN);
+          if (!hasLeftLedger) {
+            // An earlier call or process may have submitted the entry.
+            throw failure.withOutcome(Outcome.UNKNOWN);
+          }
         }
       }
     }
@@ -121,7 +124,7 @@ public final class Outbox implements Closeable {
       return;
     }
     Deadline deadline = createDeadline(client.timeoutMs);
-    if (ledgerId == null) {
+    if (ledgerId == null || !ledgerId.equals(client.transport.getLedgerId())) {
       ledgerId = client.transport.probeCluster(deadline);
     }
     if (ledgerId == null || ledgerId.length() < 8) {
@@ -171,6 +174,7 @@ public final class Outbox implements Closeable {
   private String[] sendLines(List<String> lines, Deadline deadline) throws LedgerException {
     Request request = lines.size() == 1 ? new Request(Request.Kind.WRITE, "/v1/transactions", lines.get(0))
         : new Request(Request.Kind.STREAM, "/v1/transactions/stream", String.join("\n", lines) + "\n");
+    request.boundLedgerId = ledgerId;
     try {
       String[] results = client.transport.sendRequest(request, deadline).text.split("\n", -1);
       maxEntriesPerRequest = Math.min(maxEntriesPerRequest + 1, OutboxLog.MAX_BATCH_ENTRIES);
@@ -204,6 +208,7 @@ public final class Outbox implements Closeable {
   }
 
   private void deliverResult(OutboxResult result, Consumer<OutboxResult> handler) throws IOException {
+    log.recordDisclosure(result.sequence);
     handler.accept(result);
     log.acknowledgeEntry(result.sequence);
   }

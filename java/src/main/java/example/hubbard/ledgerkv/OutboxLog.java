@@ -32,6 +32,8 @@ final class OutboxLog implements Closeable {
   private long acknowledgedSequence;
   private long abandonedSequence;
   private JsonObject batch;
+  /** The last entry whose result the program may have seen, in this process or an earlier one. */
+  private long disclosedSequence;
   /** No pending entry precedes it. */
   private long pendingOffset;
   private boolean isClosed;
@@ -41,6 +43,7 @@ final class OutboxLog implements Closeable {
     try {
       if (file.hasContent()) {
         file.recoverFile((record, endOffset) -> applyRecord(record));
+        disclosedSequence = batch == null ? 0 : batch.get("last_sequence").getAsLong();
       } else {
         lastReference = "";
         compactFile();
@@ -91,14 +94,23 @@ final class OutboxLog implements Closeable {
     return entries;
   }
 
-  /** Returns the durable batch record that contains the first of entries. It names the first ledger to which its entries are sent. */
+  /**
+   * Returns the durable batch record that contains the first of entries. It names the first ledger to which its entries are sent.
+   * After a succession, entries whose results nobody has seen get a new record. The successor then executes those of which it has no outcome.
+   */
   synchronized JsonObject prepareBatch(List<JsonObject> entries, String ledgerId) throws IOException {
-    if (batch == null || acknowledgedSequence >= batch.get("last_sequence").getAsLong()) {
+    String tag = "@" + ledgerId.substring(0, 8);
+    boolean isComplete = batch == null || acknowledgedSequence >= batch.get("last_sequence").getAsLong();
+    if (isComplete || acknowledgedSequence >= disclosedSequence && !batch.get("ledger_tag").getAsString().equals(tag)) {
       JsonObject last = entries.get(entries.size() - 1);
       appendRecords(Collections.singletonList(Codec.createObject("type", "batch", "sequence", acknowledgedSequence + 1, "last_sequence", last.get("sequence"),
-          "reference", Codec.getOptionalString(last, "reference"), "ledger_tag", "@" + ledgerId.substring(0, 8))), true);
+          "reference", Codec.getOptionalString(last, "reference"), "ledger_tag", tag)), true);
     }
     return batch;
+  }
+
+  synchronized void recordDisclosure(long sequence) {
+    disclosedSequence = Math.max(disclosedSequence, sequence);
   }
 
   synchronized boolean isAbandoned(long sequence) {

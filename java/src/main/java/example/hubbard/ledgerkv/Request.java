@@ -11,6 +11,8 @@ final class Request {
   final String path;
   /** It is null for GET. */
   final byte[] body;
+  /** Unless it is null, the request fails instead of going to a successor of that ledger. */
+  String boundLedgerId;
 
   Request(Kind kind, String path, String body) {
     this.kind = kind;

@@ -9,27 +9,30 @@ import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import okhttp3.Dispatcher;
 import okhttp3.Headers;
 import okhttp3.OkHttpClient;
 import okhttp3.Protocol;
 
-/** Connects calls to the nodes of one ledger. */
+/** Connects calls to the nodes of one ledger, and then of its successors. */
 final class Transport {
   /** A scan takes longer than a get, so each route has its own latencies. */
   private static final Pattern ROUTE = Pattern.compile("^(/v1/\\w+[/?]?).*");
+  private static final long DISCOVERY_TIMEOUT_MS = 2_000;
 
   final long attemptTimeoutMs;
-  /** The preferred one is first. */
-  private final List<Endpoint> endpoints = new ArrayList<>();
+  final Members members;
+  final SuccessorSearch search;
   private final Headers credentialHeaders;
   private final Map<String, HedgingPolicy> policies = new ConcurrentHashMap<>();
-  private final AtomicReference<String> ledgerId;
+  private final ScheduledExecutorService discovery = Executors.newSingleThreadScheduledExecutor(Transport::createDaemonThread);
+  private volatile boolean isIdle = true;
   /** The local time of the last probe, and how far the cluster's clock was ahead then. */
   private volatile Long probeTimeMs;
   private volatile long clockOffsetMs;
@@ -44,18 +47,18 @@ final class Transport {
     }
     Collections.rotate(urls, options.preferredEndpoint == null ? new SecureRandom().nextInt(urls.size()) : -urls.indexOf(options.preferredEndpoint));
     attemptTimeoutMs = options.attemptTimeout.toMillis();
-    ledgerId = new AtomicReference<>(options.ledgerId);
     credentialHeaders = options.token == null ? Headers.of() : Headers.of("Authorization", "Bearer " + options.token);
     OkHttpClient template = createHttpClient(options);
-    urls.forEach(url -> endpoints.add(new Endpoint(url, template, options.token != null)));
+    members = new Members(urls, options, template);
+    search = new SuccessorSearch(members, template, options.onSuccession);
+    if (members.scheme != null) {
+      long delayMs = options.discoveryInterval.toMillis() / 2;
+      discovery.scheduleWithFixedDelay(this::discoverMembers, delayMs, delayMs, TimeUnit.MILLISECONDS);
+    }
   }
 
   private OkHttpClient createHttpClient(ClientOptions options) throws GeneralSecurityException, IOException {
-    Dispatcher dispatcher = new Dispatcher(Executors.newCachedThreadPool(task -> {
-      Thread thread = new Thread(task, "ledgerkv");
-      thread.setDaemon(true);
-      return thread;
-    }));
+    Dispatcher dispatcher = new Dispatcher(Executors.newCachedThreadPool(Transport::createDaemonThread));
     dispatcher.setMaxRequests(Integer.MAX_VALUE);
     dispatcher.setMaxRequestsPerHost(Integer.MAX_VALUE);
     OkHttpClient.Builder builder = new OkHttpClient.Builder().dispatcher(dispatcher).dns(options.resolver).socketFactory(new NoDelaySocketFactory())
@@ -66,20 +69,49 @@ final class Transport {
     return builder.build();
   }
 
+  /** After a succession, the request goes to the successor under its unchanged request ID. */
   Attempt sendRequest(Request request, Deadline deadline) throws LedgerException {
-    List<Endpoint> ordered = new ArrayList<>();
-    List<Endpoint> penalized = new ArrayList<>();
-    endpoints.forEach(endpoint -> (endpoint.isPenalized() ? penalized : ordered).add(endpoint));
-    ordered.addAll(penalized);
+    isIdle = false;
     HedgingPolicy hedging = policies.computeIfAbsent(ROUTE.matcher(request.path).replaceFirst("$1"), route -> new HedgingPolicy());
-    Attempt winner = new Call(this, request, hedging, ordered).executeRequest(deadline);
-    String answeringId = winner.response.header("Ledger-Id");
-    if (answeringId != null && !ledgerId.compareAndSet(null, answeringId) && !answeringId.equals(ledgerId.get())) {
-      // A concurrent first call has chosen another ledger.
-      winner.cancelAttempt();
-      return sendRequest(request, deadline);
+    for (boolean mayBeSubmitted = false; ;) {
+      String ledgerId = request.boundLedgerId != null ? request.boundLedgerId : getLedgerId();
+      Call call = new Call(this, request, hedging, ledgerId);
+      try {
+        Attempt winner = call.executeRequest(deadline);
+        if (Objects.equals(winner.response.header("Ledger-Id", ledgerId != null ? ledgerId : getLedgerId()), getLedgerId())) {
+          return winner;
+        }
+        // The client has left that ledger, or a concurrent first call has chosen another.
+        winner.cancelAttempt();
+        mayBeSubmitted = true;
+      } catch (LedgerException error) {
+        if (error.outcome == Outcome.REFUSED) {
+          throw error;
+        }
+        mayBeSubmitted |= error.outcome == Outcome.UNKNOWN;
+        boolean isBusy = call.unsuitableEndpoint != null && search.followStatements(call.unsuitableEndpoint.url);
+        boolean canFollow = request.boundLedgerId == null && ledgerId != null && !ledgerId.equals(getLedgerId());
+        if (!isBusy && !canFollow) {
+          throw mayBeSubmitted && request.isWrite() ? error.withOutcome(Outcome.UNKNOWN) : error;
+        }
+      }
     }
-    return winner;
+  }
+
+  /** The attempt is done, and has named the ledger ledgerId. */
+  void recordAttempt(Attempt attempt, String ledgerId) {
+    if (attempt.response != null) {
+      String answeringId = attempt.response.header("Ledger-Id", ledgerId);
+      if (attempt.error == null) {
+        attempt.endpoint.hasFailed = false;
+        members.bindLedger(answeringId);
+      }
+      members.recordAdvertisement(attempt.endpoint, answeringId, attempt.response.headers());
+    }
+    if (attempt.error != null && attempt.action != Attempt.Action.STOP && !attempt.error.hasCode("overloaded")) {
+      members.recordFailure(attempt.endpoint);
+      search.recordFailure(attempt.endpoint, attempt.action == Attempt.Action.UNSUITABLE);
+    }
   }
 
   /** Returns the ledger's ID after a response of the cluster, or null if neither the options nor a response had one. */
@@ -87,7 +119,7 @@ final class Transport {
     Date clusterTime = sendRequest(new Request(Request.Kind.PROBE, "", null), deadline).response.headers().getDate("Date");
     clockOffsetMs = clusterTime == null ? 0 : Math.max(clusterTime.getTime() - System.currentTimeMillis(), 0);
     probeTimeMs = System.currentTimeMillis();
-    return ledgerId.get();
+    return getLedgerId();
   }
 
   /**
@@ -102,15 +134,36 @@ final class Transport {
   }
 
   String getLedgerId() {
-    return ledgerId.get();
+    return members.getLedgerId();
   }
 
-  Headers createHeaders() {
-    String id = ledgerId.get();
-    return credentialHeaders.newBuilder().add("Ledger-Id", id == null ? "*" : id).build();
+  Headers createHeaders(Endpoint endpoint, String ledgerId) {
+    String id = ledgerId != null ? ledgerId : getLedgerId();
+    Headers.Builder headers = credentialHeaders.newBuilder().add("Ledger-Id", id == null ? "*" : id);
+    return (members.scheme == null ? headers : headers.add("Ledger-Members", endpoint.membersTag)).build();
   }
 
-  void closeIdleConnections() {
-    endpoints.forEach(Endpoint::closeIdleConnections);
+  void closeTransport() {
+    discovery.shutdownNow();
+    members.closeIdleConnections();
+  }
+
+  /** Lists of members arrive only with responses, so an idle client sends a request for them. */
+  private void discoverMembers() {
+    if (!isIdle) {
+      isIdle = true;
+      return;
+    }
+    try {
+      sendRequest(new Request(Request.Kind.READ, "/v1/whoami", null), new Deadline(DISCOVERY_TIMEOUT_MS, discovery::isShutdown));
+    } catch (LedgerException ignored) {
+      // The next interval repeats the request.
+    }
+  }
+
+  private static Thread createDaemonThread(Runnable task) {
+    Thread thread = new Thread(task, "ledgerkv");
+    thread.setDaemon(true);
+    return thread;
   }
 }

@@ -6,18 +6,21 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import okio.BufferedSource;
 
 /** Delivers each transaction in order and exactly once. It resumes after the last complete event, on any node, until it is closed. */
 public final class Watch implements Cursor<Event>, Closeable {
   /** A node sends a progress event twice a second. */
   static final long SILENCE_MS = 3_000;
+  private static final Map<String, String> BROKEN_STREAM = Collections.singletonMap("event", "error");
 
   private final Client client;
   private final String path;
   private final Deadline deadline;
   private String after;
-  private boolean hasEvent;
+  /** The ledger that sent the last event. */
+  private String cursorLedgerId;
   private volatile Attempt stream;
   private volatile boolean isClosed;
 
@@ -37,7 +40,9 @@ public final class Watch implements Cursor<Event>, Closeable {
         current = client.transport.sendRequest(new Request(Request.Kind.WATCH, Codec.formatPath(path, "after", after), null), deadline);
         stream = current;
       }
-      Map<String, String> fields = readEventFields(current.response.body().source());
+      String ledgerId = current.response.request().header("Ledger-Id").equals("*") ? client.transport.getLedgerId() : current.response.request().header("Ledger-Id");
+      // The stream of a ledger that the client has left counts as broken.
+      Map<String, String> fields = Objects.equals(ledgerId, client.transport.getLedgerId()) ? readEventFields(current.response.body().source()) : BROKEN_STREAM;
       JsonObject data = Codec.parseObject(fields.getOrDefault("data", ""));
       switch (fields.getOrDefault("event", "")) {
         case "":
@@ -46,10 +51,11 @@ public final class Watch implements Cursor<Event>, Closeable {
             event.writes.add(new Item(Codec.getString(write, "key"), write, event.transactionId));
           }
           after = client.recordId(event.transactionId);
-          hasEvent = true;
+          cursorLedgerId = ledgerId;
           return event;
         case "progress":
           after = Codec.getTransactionId(data, "transaction_id");
+          cursorLedgerId = cursorLedgerId == null ? null : ledgerId;
           failureCount = 0;
           break;
         case "error":
@@ -67,7 +73,7 @@ public final class Watch implements Cursor<Event>, Closeable {
 
   /** Returns the position after the last event, or null before the first. Store it, and pass it as after to resume. Another ledger refuses it. */
   public String getCursor() {
-    return hasEvent ? after + "@" + client.transport.getLedgerId() : null;
+    return cursorLedgerId == null ? null : after + "@" + cursorLedgerId;
   }
 
   /** Any thread may call it. */
@@ -90,7 +96,7 @@ public final class Watch implements Cursor<Event>, Closeable {
       }
       return fields;
     } catch (IOException broken) {
-      return Collections.singletonMap("event", "error");
+      return BROKEN_STREAM;
     }
   }
 }

@@ -30,19 +30,19 @@ public final class ConformanceDriver {
     void runAction() throws Exception;
   }
 
-  private final ClientOptions options;
   private final Client client;
   private Outbox outbox;
   private String pendingWrite;
 
   private ConformanceDriver(JsonObject configuration) throws IOException {
-    options = configuration.has("credentials") ? ClientOptions.loadCredentials(Paths.get(getText(configuration, "credentials"))) : new ClientOptions();
+    ClientOptions options = configuration.has("credentials") ? ClientOptions.loadCredentials(Paths.get(getText(configuration, "credentials"))) : new ClientOptions();
     if (configuration.has("endpoints")) {
       options.endpoints = getTexts(configuration, "endpoints");
     }
     options.preferredEndpoint = getText(configuration, "preferred_endpoint");
     options.timeout = Duration.ofMillis((long) (1000 * configuration.get("timeout_seconds").getAsDouble()));
     options.attemptTimeout = Duration.ofMillis((long) (1000 * configuration.get("attempt_timeout_seconds").getAsDouble()));
+    options.discoveryInterval = Duration.ofMillis((long) (1000 * configuration.get("discovery_interval_seconds").getAsDouble()));
     if (configuration.has("host_addresses")) {
       AtomicInteger queryCount = new AtomicInteger();
       options.resolver = host -> {
@@ -133,7 +133,7 @@ public final class ConformanceDriver {
         OUTPUT.println(Codec.createObject("value", ByteString.encodeUtf8(client.getReceipt(position)).base64()));
         break;
       case "get_endpoints":
-        options.endpoints.stream().sorted().forEach(url -> OUTPUT.println(Codec.createObject("key", url)));
+        client.getEndpoints().stream().sorted().forEach(url -> OUTPUT.println(Codec.createObject("key", url)));
         break;
       case "open_outbox":
         outbox = new Outbox(client, Paths.get(key));
