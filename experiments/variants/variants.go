@@ -26,6 +26,7 @@ const (
 	sequencerPath = "internal/replication/sequencer/sequencer.go"
 	stepPath      = "internal/storage/engine/step.go"
 	serverPath    = "internal/server/httpapi/server.go"
+	taskPath      = "internal/base/reactor/task.go"
 	plainPath     = "internal/testkit/bench/plain.go"
 	applyPath     = "internal/replication/replica/apply.go"
 	useDirectFile = "if err == nil && category == walCategory { return openDirect(name, file), nil }"
@@ -103,6 +104,18 @@ var variants = []variant{
 		name: "deferred-clients", description: "client sockets are read together, every 0.6 ms (Linux)",
 		addedPath:    "internal/base/reactor/deferred_linux.go",
 		replacements: []overlay.Replacement{{Path: "internal/base/reactor/poller_linux.go", Old: "EpollCtl(p.descriptor,", New: "EpollCtl(p.selectInstance(handler),"}},
+	},
+	{
+		name: "goroutines", description: "every task of the reactor is a goroutine, and sockets stay in the runtime's poller (Linux)",
+		addedPath: "internal/base/reactor/goroutines_linux.go",
+		replacements: []overlay.Replacement{
+			insertAfter(taskPath, "type Task struct {", "wakeUps chan struct{}"),
+			insertAfter(taskPath, "run func(*Task)) *Task {", "return newGoroutineTask(run)"),
+			insertAfter(taskPath, "func (t *Task) Wake() {", "t.wakeGoroutine(); return"),
+			insertAfter("internal/base/reactor/socket.go", "Register(onPeerClose func(isReset bool)) {", "return"),
+			insertAfter("internal/base/reactor/alarm.go", "func NewAlarm(task *Task) *Alarm {", "return openGoroutineAlarm(task)"),
+			insertAfter("internal/base/reactor/signal_linux.go", "(descriptor int, err error) {", "return openGoroutineSignal(task)"),
+		},
 	},
 	newEditVariant("small-pages", "no huge pages for the heap", processPath, "adviseHugePages(heapBudgetBytes)", ""),
 	{
