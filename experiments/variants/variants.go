@@ -25,7 +25,6 @@ type variant struct {
 const (
 	sequencerPath = "internal/replication/sequencer/sequencer.go"
 	stepPath      = "internal/storage/engine/step.go"
-	serverPath    = "internal/server/httpapi/server.go"
 	taskPath      = "internal/base/reactor/task.go"
 	plainPath     = "internal/testkit/bench/plain.go"
 	applyPath     = "internal/replication/replica/apply.go"
@@ -49,15 +48,8 @@ var variants = []variant{
 	newBatchVariant(500),
 	// 5,000 handoffs exceed the default byte limit.
 	newBatchVariant(5000, overlay.Replacement{Path: sequencerPath, Old: "maxBatchBytes = ", New: "maxBatchBytes = 5<<20 + "}),
-	{
-		name: "net-http", description: "net/http accepts all connections and serves POST /v1/transactions",
-		addedPath: "internal/server/httpapi/net_http.go",
-		replacements: []overlay.Replacement{
-			insertAfter(serverPath, "type Server struct {", "standardServer http.Server"),
-			{Path: serverPath, Old: "s.httpServer.Serve(taskListener{limited, s})", New: "s.serveBothServers(limited)"},
-			{Path: serverPath, Old: "s.httpServer.ShutdownWithContext(", New: "s.shutDownBothServers("},
-		},
-	},
+	newServerVariant("net-http", "net/http", "serveWithNetHTTP"),
+	newServerVariant("fasthttp", "fasthttp", "serveWithFastHTTP"),
 	{
 		name: "encoding-json", description: "encoding/json decodes POST /v1/transactions",
 		addedPath: "internal/server/httpapi/encoding_json.go",
@@ -83,7 +75,7 @@ var variants = []variant{
 			insertAfter("internal/server/instance/instance.go", "status := i.Replica.GetStatus()", "cluster.KnownLeaderID.Store(int64(status.LeaderID))"),
 			insertAfter("internal/server/httpapi/writes.go", "package httpapi", `import ("strconv"; "hubbard.example/ledgerkv/internal/model/cluster")`),
 			insertAfter("internal/server/httpapi/writes.go", "e.output.writeResult(request.Writes, result)",
-				`e.Response.Header.Set("Ledger-Leader-Id", strconv.FormatInt(cluster.KnownLeaderID.Load(), 10))`),
+				`e.response.AddField("Ledger-Leader-Id", strconv.FormatInt(cluster.KnownLeaderID.Load(), 10))`),
 			insertAfter(plainPath, "type plainConnection struct {", "nodeAddresses []string"),
 			insertAfter(plainPath, "connection := &plainConnection{", "nodeAddresses: d.addresses,"),
 			{Path: plainPath, Old: "return c.route.failureCount, nil", New: "c.followLeader(); return c.route.failureCount, nil"},
@@ -141,6 +133,12 @@ var variants = []variant{
 
 func newEditVariant(name, description, filePath, oldText, newText string) variant {
 	return variant{name: name, description: description, replacements: []overlay.Replacement{{Path: filePath, Old: oldText, New: newText}}}
+}
+
+func newServerVariant(name, library, method string) variant {
+	return variant{name: name, description: library + " serves POST /v1/transactions", addedPath: "internal/server/httpapi/library_servers.go", replacements: []overlay.Replacement{
+		insertAfter("internal/server/httpapi/connection.go", "timeout = s.limits.idleTimeout {", "if c.startsWithTransaction() { s."+method+"(c); return }"),
+	}}
 }
 
 const lockFence = "s.fenceMutex.Lock(); defer s.fenceMutex.Unlock()"

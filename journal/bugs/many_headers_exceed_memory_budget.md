@@ -11,3 +11,5 @@ Case: `many_headers_exceed_memory_budget`. Found by a model tester.
 **Test.** `httpapi/TestManyFieldsAreChargedWhileTheyAreParsed`, with the mutation `admission/fields-are-not-refused`. Only the case covers the release of the buffers.
 
 **Cost.** All input is scanned for line ends, which was not timed. A chunked body with over 100 consecutive lines like `name:value` needs a unit too.
+
+**Later.** The [new HTTP server](../decisions/251-the-http-server.md) needs no memory per field, so the resource `large_headers` and its mutations are gone. `http1/TestMemoryDoesNotGrowWithTheFields` replaces the test above.

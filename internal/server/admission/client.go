@@ -24,10 +24,9 @@ type Client struct {
 	// principal is that of the current request.
 	principal string
 	// owner is the last principal that was not empty. Controller.mutex guards the client's entries.
-	owner            string
-	ownerEntry       shareEntry
-	largeHeaderEntry shareEntry
-	unownedElement   *list.Element
+	owner          string
+	ownerEntry     shareEntry
+	unownedElement *list.Element
 
 	// isHeavy is set once the current request has waited for a resource that no small request uses.
 	isHeavy          atomic.Bool

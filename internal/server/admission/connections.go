@@ -67,9 +67,5 @@ func (c *Controller) setOwner(client *Client, principal string) {
 	c.unowned.Remove(client.unownedElement)
 	if !client.isClosed.Load() {
 		client.owner, client.ownerEntry = principal, c.owners.addUnit(principal, client)
-		if client.largeHeaderEntry.share != nil {
-			c.largeHeaders.removeUnit(&client.largeHeaderEntry)
-			client.largeHeaderEntry = c.largeHeaders.addUnit(principal, client)
-		}
 	}
 }

@@ -47,8 +47,6 @@ type Controller struct {
 	owners  shareTable[*Client]
 	unowned list.List
 	leases  [resourceCount]shareTable[*Lease]
-	// largeHeaders has the holders of LargeHeaders by owner, except for preempted ones.
-	largeHeaders shareTable[*Client]
 }
 
 // NewController returns an idle Controller. It calls countStoreDescriptors for each new connection.

@@ -12,10 +12,8 @@ type Resource uint8
 
 // A request that holds a resource waits only for a later one, so no waits form a cycle.
 const (
-	// LargeHeaders counts the requests with more header or trailer fields than connectionBytes covers. None waits for it.
-	LargeHeaders Resource = iota
 	// Streams counts the streams of transactions, for their buffers and goroutines.
-	Streams
+	Streams Resource = iota
 	// Watchers counts the open watches.
 	Watchers
 	// MetricsResponses counts the responses of /metrics that are being gathered or sent.
@@ -48,7 +46,7 @@ const (
 var resourceNames = [resourceCount]string{
 	Streams: "streams", SmallMemory: "small_memory", LargeMemory: "large_memory", Overdraft: "overdraft", SmallWrites: "small_writes",
 	BulkWrites: "bulk_writes", RemoteReaders: "remote_readers", Workers: "workers", StoreReads: "store_reads",
-	LargeHeaders: "large_headers", Watchers: "watchers", MetricsResponses: "metrics_responses", PeerRequests: "peer_requests",
+	Watchers: "watchers", MetricsResponses: "metrics_responses", PeerRequests: "peer_requests",
 	PrincipalChanges: "principal_changes", ScanSessions: "scan_sessions",
 }
 
@@ -60,8 +58,6 @@ const (
 	// connectionBytes covers a connection's stack, its HTTP and TLS buffers, and a typical small request.
 	connectionBytes    = 48 << 10
 	maxConnectionCount = 1 << 16
-	// largeHeaderBytes covers the parsed form of a header and of trailers with the most fields.
-	largeHeaderBytes = 512 << 10
 	// peerRequestCount is the same on all members, so it also bounds the connections that they open to this node.
 	peerRequestCount     = 8
 	metricsResponseCount = 4
@@ -103,7 +99,6 @@ func ComputeLimits(memoryBytes, descriptorLimit, processorCount int) (Limits, er
 	watcherCount := min(connectionCount*5/8, 10_000)
 	return Limits{
 		Capacities: [resourceCount]int{
-			LargeHeaders:     max(memoryBytes/48/largeHeaderBytes, 1),
 			Watchers:         watcherCount,
 			MetricsResponses: metricsResponseCount,
 			PeerRequests:     peerRequestCount,

@@ -61,11 +61,6 @@ func (t *shareTable[Unit]) countUnits(principal string) int {
 	return 0
 }
 
-// getOldestUnit requires principal to have one.
-func (t *shareTable[Unit]) getOldestUnit(principal string) Unit {
-	return t.shares[principal].units.Front().Value.(Unit)
-}
-
 // findExcessUnit returns the newest unit of the largest share if that has over maxCount units, or else the zero value.
 func (t *shareTable[Unit]) findExcessUnit(maxCount int) (unit Unit) {
 	if len(t.order) > 0 && t.order[0].units.Len() > maxCount {

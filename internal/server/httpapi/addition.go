@@ -58,7 +58,7 @@ func (b *additionBuilder) buildAddition() (*transaction.Addition, *service.Error
 
 // readAddition decodes the body of POST /v1/kv/{key}.
 func (e *exchange) readAddition() (*transaction.Addition, *service.Error) {
-	if failure := checkContentType(&e.Request.Header); failure != nil {
+	if failure := checkContentType(&e.request.Header); failure != nil {
 		return nil, failure.AddPrefix("POST adds to an integer, and PUT stores a value: ")
 	}
 	var builder additionBuilder

@@ -15,12 +15,12 @@ const (
 )
 
 func (s *Server) handleBackupPlan(e *exchange) *service.Error {
-	text := cmp.Or(string(e.Request.Header.Peek(headerMaxClusterVersion)), "1")
+	text := cmp.Or(string(e.request.Header.GetValue(headerMaxClusterVersion)), "1")
 	maxVersion, err := strconv.ParseUint(text, 10, 8)
 	if err != nil || maxVersion == 0 {
 		return service.NewError(service.CodeInvalidRequest, "header %s is %.40q, expected an integer from 1 to 255", headerMaxClusterVersion, text)
 	}
-	plan, failure := s.service.PlanBackup(e.call, ledger.ClusterVersion(maxVersion), string(e.Request.Header.Peek(headerSnapshot)))
+	plan, failure := s.service.PlanBackup(e.call, ledger.ClusterVersion(maxVersion), string(e.request.Header.GetValue(headerSnapshot)))
 	if failure != nil {
 		return failure
 	}
@@ -60,7 +60,7 @@ func (e *exchange) writeBinary(page []byte, failure *service.Error) *service.Err
 	if failure != nil {
 		return failure
 	}
-	e.SetContentType("application/octet-stream")
+	e.response.ContentType = "application/octet-stream"
 	e.output.Buf, e.pooledOutput = page, page
 	return nil
 }

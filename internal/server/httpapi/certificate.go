@@ -76,21 +76,18 @@ func (v certificateValidity) newEndSignal() (_ <-chan struct{}, stop func()) {
 }
 
 // readCertificate sets e.call.Credentials from the connection.
-func (e *exchange) readCertificate(clientService *service.Service) *service.Error {
-	connection, isTLS := e.Conn().(*tlsConnection)
-	if !isTLS {
-		return errNoCredential
-	}
+func (e *exchange) readCertificate(clientService *service.Service, identity *pki.Identity) *service.Error {
+	connection := e.connection
 	if connection.certificate == nil {
-		presented := connection.ConnectionState().PeerCertificates
+		presented := connection.GetPeerCertificates()
 		if len(presented) == 0 {
 			return errNoCredential
 		}
-		connection.certificate = &clientCertificate{leaf: presented[0], hash: access.ComputeHash(presented[0].Raw), chain: connection.socket.listener.identity.NewClientChain(presented)}
+		connection.certificate = &clientCertificate{leaf: presented[0], hash: access.ComputeHash(presented[0].Raw), chain: identity.NewClientChain(presented)}
 	}
 	certificate := connection.certificate
 	if !certificate.chain.IsCached() {
-		getSocket(connection).task.Detach()
+		connection.Task.Detach()
 	}
 	e.certificate = certificate.accepted
 	if failure := e.confirmCertificate(); failure != nil {
@@ -102,7 +99,7 @@ func (e *exchange) readCertificate(clientService *service.Service) *service.Erro
 	case !pki.IsValidAt(leaf, now):
 		if majorityTime := clientService.GetMajorityTime(); majorityTime.IsZero() || pki.IsValidAt(leaf, majorityTime) {
 			// The client may have a renewed certificate for its next connection.
-			e.SetConnectionClose()
+			e.response.IsLast = true
 			return service.NewError(service.CodeUnavailable, "the client certificate is valid only from %s to %s, and no majority confirms this node's time %s; send the same request again to any node",
 				leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
@@ -125,9 +122,9 @@ func (e *exchange) confirmCertificateRefusal(clientService *service.Service, fai
 	if failure == nil || failure.Code != service.CodeUnauthenticated || e.call.Credentials[0].CertificateSHA256 == "" {
 		return failure
 	}
-	if connection, isTLS := e.Conn().(*tlsConnection); isTLS && connection.certificate.chain.MayBeTrustedAt(clientService.GetMajorityTime()) {
+	if e.connection.certificate.chain.MayBeTrustedAt(clientService.GetMajorityTime()) {
 		// The connection caches the failed verification, also after the clock is corrected.
-		e.SetConnectionClose()
+		e.response.IsLast = true
 		return errAuthorityTimeUnconfirmed
 	}
 	return failure
@@ -138,7 +135,7 @@ func (e *exchange) confirmCertificate() *service.Error {
 	failure := e.certificate.checkValidity()
 	if failure != nil {
 		// The client may have a renewed certificate for its next connection.
-		e.SetConnectionClose()
+		e.response.IsLast = true
 	}
 	return failure
 }

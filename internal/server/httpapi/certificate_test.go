@@ -63,7 +63,7 @@ func TestChangeOfClientAuthoritiesAppliesToOpenConnections(t *testing.T) {
 
 	path := filepath.Join(f.nodeDirectory, pki.ClientAuthorityFileName)
 	require.NoError(t, os.WriteFile(path, authority.EncodeCertificates(), 0o600))
-	f.listener.identity.ReloadFiles()
+	f.server.identity.ReloadFiles()
 	require.Equal(t, http.StatusOK, sendWrite(), "after the addition of the CA")
 
 	delayed := tls.Client(f.dialServer(), config)
@@ -80,7 +80,7 @@ func TestChangeOfClientAuthoritiesAppliesToOpenConnections(t *testing.T) {
 	// A fault in the node's own files must not keep the CA trusted.
 	require.NoError(t, os.Remove(filepath.Join(f.nodeDirectory, pki.NodeKeyFileName)))
 	require.NoError(t, os.Remove(path))
-	f.listener.identity.ReloadFiles()
+	f.server.identity.ReloadFiles()
 	require.Equal(t, http.StatusServiceUnavailable, sendWrite(), "after the removal of the CA")
 	sendText(t, delayed, "v")
 	require.NotEqual(t, http.StatusOK, readStatusCode(t, delayed), "a body that follows the removal of the CA")
@@ -113,7 +113,7 @@ func TestCertificateRefusalIsFinalOnlyAtTheMajorityTime(t *testing.T) {
 			f.applyRecord(access.Record{Name: "gate", Credentials: []access.Credential{{CommonName: "gate"}}})
 			content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Certificate[0]})
 			require.NoError(t, os.WriteFile(filepath.Join(f.nodeDirectory, pki.ClientAuthorityFileName), content, 0o600))
-			f.listener.identity.ReloadFiles()
+			f.server.identity.ReloadFiles()
 			config := f.options.TLSConfig.Clone()
 			config.Certificates = []tls.Certificate{createCertificateUntil(t, now.Add(lifetime), &authority)}
 			connection := tls.Client(f.dialServer(), config)
@@ -171,7 +171,7 @@ func TestCertificateExpiresAtTheMajorityTime(t *testing.T) {
 		authority := createCertificateUntil(t, now.Add(4*time.Hour-lifetime), nil)
 		content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Certificate[0]})
 		require.NoError(t, os.WriteFile(filepath.Join(f.nodeDirectory, pki.ClientAuthorityFileName), content, 0o600))
-		f.listener.identity.ReloadFiles()
+		f.server.identity.ReloadFiles()
 		config := f.options.TLSConfig.Clone()
 		config.Certificates = []tls.Certificate{createCertificateUntil(t, now.Add(lifetime), &authority)}
 		if name == "pinned certificate" {

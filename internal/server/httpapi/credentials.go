@@ -2,12 +2,14 @@ package httpapi
 
 import (
 	"bytes"
-
-	"github.com/valyala/fasthttp"
+	"crypto/subtle"
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
+
+// maxRetainedTokenBytes bounds the memory of a hashedToken.
+const maxRetainedTokenBytes = 256
 
 var (
 	errNoCredential   = service.NewError(service.CodeUnauthenticated, "the request has no credential: send the header Authorization: Bearer TOKEN, or a client certificate")
@@ -16,14 +18,32 @@ var (
 
 // readCredentials sets e.call.Credentials. A token takes precedence over the
 // connection's certificate, so that a gateway can act for several principals.
-func (e *exchange) readCredentials(clientService *service.Service) *service.Error {
-	if headers := e.Request.Header.PeekAll(fasthttp.HeaderAuthorization); len(headers) > 0 {
-		scheme, token, _ := bytes.Cut(headers[0], []byte(" "))
-		if token = bytes.TrimSpace(token); len(headers) > 1 || !bytes.EqualFold(scheme, []byte("Bearer")) || len(token) < access.MinTokenBytes {
-			return errMalformedToken
-		}
-		e.call.Credentials[0] = access.Credential{TokenSHA256: access.ComputeHash(token)}
-		return nil
+func (s *Server) readCredentials(e *exchange) *service.Error {
+	value, count := e.request.Header.GetValues("Authorization")
+	if count == 0 {
+		return e.readCertificate(s.service, s.identity)
 	}
-	return e.readCertificate(clientService)
+	scheme, token, _ := bytes.Cut(value, []byte(" "))
+	if token = bytes.TrimSpace(token); count > 1 || !bytes.EqualFold(scheme, []byte("Bearer")) || len(token) < access.MinTokenBytes {
+		return errMalformedToken
+	}
+	e.call.Credentials[0] = access.Credential{TokenSHA256: e.connection.token.computeHash(token)}
+	return nil
+}
+
+// hashedToken is the last token of a connection. It saves the hash only: each request still looks up its principal.
+type hashedToken struct {
+	token []byte
+	hash  string
+}
+
+// computeHash compares in constant time, since the users of a gateway share its connections.
+func (t *hashedToken) computeHash(token []byte) string {
+	if len(token) > maxRetainedTokenBytes {
+		return access.ComputeHash(token)
+	}
+	if subtle.ConstantTimeCompare(token, t.token) == 0 {
+		t.token, t.hash = append(t.token[:0], token...), access.ComputeHash(token)
+	}
+	return t.hash
 }

@@ -22,6 +22,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/ledger"
@@ -195,10 +196,10 @@ func newMemoryBackend() *memoryBackend {
 	return &memoryBackend{items: map[string]transaction.Item{}, version: 1}
 }
 
-func newFixture(t testing.TB, options service.Options, limits testLimits, listener net.Listener) *fixture {
+func newFixture(t testing.TB, options service.Options, limits testLimits, listener net.Listener, identity *pki.Identity) *fixture {
 	options.Logger = slog.New(slog.DiscardHandler)
 	server := newServerWithLimits(Options{
-		Service: service.New(options), Registry: prometheus.NewRegistry(), Logger: options.Logger,
+		Service: service.New(options), Registry: prometheus.NewRegistry(), Logger: options.Logger, Identity: identity,
 		Admission: admission.NewController(limits.Limits, func() int { return 0 }),
 	}, limits.serverLimits)
 	return &fixture{t: t, server: server, principals: options.Principals, address: listener.Addr().String()}
@@ -208,7 +209,7 @@ func newFixture(t testing.TB, options service.Options, limits testLimits, listen
 func startServer(t testing.TB, options service.Options, limits testLimits) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	f := newFixture(t, options, limits, listener)
+	f := newFixture(t, options, limits, listener, nil)
 	f.server.loopbackOnly = true
 	f.client = &http.Client{Transport: &http.Transport{}, Timeout: testTimeout}
 	serveResult := make(chan error, 1)

@@ -13,19 +13,18 @@ const (
 
 // checkLedgerID precedes authentication, since a restored ledger and its parent share only some principals.
 func (s *Server) checkLedgerID(e *exchange) *service.Error {
-	expected := e.Request.Header.PeekCanonical([]byte(headerLedgerID))
-	switch count := len(e.Request.Header.PeekAll(headerLedgerID)); {
+	switch expected, count := e.request.Header.GetValues(headerLedgerID); {
 	case count > 1:
 		return newHeaderError("header %s: occurs %d times, expected at most once", headerLedgerID, count)
 	case len(expected) == 0:
 		return nil
 	case string(expected) == anyLedgerID:
-		e.Response.Header.Set(headerLedgerID, s.getLedgerID())
+		e.response.AddField(headerLedgerID, s.getLedgerID())
 	case string(expected) != s.getLedgerID():
 		return service.NewError(service.CodeWrongLedger, "header %s is %.40q, but this node serves ledger %s", headerLedgerID, expected, s.getLedgerID())
 	}
 	if s.service.HasPrincipals() {
-		e.Response.Header.Set(headerAuthenticates, "true")
+		e.response.AddField(headerAuthenticates, "true")
 	}
 	return nil
 }

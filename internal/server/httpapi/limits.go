@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/clientport"
 )
 
 // Limits on a request. docs/reference/api.md lists them.
@@ -14,7 +15,7 @@ const (
 	// maxReadBodyBytes holds service.MaxItemCount keys of transaction.MaxKeyBytes.
 	maxReadBodyBytes = 12 << 20
 	// maxHeaderBytes holds two keys of transaction.MaxKeyBytes, fully percent-encoded.
-	maxHeaderBytes = 8 << 10
+	maxHeaderBytes = clientport.InputBufferBytes
 
 	defaultScanLimit = 100
 
@@ -36,6 +37,7 @@ type serverLimits struct {
 	transferTimeout time.Duration
 	// idleTimeout bounds the wait for a connection's next request or stream line.
 	idleTimeout time.Duration
+	tls         clientport.TLSLimits
 }
 
 var defaultLimits = serverLimits{
@@ -45,4 +47,5 @@ var defaultLimits = serverLimits{
 	streamStallTimeout:   time.Second,
 	transferTimeout:      30 * time.Second,
 	idleTimeout:          5 * time.Minute,
+	tls:                  clientport.DefaultTLSLimits,
 }

@@ -23,7 +23,7 @@ func newServerMetrics(server *Server) *serverMetrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ledgerkv_http_connections",
 		Help: "Open client connections.",
-	}, func() float64 { return float64(server.getConnectionCount()) })
+	}, func() float64 { return float64(server.admission.GetConnectionCount()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ledgerkv_http_body_bytes",
 		Help: "Bytes of request and response bodies in flight that count against the memory budget.",

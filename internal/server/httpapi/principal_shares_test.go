@@ -1,9 +1,7 @@
 package httpapi
 
 import (
-	"io"
 	"io/fs"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,71 +85,20 @@ func TestMetricsWaitOnlyForTheirOwnResource(t *testing.T) {
 	require.Equal(t, 200, client.receiveResponse().statusCode)
 }
 
-func TestManyFieldsAreChargedWhileTheyAreParsed(t *testing.T) {
-	const start = "PUT /v1/kv/a HTTP/1.1\r\nHost: localhost\r\n"
-	fields := strings.Repeat("a:\r\n", 1000)
-	for _, parts := range [][2]string{
-		{start + "Content-Length: 0\r\n" + fields, "\r\n"},
-		{start + "Content-Length: 1\r\n" + fields + "\r\n", "v"},
-		{start + "Content-Length: 0\r\nTrailer: " + strings.Repeat("a,", 1000) + "a\r\n", "\r\n"},
-		{start + "Transfer-Encoding: chunked\r\n\r\n0\r\n" + fields, "\r\n"},
-	} {
-		f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.Capacities[admission.LargeHeaders] = 1 })
-		holder := f.dialServer().sendText(parts[0])
-		f.waitUntil(func() bool {
-			used, _ := f.server.admission.GetUsage(admission.LargeHeaders)
-			return used == 1
-		})
-		for _, text := range []string{parts[0], parts[0] + parts[1]} {
-			f.dialServer().sendText(text).receiveResponse().requireError(429, "overloaded", "not_submitted", "fields")
-		}
-		require.Equal(t, 200, f.sendRequest("PUT", "/v1/kv/b", fields).statusCode)
-		require.Equal(t, 200, holder.sendText(parts[1]).receiveResponse().statusCode)
-		require.Equal(t, 200, holder.sendHeader("GET /v1/kv/a").receiveResponse().statusCode)
-	}
-}
-
+// A request with many fields needs no resource of which other clients could hold all.
 func TestHoldersOfLargeHeadersDoNotExcludeAnotherPrincipal(t *testing.T) {
-	const holderCount = 3
-	fields := strings.Repeat("a:\r\n", 150)
-	// A principal loses its newest request, and connections without one their oldest.
-	for authorization, preemptedIndex := range map[string]int{"Authorization: Bearer " + getToken("first") + "\r\n\r\n": holderCount - 1, "": 0} {
-		f := startSharedFixture(t, func(limits *testLimits) { limits.Capacities[admission.LargeHeaders] = holderCount })
-		var holders []*rawClient
-		for len(holders) < holderCount {
-			holders = append(holders, f.dialServer().sendText("GET /v1/watch HTTP/1.1\r\nHost: localhost\r\n"+fields+authorization))
-			f.waitUntil(func() bool {
-				used, _ := f.server.admission.GetUsage(admission.LargeHeaders)
-				return used == len(holders)
-			})
-			if authorization != "" {
-				require.Equal(t, 200, holders[len(holders)-1].receiveHeader().StatusCode)
-			}
-		}
-		if authorization != "" {
-			repeater := f.startRequestAs("first", "GET /v1/whoami")
-			require.Equal(t, 200, repeater.receiveResponse().statusCode)
-			require.Equal(t, 429, repeater.sendText("GET /v1/whoami HTTP/1.1\r\nHost: localhost\r\n"+fields+authorization).receiveResponse().statusCode)
-		}
-		response := f.startRequestAs("second", "GET /v1/whoami", strings.TrimSpace(fields)).receiveResponse()
-		require.Equal(t, 200, response.statusCode, "status of the second principal")
-		_, err := io.Copy(io.Discard, holders[preemptedIndex].reader)
-		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "end of the preempted connection")
-		f.waitUntil(func() bool {
-			used, _ := f.server.admission.GetUsage(admission.LargeHeaders)
-			return used == holderCount-1
-		})
+	const holderCount = 200
+	f, fields := startSharedFixture(t, func(*testLimits) {}), strings.Repeat("a:\r\n", 1000)
+	var incomplete []*rawClient
+	for range holderCount {
+		require.Equal(t, 200, f.startRequestAs("first", "GET /v1/watch", strings.TrimSpace(fields)).receiveHeader().StatusCode)
+		incomplete = append(incomplete, f.dialServer().sendText("GET /healthz HTTP/1.1\r\nHost: localhost\r\n"+fields))
 	}
-}
-
-func FuzzFieldCounterFindsASectionAfterAnyInput(f *testing.F) {
-	f.Add([]byte("{\"a\":\n b"), uint16(30))
-	f.Fuzz(func(t *testing.T, prefix []byte, offset uint16) {
-		input := []byte(string(prefix) + "\n" + strings.Repeat("a:\r\n b\r\n", maxExemptFieldCount+1))
-		var counter fieldCounter
-		splitOffset := int(offset) % len(input)
-		require.True(t, counter.scanInput(input[:splitOffset]) || counter.scanInput(input[splitOffset:]))
-	})
+	response := f.startRequestAs("second", "GET /v1/whoami", strings.TrimSpace(fields)).receiveResponse()
+	require.Equal(t, 200, response.statusCode, "status of the second principal")
+	for _, client := range incomplete {
+		require.Equal(t, 200, client.sendText("\r\n").receiveResponse().statusCode)
+	}
 }
 
 func TestPrincipalListIsReservedBeforeItIsEncoded(t *testing.T) {

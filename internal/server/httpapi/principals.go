@@ -32,7 +32,7 @@ func (s *Server) writePrincipal(e *exchange, record *access.Record, body any) *s
 }
 
 func (s *Server) handleOwnPrincipal(e *exchange) *service.Error {
-	own, readAt, failure := s.service.GetOwnPrincipal(e.call, string(e.Request.Header.PeekCanonical([]byte(headerPrincipal))) == anyPrincipal)
+	own, readAt, failure := s.service.GetOwnPrincipal(e.call, string(e.request.Header.GetValue(headerPrincipal)) == anyPrincipal)
 	if failure != nil {
 		return failure
 	}

@@ -209,8 +209,7 @@ func parseChoice(text []byte, falseName, trueName string) (bool, *service.Error)
 	return string(text) == trueName, nil
 }
 
-// decodePercent applies unescape, unless text has nothing to decode. The
-// decoder of fasthttp is unsuitable because it accepts malformed escapes.
+// decodePercent applies unescape, unless text has nothing to decode.
 func decodePercent(text []byte, unescape func(string) (string, error)) ([]byte, *service.Error) {
 	if bytes.IndexByte(text, '%') < 0 && bytes.IndexByte(text, '+') < 0 {
 		return text, nil

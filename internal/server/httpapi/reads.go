@@ -3,8 +3,6 @@ package httpapi
 import (
 	"encoding/base64"
 
-	"github.com/valyala/fasthttp"
-
 	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
@@ -27,12 +25,7 @@ func (s *Server) handleGet(e *exchange) *service.Error {
 		return failure
 	}
 	e.output.writeReadAt(readAt)
-
-	// The header copies the ETag, so the end of the output serves as scratch space.
-	bodyBytes := len(e.output.Buf)
-	e.output.writeID(item.ID)
-	e.Response.Header.SetBytesV(fasthttp.HeaderETag, e.output.Buf[bodyBytes:])
-	e.output.Buf = e.output.Buf[:bodyBytes]
+	e.entityTag = item.ID
 	return nil
 }
 

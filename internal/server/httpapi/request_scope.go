@@ -20,8 +20,8 @@ const (
 
 // applyRequestScope follows authentication.
 func (e *exchange) applyRequestScope(policy *service.Service) *service.Error {
-	header := &e.Request.Header
-	if expected := header.PeekCanonical([]byte(headerPrincipal)); len(expected) > 0 && string(expected) != anyPrincipal {
+	header := &e.request.Header
+	if expected := header.GetValue(headerPrincipal); len(expected) > 0 && string(expected) != anyPrincipal {
 		if failure := policy.RequirePrincipal(e.call, string(expected)); failure != nil {
 			return failure
 		}
@@ -30,19 +30,19 @@ func (e *exchange) applyRequestScope(policy *service.Service) *service.Error {
 		return nil
 	}
 	// A stream outlives the header, so both values are copied.
-	if tag := header.PeekCanonical([]byte(headerBatchTag)); len(tag) > 0 {
+	if tag := header.GetValue(headerBatchTag); len(tag) > 0 {
 		e.call.Scope.BatchLedger = bytes.Clone(bytes.TrimPrefix(tag, []byte("@")))
 		if failure := service.CheckFirstLedger(e.call.Scope.BatchLedger); failure != nil {
 			return failure.AddPrefix("header " + headerBatchTag).SetPart(service.PartHeader)
 		}
 	}
-	keys := header.PeekAll(headerIdempotencyKey)
-	if len(keys) == 0 {
+	key, count := header.GetValues(headerIdempotencyKey)
+	if count == 0 {
 		return nil
-	} else if len(keys) > 1 {
-		return newHeaderError("header %s: occurs %d times, expected at most once", headerIdempotencyKey, len(keys))
+	} else if count > 1 {
+		return newHeaderError("header %s: occurs %d times, expected at most once", headerIdempotencyKey, count)
 	}
-	key := removeQuotes(keys[0])
+	key = removeQuotes(key)
 	if len(key) == 0 || len(key) > maxIdempotencyKeyBytes {
 		return newHeaderError("header %s: has %d bytes, expected 1 to %d", headerIdempotencyKey, len(key), maxIdempotencyKeyBytes)
 	}

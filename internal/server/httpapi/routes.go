@@ -112,9 +112,9 @@ func (r *route) matchPath(path []byte) (argument []byte, matches bool) {
 
 // findRoute returns the route of a request and its path argument, still
 // percent-encoded. If there is none, it returns the methods that path allows.
-func (s *Server) findRoute(method, path []byte) (match *route, argument []byte, allowedMethods []string) {
-	if string(method) == http.MethodHead {
-		method = []byte(http.MethodGet)
+func (s *Server) findRoute(method string, path []byte) (match *route, argument []byte, allowedMethods []string) {
+	if method == http.MethodHead {
+		method = http.MethodGet
 	}
 	for index, candidate := range s.routes {
 		argument, matches := candidate.matchPath(path)
@@ -122,7 +122,7 @@ func (s *Server) findRoute(method, path []byte) (match *route, argument []byte, 
 			continue
 		}
 		for _, route := range s.routes[index:] {
-			if route.pattern == candidate.pattern && route.method == string(method) {
+			if route.pattern == candidate.pattern && route.method == method {
 				return route, argument, nil
 			}
 		}

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -91,25 +89,6 @@ func TestConnectionLimit(t *testing.T) {
 	require.Equal(t, 200, f.dialServer().sendHeader("GET /healthz").receiveResponse().statusCode)
 	_, err := f.dialServer().reader.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
-}
-
-// failingListener returns its errors in order.
-type failingListener struct {
-	net.Listener
-	errs []error
-}
-
-func (l *failingListener) Accept() (net.Conn, error) {
-	err := l.errs[0]
-	l.errs = l.errs[1:]
-	return nil, err
-}
-
-func TestAcceptRetriesWithoutDescriptors(t *testing.T) {
-	t.Parallel()
-	listener := &failingListener{errs: []error{os.NewSyscallError("accept", syscall.EMFILE), net.ErrClosed}}
-	_, err := newLimitedListener(listener, startFixture(t).server).Accept()
-	require.ErrorIs(t, err, net.ErrClosed)
 }
 
 func TestShutdownAnswersRequestInFlight(t *testing.T) {

@@ -61,7 +61,7 @@ func (s *Server) handleMetrics(e *exchange) *service.Error {
 			return s.service.ConvertError(fmt.Errorf("encode metric %s: %w", family.GetName(), err))
 		}
 	}
-	e.SetContentType(string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	e.response.ContentType = string(expfmt.NewFormat(expfmt.TypeTextPlain))
 	return nil
 }
 

@@ -3,13 +3,13 @@ package httpapi
 import (
 	"context"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/server/admission"
+	"hubbard.example/ledgerkv/internal/server/clientport"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
@@ -32,7 +32,7 @@ type stream struct {
 	server     *Server
 	call       *service.Call
 	client     *admission.Client
-	connection net.Conn
+	connection *clientport.Connection
 	body       io.Reader
 	// principal is fixed: any change of it, or a pin of the certificate that its common name admitted, ends the stream.
 	principal access.Authentication
@@ -44,6 +44,8 @@ type stream struct {
 	timeout time.Duration
 	// isBatch is set if the connection outlives the stream.
 	isBatch bool
+	// sendsHeadFirst is set if the client may wait for the head of the response before it sends a line.
+	sendsHeadFirst bool
 
 	mutex sync.Mutex
 	// changed is broadcast when any field below changes.
@@ -73,44 +75,38 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 	if failure := s.service.StartStream(e.call); failure != nil {
 		return failure
 	}
-	bodyBytes := e.Request.Header.ContentLength()
+	bodyBytes := e.request.ContentLength
 	lines := &stream{
 		server:       s,
 		call:         e.call,
-		connection:   e.Conn(),
-		body:         new(getBodyReader(e.RequestCtx)),
+		connection:   e.connection.Connection,
+		body:         &e.request.Body,
 		principal:    s.service.GetAuthentication(e.call),
 		certificate:  e.certificate,
 		preemption:   e.call.GetPreemption(),
 		timeout:      e.query.timeout,
-		resultMemory: e.client.NewReservation(),
-		client:       e.client,
+		resultMemory: e.connection.Client.NewReservation(),
+		client:       e.connection.Client,
 		isCollecting: bodyBytes > 0,
 		isDeferred:   bodyBytes > 0 && bodyBytes <= s.limits.maxDeferredBodyBytes,
 	}
 	lines.changed.L = &lines.mutex
-	if e.Request.Header.IsHTTP11() && lines.readBatch(bodyBytes) {
+	if e.request.IsHTTP11 && lines.readBatch(bodyBytes) {
 		return lines.answerBatch(e)
 	}
 	e.closeAfterResponse()
-	e.SetContentType(streamContentType)
-	e.Response.ImmediateHeaderFlush = !lines.isDeferred
-	e.SetBodyStream(responseBody{lines}, -1)
+	e.response.ContentType = streamContentType
+	lines.sendsHeadFirst, e.bodyStream = !lines.isDeferred, lines
 	return nil
 }
 
-// responseBody makes fasthttp call stream.WriteTo, and send each write as a chunk.
-type responseBody struct {
-	*stream
-}
-
-func (responseBody) SupportsBodyWriteTo() bool { return true }
-
-// Read is required by SetBodyStream, and unused because of SupportsBodyWriteTo.
-func (responseBody) Read([]byte) (int, error) { return 0, io.ErrNoProgress }
-
 // WriteTo runs the stream and sends its results. Its goroutines have ended when it returns.
 func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
+	if s.sendsHeadFirst {
+		if _, err := writer.Write(nil); err != nil {
+			return 0, err
+		}
+	}
 	var workers sync.WaitGroup
 	stopWatching := context.AfterFunc(s.server.shutdownContext, func() {
 		s.updateState(func() { s.limitInputLocked(streamShutdownTimeout) })
@@ -156,7 +152,7 @@ func (s *stream) WriteTo(writer io.Writer) (sentBytes int64, err error) {
 
 	for {
 		results, err := s.takeResults()
-		s.extendWriteDeadline() // Also for the final chunk, which fasthttp writes.
+		s.extendWriteDeadline() // Also for the final chunk, which the caller writes.
 		if len(results) == 0 {
 			return sentBytes, err
 		}
@@ -188,7 +184,7 @@ func (s *stream) takeResults() ([]byte, error) {
 
 // isResponseHeldLocked is false once the client has sent everything.
 func (s *stream) isResponseHeldLocked() bool {
-	return s.isDeferred && !s.isInputDone && !getSocket(s.connection).isPeerClosed.Load()
+	return s.isDeferred && !s.isInputDone && !s.connection.IsPeerClosed()
 }
 
 func (s *stream) addUnsentBytesLocked(deltaBytes int) {

@@ -29,13 +29,12 @@ func (s *stream) readBatch(bodyBytes int) bool {
 }
 
 func (s *stream) answerBatch(e *exchange) *service.Error {
-	e.isBodyRead = true
 	results := bytes.NewBuffer(e.output.Buf)
 	if _, err := s.WriteTo(results); err != nil {
 		e.closeAfterResponse()
 		return errBatchAborted
 	}
 	e.output.Buf = results.Bytes()
-	e.SetContentType(streamContentType)
+	e.response.ContentType = streamContentType
 	return nil
 }

@@ -141,7 +141,7 @@ func TestStreamReleasesMemoryOfDisconnectedClient(t *testing.T) {
 	client := f.dialServer().sendHeader("POST "+streamPath, "Content-Length: 999999999").sendText(strings.Repeat("x\n", 100_000))
 	f.waitUntil(func() bool { return f.server.admission.GetReservedBytes() > 1<<20 })
 	require.NoError(t, client.Close())
-	f.waitUntil(func() bool { return f.server.getConnectionCount() == 0 })
+	f.waitUntil(func() bool { return f.server.admission.GetConnectionCount() == 0 })
 	require.Zero(t, f.server.admission.GetReservedBytes())
 }
 

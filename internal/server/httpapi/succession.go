@@ -85,14 +85,14 @@ func (s *Server) handleRefusals(e *exchange) *service.Error {
 }
 
 func (s *Server) handlePromotionRecords(e *exchange) *service.Error {
-	if failure := s.service.AuthorizePromotion(string(e.Request.Header.Peek(standby.ProofHeader))); failure != nil {
+	if failure := s.service.AuthorizePromotion(string(e.request.Header.GetValue(standby.ProofHeader))); failure != nil {
 		return failure
 	}
 	return e.writeBinary(s.service.ReadBackupFrames(e.call, e.query.fromVersion))
 }
 
 func (s *Server) handlePromotionStep(e *exchange) *service.Error {
-	proof := string(e.Request.Header.Peek(standby.ProofHeader))
+	proof := string(e.request.Header.GetValue(standby.ProofHeader))
 	if failure := s.service.AuthorizePromotion(proof); failure != nil {
 		return failure
 	}

@@ -21,6 +21,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/network/pki"
+	"hubbard.example/ledgerkv/internal/server/clientport"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/watch"
@@ -32,7 +33,6 @@ const testUnauthenticatedCount = 50
 // tlsFixture is a fixture with the files of plain init, and one handshake slot.
 type tlsFixture struct {
 	*fixture
-	listener      *tlsListener
 	options       client.Options
 	nodeDirectory string
 }
@@ -48,19 +48,16 @@ func startTLSFixture(t testing.TB, timeout time.Duration, configure ...func(*ser
 	require.NoError(t, err)
 
 	limits := newTestLimits(t)
-	limits.transferTimeout = timeout
+	limits.transferTimeout, limits.tls = timeout, clientport.TLSLimits{HandshakeTimeout: timeout, HandshakeCount: 1, UnauthenticatedCount: testUnauthenticatedCount}
 	options := service.Options{Backend: newMemoryBackend(), Principals: access.NewTable(firstAdmin)}
 	for _, apply := range configure {
 		apply(&options, &limits)
 	}
-	f := &tlsFixture{fixture: newFixture(t, options, limits, socket), nodeDirectory: nodeConfig.Directory}
-	f.listener = NewTLSListener(socket, identity).(*tlsListener)
-	f.listener.timeout, f.listener.handshakes.freeSlotCount = timeout, 1
-	f.listener.maxUnauthenticatedCount = testUnauthenticatedCount
+	f := &tlsFixture{fixture: newFixture(t, options, limits, socket, identity), nodeDirectory: nodeConfig.Directory}
 	f.options, err = client.LoadCredentials(provision.GetAdminDirectory(directory))
 	require.NoError(t, err)
 	f.options.Endpoints, f.options.TLSConfig.ServerName = []string{"https://" + f.address}, "localhost"
-	go func() { _ = f.server.Serve(f.listener) }()
+	go func() { _ = f.server.Serve(socket) }()
 	t.Cleanup(func() { require.NoError(t, f.shutDownServer()) })
 	return f
 }
@@ -106,7 +103,7 @@ func TestUnauthenticatedConnectionsEvictOnlyOneAnother(t *testing.T) {
 	requireClosed(t, probing)
 	sendRequest(tls.Client(f.dialServer(), f.options.TLSConfig), "/v1/whoami")
 	sendRequest(authenticated, "/v1/whoami")
-	f.waitUntil(func() bool { return f.server.getConnectionCount() == testUnauthenticatedCount+1 })
+	f.waitUntil(func() bool { return f.server.admission.GetConnectionCount() == testUnauthenticatedCount+1 })
 }
 
 func TestUnauthenticatedConnectionsCannotFillALowConnectionLimit(t *testing.T) {
@@ -129,7 +126,8 @@ func TestOversizedAndMalformedHandshakesAreClosed(t *testing.T) {
 		_, _ = connection.Write(content) // The node may close the connection first.
 		requireClosed(t, connection)
 	}
-	f.waitUntil(func() bool { return f.server.getConnectionCount() == 0 && f.listener.handshakes.hasCounts(1, 0) })
+	f.waitUntil(func() bool { return f.server.admission.GetConnectionCount() == 0 })
+	require.NoError(t, tls.Client(f.dialServer(), f.options.TLSConfig).Handshake(), "the only slot must be free")
 }
 
 func TestSlowTLSClientsAreClosed(t *testing.T) {
@@ -145,7 +143,7 @@ func TestSlowTLSClientsAreClosed(t *testing.T) {
 	for _, connection := range connections {
 		requireClosed(t, connection)
 	}
-	f.waitUntil(func() bool { return f.server.getConnectionCount() == 0 })
+	f.waitUntil(func() bool { return f.server.admission.GetConnectionCount() == 0 })
 }
 
 func TestCertificateAuthenticatesResumedSessionsUntilItExpires(t *testing.T) {

@@ -45,7 +45,7 @@ func (s *Server) recordUsage(e *exchange, failure *service.Error) {
 	s.service.RecordUsage(e.call, 1, countRefusal(failure), len(e.body)+len(e.output.Buf))
 	// A receipt waits for a checkpoint, and the operations without keys include backups and profiles.
 	if e.call.Trace.GetElapsed() >= usage.SlowDuration && e.route.operation.Scope == service.ScopeKeys && e.route.operation != service.OperationGetReceipt {
-		request := usage.SlowRequest{Route: e.route.method + " " + e.route.pattern, RemoteAddress: e.RemoteAddr().String(), Traceparent: e.Request.Header.Peek("Traceparent")}
+		request := usage.SlowRequest{Route: e.route.method + " " + e.route.pattern, RemoteAddress: e.connection.RemoteAddr().String(), Traceparent: e.request.Header.GetValue("Traceparent")}
 		if failure != nil {
 			request.Code = failure.Code.Name
 		}

@@ -54,7 +54,7 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 		q.filter.Prefixes = [][]byte{nil}
 	}
 	// A reconnecting client repeats its first URL, so the header takes precedence.
-	if header := e.Request.Header.Peek(headerLastEventID); len(header) > 0 {
+	if header := e.request.Header.GetValue(headerLastEventID); len(header) > 0 {
 		if failure := q.setCursor(header); failure != nil {
 			return failure.AddPrefix("header " + headerLastEventID)
 		}
@@ -69,12 +69,13 @@ func (s *Server) handleWatch(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	_ = getSocket(e.Conn()).LimitUnsentBytes(watchWriteBytes) // A failure costs memory of the kernel only.
-	e.SetConnectionClose()
-	e.Response.Header.Set(headerLedgerID, s.getLedgerID())
-	e.SetContentType("text/event-stream")
-	e.Response.Header.Set("X-Accel-Buffering", "no") // nginx would hold events back.
-	e.SetBodyStream(&eventStream{server: s, watcher: watcher, principal: s.service.GetAuthentication(e.call), certificate: e.certificate, connection: e.Conn()}, -1)
+	e.connection.LimitUnsentBytes(watchWriteBytes)
+	if string(e.request.Header.GetValue(headerLedgerID)) != anyLedgerID {
+		e.response.AddField(headerLedgerID, s.getLedgerID()) // Otherwise checkLedgerID has added it.
+	}
+	e.response.ContentType = "text/event-stream"
+	e.response.AddField("X-Accel-Buffering", "no") // nginx would hold events back.
+	e.bodyStream = &eventStream{server: s, watcher: watcher, principal: s.service.GetAuthentication(e.call), certificate: e.certificate, connection: e.connection}
 	return nil
 }
 
@@ -95,13 +96,7 @@ func parsePartition(text []byte) (transaction.Partition, *service.Error) {
 	return partition, nil
 }
 
-// SupportsBodyWriteTo makes fasthttp call WriteTo, and send each write as a chunk.
-func (*eventStream) SupportsBodyWriteTo() bool { return true }
-
-// Read is required by SetBodyStream, and unused because of SupportsBodyWriteTo.
-func (*eventStream) Read([]byte) (int, error) { return 0, io.ErrNoProgress }
-
-// Close is called by fasthttp, also if it never calls WriteTo.
+// Close ends the watcher, also if WriteTo was never called.
 func (s *eventStream) Close() error {
 	s.watcher.Close(watch.ErrClosed)
 	return nil
@@ -123,8 +118,8 @@ func (s *eventStream) WriteTo(chunks io.Writer) (int64, error) {
 			events = [][]byte{s.encodeErrorEvent(cause)}
 		}
 		err := s.sendEvents(events)
-		if secure, isTLS := s.connection.(interface{ NetConn() net.Conn }); isTLS && err != nil {
-			secure.NetConn().Close() // Closing the TLS layer would wait for this client to read.
+		if connection, canAbort := s.connection.(interface{ Abort() }); canAbort && err != nil {
+			connection.Abort()
 		}
 		if err != nil || cause != nil {
 			return 0, err

@@ -5,9 +5,8 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/valyala/fasthttp"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/http1"
 	"hubbard.example/ledgerkv/internal/server/service"
 )
 
@@ -17,13 +16,13 @@ const (
 )
 
 // writeHeaders state the request ID and the conditions of a PUT or DELETE.
-var writeHeaders = []string{headerClientID, headerRequestNumber, fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch}
+var writeHeaders = []string{headerClientID, headerRequestNumber, headerIfMatch, headerIfNoneMatch}
 
 // checkNoWriteHeaders applies to every other write, which would otherwise execute
 // without the condition or the request ID that its sender intended.
-func checkNoWriteHeaders(header *fasthttp.RequestHeader) *service.Error {
+func checkNoWriteHeaders(header *http1.Header) *service.Error {
 	for _, name := range writeHeaders {
-		if len(header.PeekAll(name)) > 0 {
+		if header.HasField(name) {
 			return newHeaderError("header %s: applies to PUT, POST and DELETE of a key only; a transaction has the fields conditions, client_id and request_number, and a principal has transaction_id", name)
 		}
 	}
@@ -31,7 +30,7 @@ func checkNoWriteHeaders(header *fasthttp.RequestHeader) *service.Error {
 }
 
 func (s *Server) handleTransaction(e *exchange) *service.Error {
-	if failure := checkContentType(&e.Request.Header); failure != nil {
+	if failure := checkContentType(&e.request.Header); failure != nil {
 		return failure
 	}
 	var request transaction.Request
@@ -50,15 +49,15 @@ func (s *Server) handleKeyWrite(e *exchange) *service.Error {
 	if failure != nil {
 		return failure
 	}
-	request, failure := parseWriteHeaders(&e.Request.Header, key)
+	request, failure := parseWriteHeaders(&e.request.Header, key)
 	if failure != nil {
 		return failure
 	}
-	write := transaction.Write{Key: key, Delete: e.IsDelete()}
+	write := transaction.Write{Key: key, Delete: e.request.Method == http.MethodDelete}
 	switch {
 	case write.Delete:
 		failure = e.readEmptyBody()
-	case e.IsPost():
+	case e.request.Method == http.MethodPost:
 		write.Add, failure = e.readAddition()
 	default:
 		failure = e.readBody()
@@ -77,7 +76,7 @@ func (s *Server) submitRequest(e *exchange, request transaction.Request) *servic
 		return failure
 	}
 	if result.Code == transaction.Accepted {
-		e.SetStatusCode(http.StatusAccepted)
+		e.response.StatusCode = http.StatusAccepted
 	}
 	e.output.writeResult(request.Writes, result)
 	return nil
@@ -92,16 +91,16 @@ func (e *exchange) decodePathKey() ([]byte, *service.Error) {
 }
 
 // parseWriteHeaders returns the request ID and the conditions of a PUT or DELETE.
-func parseWriteHeaders(header *fasthttp.RequestHeader, key []byte) (transaction.Request, *service.Error) {
+func parseWriteHeaders(header *http1.Header, key []byte) (transaction.Request, *service.Error) {
 	var request transaction.Request
 	for _, name := range writeHeaders {
 		var failure *service.Error
-		switch values := header.PeekAll(name); len(values) {
+		switch value, count := header.GetValues(name); count {
 		case 0:
 		case 1:
-			failure = applyWriteHeader(&request, name, values[0], key)
+			failure = applyWriteHeader(&request, name, value, key)
 		default:
-			failure = service.NewError(service.CodeInvalidRequest, ": occurs %d times, expected at most once", len(values))
+			failure = service.NewError(service.CodeInvalidRequest, ": occurs %d times, expected at most once", count)
 		}
 		if failure != nil {
 			return request, failure.AddPrefix("header " + name).SetPart(service.PartHeader)
@@ -119,14 +118,14 @@ func applyWriteHeader(request *transaction.Request, name string, value, key []by
 		request.ClientID, failure = value, service.CheckClientID(value)
 	case headerRequestNumber:
 		request.Number, failure = parseRequestNumber(value)
-	case fasthttp.HeaderIfMatch:
+	case headerIfMatch:
 		condition := transaction.Condition{Kind: transaction.KeyExists, Key: key}
 		if string(value) != "*" {
 			condition.Kind = transaction.IDEquals
 			condition.ID, failure = parseTransactionID(removeQuotes(value))
 		}
 		request.Conditions = append(request.Conditions, condition)
-	case fasthttp.HeaderIfNoneMatch:
+	case headerIfNoneMatch:
 		if string(value) != "*" {
 			return service.NewError(service.CodeInvalidRequest, ": is %.40q, expected *", value)
 		}

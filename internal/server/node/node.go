@@ -223,6 +223,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 		Admission:        n.admission,
 		Registry:         n.newMetricsRegistry(),
 		Logger:           n.logger,
+		Identity:         n.security.Identity,
 		GetAdvertisement: n.getAdvertisement,
 		IsMemberReady:    n.peers.IsMemberReady,
 		LoopbackOnly:     n.config.Insecure && clientListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
@@ -231,7 +232,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	// The replica must outlive ctx: it carries the leadership transfer and the last requests.
 	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReplica()
-	go func() { serverErrors <- server.Serve(n.security.SecureClientListener(clientListener)) }()
+	go func() { serverErrors <- server.Serve(clientListener) }()
 	defer n.security.MaintainFiles(func() bool { return n.GetStatus().Ready })()
 	go n.security.FollowPeerPrincipals(replicaContext, n.peers.Transport, n.GetStatus)
 	go n.pollStandbys(replicaContext)

@@ -108,10 +108,11 @@ func (s *standbyNode) serveClients(ctx context.Context) (*standby.Follower, erro
 	serviceOptions.GetSyncTime = func() time.Time { return s.getProgress().CurrentAt }
 	server := httpapi.NewServer(httpapi.Options{
 		Service: service.New(serviceOptions), Admission: s.admission, Registry: s.newMetricsRegistry(), Logger: s.logger,
+		Identity:     s.security.Identity,
 		LoopbackOnly: s.config.Insecure && listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 	})
 	serverErrors := make(chan error, 1)
-	go func() { serverErrors <- server.Serve(s.security.SecureClientListener(listener)) }()
+	go func() { serverErrors <- server.Serve(listener) }()
 	defer s.security.MaintainFiles(func() bool { return s.GetStatus().Ready })()
 	s.logger.Info("listening as a standby", "client_address", listener.Addr().String(), "followed_ledger_id", s.config.Genesis.LedgerID)
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -24,7 +23,6 @@ import (
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/network/transport"
 	"hubbard.example/ledgerkv/internal/server/config"
-	"hubbard.example/ledgerkv/internal/server/httpapi"
 	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
@@ -63,14 +61,6 @@ func Load(nodeConfig *config.Config, dataDirectory string, logger *slog.Logger) 
 // GetLocalPrincipals implements service.Options.GetLocalPrincipals.
 func (s Authority) GetLocalPrincipals() *access.Table {
 	return s.saved.getNewestTable()
-}
-
-// SecureClientListener adds TLS, unless the cluster is insecure.
-func (s Authority) SecureClientListener(listener net.Listener) net.Listener {
-	if s.Identity == nil {
-		return listener
-	}
-	return httpapi.NewTLSListener(listener, s.Identity)
 }
 
 // MaintainFiles follows the TLS files and saves the principals until stop is called, which waits for the last save.

@@ -15,18 +15,20 @@ func init() {
 		"server/service/authorize.go", "if call.client.StartRequest(call.principal.Name); ", "if ")
 	register("lease-is-not-preempted", httpapi, "TestPrincipalLosesItsNewestLeaseToAnother", "status of the second principal",
 		"server/admission/lease.go", "leases.countUnits(principal) + 1", "1 << 30")
-	register("fields-are-not-refused", httpapi, "TestManyFieldsAreChargedWhileTheyAreParsed", "429",
-		"server/httpapi/header_guard.go", "return isAdmitted", "return isAdmitted || true")
-	register("large-header-is-not-preempted", httpapi, "TestHoldersOfLargeHeadersDoNotExcludeAnotherPrincipal", "status of the second principal",
-		"server/admission/large_header.go", "findExcessUnit(ownCount + 1)", "findExcessUnit(ownCount + 1<<30)")
+	register("trailers-are-not-limited", "server/http1", "TestInvalidRequestIsRejected", "exceed their limit",
+		"server/http1/body.go", "totalBytes <= b.input.Size()", "totalBytes >= 0")
+	register("shutdown-ends-an-active-connection", "server/clientport", "TestShutdownEndsEachConnectionAfterItsRequest", "must wait for the active connection",
+		"server/clientport/port.go", "connection.endIfInState(stateIdle)", "connection.endIfInState(connection.state.Load())")
 	register("principal-list-is-not-reserved", httpapi, "TestPrincipalListIsReservedBeforeItIsEncoded", "reserved bytes",
 		"server/service/principals.go", "call.tryReserveMemory(pageMemoryFactor * pageBytes)", "call.tryReserveMemory(0)")
 	register("pooled-group-is-not-reserved", httpapi, "TestPooledGroupReservesItsRetainedBuffers", "reserved bytes",
 		"server/httpapi/stream_input.go", "memory.TryGrow(g.retainedBytes)", "memory.TryGrow(0)")
 	register("write-deadline-remains", httpapi, "TestWriteDeadlineEndsWithItsResponse", "100 Continue",
-		"server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = (")
+		"server/httpapi/connection.go", "_ = e.connection.SetWriteDeadline(time.Now()", "_ = (time.Now()")
 	register("pipelined-response-is-held", httpapi, "TestResponseDoesNotWaitForTheNextPipelinedRequest", "must still wait",
-		"server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = (")
+		"server/httpapi/connection.go", "s.selectLastResponse(e)",
+		"if s.selectLastResponse(e); e.connection.Input.Buffered() > 0 { next := acquireExchange(e.connection); "+
+			"_ = next.request.ReadHead(e.connection.Input); next.startCall(); s.handleRequest(next); next.releaseExchange() }")
 	register("peer-requests-are-not-counted", "server/node", "TestRequestsToAllMembersAreAdmitted", "overloaded",
 		"server/admission/peer_requests.go", "client.Acquire(ctx, PeerRequests, 1)", "client.Acquire(ctx, PeerRequests, 0)")
 	register("principal-changes-are-not-counted", httpapi, "TestQueuedPrincipalChangesDoNotDelayAnotherPrincipal", "never satisfied",

@@ -30,7 +30,7 @@ func init() {
 	register("rejected-header-is-refusal", "./client", "TestOnlyAVerdictOnTheContentIsARefusal", "outcome after a rejection",
 		"client/attempt.go", "failure.part != partContent", "false")
 	register("rejected-query-is-a-verdict", httpapi, "TestRejectionNamesThePartOfTheRequest", "does not contain",
-		"internal/server/httpapi/server.go", "return failure.SetPart(service.PartQuery)", "return failure")
+		"internal/server/httpapi/dispatch.go", "return failure.SetPart(service.PartQuery)", "return failure")
 	register("stored-entries-share-a-request", "./tests", "TestConformanceOfTheOrderOfStoredEntries", "count of stored entries in one request",
 		"client/outbox_send.go", `(session == "" || `, "(")
 	register("outbox-names-no-predecessor", "./client", "TestOutboxNamesThePredecessorAndTheFirstLedger", "predecessors of the lines",
@@ -68,7 +68,7 @@ func init() {
 	register("truncated-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a truncated log",
 		"client/outbox_sync_marker.go", " || syncedBytes > l.sizeBytes", "")
 	register("truncated-request-is-refused", httpapi, "TestTruncatedRequestIsNotRefused", "should not contain",
-		"internal/server/httpapi/exchange.go", "isBroken || e.headers.hasInputEnded", "isBroken")
+		"internal/server/httpapi/body.go", "case errors.Is(err, http1.ErrMalformed):", "case !isTimeout(err):")
 	register("missing-outbox-opens", "./client", "TestOutboxReportsMissingRecords", "a missing log",
 		"client/outbox_log.go", "if !l.isLossAccepted() {", "if false {")
 	register("damaged-outbox-opens", "./client", "TestOutboxDropsOnlyAnUnsyncedTail", "An error is expected",
@@ -88,9 +88,16 @@ func init() {
 	register("null-is-absent", "./client", "FuzzDecodersAreAsStrictAsTheAPI", "null",
 		"internal/base/strictjson/strictjson.go", `!bytes.Contains(text, []byte("null"))`, "true")
 	register("announced-trailer-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "Trailer: If-Match",
-		"internal/server/httpapi/guard.go", "checkTrailers(header); failure != nil", "checkTrailers(header); false")
+		"internal/server/httpapi/guard.go", "checkAnnouncedTrailers(header); failure != nil", "checkAnnouncedTrailers(header); false")
 	register("chunked-get-body-is-ignored", httpapi, "TestUnclearOrIgnoredRequestPartIsRefused", "GET /v1/kv",
-		"internal/server/httpapi/guard.go", "header.ContentLength() == chunkedLength", "false")
+		"internal/server/httpapi/guard.go", "request.ContentLength == http1.Chunked", "false")
 	register("response-is-overtaken", httpapi, "TestPipelinedResponsesKeepTheirOrder", "404",
-		"internal/server/httpapi/server.go", "_ = ctx.SetWriteDeadline(", "_ = ctx.Conn().SetWriteDeadline(")
+		"internal/server/httpapi/connection.go", "s.selectLastResponse(e)", "if s.selectLastResponse(e); e.connection.Input.Buffered() > 0 { _ = s.serveRequest(acquireExchange(e.connection)) }")
+	const http1 = "./internal/server/http1"
+	register("both-lengths-are-accepted", http1, "TestInvalidRequestIsRejected", "the end of the body is ambiguous",
+		"internal/server/http1/request.go", "lengthCount == 1 && encodingCount == 1", "false")
+	register("chunk-end-is-not-checked", http1, "TestInvalidRequestIsRejected", "vxx0",
+		"internal/server/http1/body.go", "string(received) != lineEnd", "received == nil")
+	register("truncated-body-ends-normally", httpapi, "TestNoTruncatedRequestCommits", "Should be empty",
+		"internal/server/http1/body.go", "return count, convertInputError(err)", "return count, err")
 }

@@ -1,9 +1,11 @@
-package httpapi
+package clientport
 
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
+	"os"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -64,24 +66,29 @@ func TestQueuedHandshakeOfDisconnectedClientIsDropped(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports the close of a connection during its handshake")
 	}
-	f := startTLSFixture(t, time.Hour)
-	queue := &f.listener.handshakes
+	port, address := startPort(t, loadIdentity(t), func(*Connection) {})
+	queue := &port.handshakes
 	require.NoError(t, queue.acquireSlot(t.Context()))
-	connection, err := net.Dial("tcp", f.address)
-	require.NoError(t, err)
-	require.Error(t, tls.Client(writeOnlyConnection{connection}, f.options.TLSConfig).Handshake())
-	f.waitUntil(func() bool { return queue.hasCounts(0, 1) })
-	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
-	f.waitUntil(func() bool { return queue.hasCounts(0, 0) })
+	connection := dialPort(t, address)
+	require.Error(t, tls.Client(writeOnlyConnection{connection}, &tls.Config{ServerName: "localhost"}).Handshake())
+	require.Eventually(t, func() bool { return queue.hasCounts(0, 1) }, testTimeout, time.Millisecond)
+	require.NoError(t, connection.CloseWrite())
+	require.Eventually(t, func() bool { return queue.hasCounts(0, 0) }, testTimeout, time.Millisecond)
 	queue.releaseSlot()
+	received, err := io.ReadAll(connection)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	const alertRecordBytes = 7
-	require.LessOrEqual(t, len(requireClosed(t, connection)), alertRecordBytes, "expected no ServerHello")
+	require.LessOrEqual(t, len(received), alertRecordBytes, "expected no ServerHello")
 }
 
+// writeOnlyConnection sends a ClientHello, and then abandons the handshake.
+type writeOnlyConnection struct{ net.Conn }
+
+func (writeOnlyConnection) Read([]byte) (int, error) { return 0, io.EOF }
+
 func TestHandshakeStopsIfClientDisconnectedBeforeItsGrant(t *testing.T) {
-	listener := &tlsListener{handshakes: handshakeQueue{freeSlotCount: 1}}
-	accepted := &clientSocket{}
-	accepted.isPeerClosed.Store(true)
-	socket := &handshakeSocket{LimitedConnection: listener.admission.AdmitConnection(accepted, 1), listener: listener}
-	require.ErrorIs(t, socket.acquireSlot(t.Context()), net.ErrClosed)
+	connection := &Connection{port: &Port{handshakes: handshakeQueue{freeSlotCount: 1}}}
+	connection.socket.isPeerClosed.Store(true)
+	secured := &tlsSocket{socket: &connection.socket, connection: connection}
+	require.ErrorIs(t, secured.acquireSlot(t.Context()), net.ErrClosed)
 }

@@ -1,7 +1,6 @@
-package httpapi
+package clientport
 
 import (
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -13,41 +12,18 @@ import (
 // closed the connection. A client that closed only its sending side looks the same, and still reads.
 const halfCloseTimeout = 250 * time.Millisecond
 
-// clientSocket is an admitted connection, below TLS.
-type clientSocket struct {
+// socket is an admitted connection, below TLS.
+type socket struct {
 	*reactor.Socket
 	client *admission.Client
-	// headers sees the reads of the TLS connection, if isBelowTLS, or else those of this socket.
-	headers    headerGuard
-	isBelowTLS bool
-	// task serves the connection.
-	task *reactor.Task
 	// writeSequence is odd during a write.
 	writeSequence atomic.Uint64
 	// isPeerClosed is set once the client has closed at least its sending side.
 	isPeerClosed atomic.Bool
 }
 
-func getClient(connection net.Conn) *admission.Client {
-	return getSocket(connection).client
-}
-
-func getSocket(connection net.Conn) *clientSocket {
-	if secured, isTLS := connection.(*tlsConnection); isTLS {
-		connection = secured.socket.Conn
-	}
-	return connection.(*clientSocket)
-}
-
-func (s *clientSocket) Read(buffer []byte) (int, error) {
-	if s.isBelowTLS {
-		return s.Socket.Read(buffer)
-	}
-	return s.headers.readInput(s.Socket, buffer)
-}
-
 // Write reports its progress while the client holds memory.
-func (s *clientSocket) Write(data []byte) (sentBytes int, err error) {
+func (s *socket) Write(data []byte) (sentBytes int, err error) {
 	s.writeSequence.Add(1)
 	defer s.writeSequence.Add(1)
 	if !s.client.HoldsMemory() {
@@ -64,7 +40,7 @@ func (s *clientSocket) Write(data []byte) (sentBytes int, err error) {
 }
 
 // handlePeerClose cancels the client once the node has stopped sending to it.
-func (s *clientSocket) handlePeerClose(isReset bool) {
+func (s *socket) handlePeerClose(isReset bool) {
 	s.isPeerClosed.Store(true)
 	if isReset {
 		go s.client.Cancel() // It waits while the replica is being closed, and the poller must not.
@@ -80,7 +56,7 @@ func (s *clientSocket) handlePeerClose(isReset bool) {
 	})
 }
 
-func (s *clientSocket) Close() error {
+func (s *socket) Close() error {
 	defer s.client.Close()
 	return s.Socket.Close()
 }

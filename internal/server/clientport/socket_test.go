@@ -1,4 +1,4 @@
-package httpapi
+package clientport
 
 import (
 	"testing"
@@ -16,12 +16,12 @@ func (c blockedCanceler) Cancel() { <-c }
 
 // The reactor cannot detach a worker that blocks in the handler of an event.
 func TestResetDoesNotWaitForTheCanceler(t *testing.T) {
-	controller := admission.NewController(newTestLimits(t).Limits, func() int { return 0 })
+	controller := admission.NewController(computeTestLimits(t), func() int { return 0 })
 	synctest.Test(t, func(t *testing.T) {
-		socket, canceler := &clientSocket{client: controller.AdmitConnection(nil)}, make(blockedCanceler)
-		socket.client.SetCanceler(canceler)
-		socket.handlePeerClose(true)
+		accepted, canceler := &socket{client: controller.AdmitConnection(nil)}, make(blockedCanceler)
+		accepted.client.SetCanceler(canceler)
+		accepted.handlePeerClose(true)
 		canceler <- struct{}{}
-		require.Error(t, socket.client.Err())
+		require.Error(t, accepted.client.Err())
 	})
 }
