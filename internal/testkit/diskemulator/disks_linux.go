@@ -67,25 +67,33 @@ func (d *Disks) startDisks(options Options) error {
 	if d.Capacity, err = measureCapacity(options.Directory); err != nil {
 		return fmt.Errorf("measure the real disk: %w", err)
 	}
+	for range options.DiskCount + 1 {
+		d.disks = append(d.disks, &disk{})
+	}
+	archive := d.disks[options.DiskCount]
+	d.ArchiveDirectory = filepath.Join(options.Directory, "archive-disk")
+	if err := archive.mountEmulatedDisk(options.Command, task{Directory: d.ArchiveDirectory, SizeBytes: archiveBytes}, original); err != nil {
+		return err
+	}
+	if d.WritesPerSync, err = countWritesPerSync(d.ArchiveDirectory, archive.device.Name()); err != nil {
+		return fmt.Errorf("count the writes of a sync: %w", err)
+	}
 	var servers []*taskProcess
-	for index := range options.DiskCount {
-		next, directory := &disk{}, filepath.Join(options.Directory, fmt.Sprint("disk-", index+1))
-		d.disks, d.Directories = append(d.disks, next), append(d.Directories, directory)
+	for index, next := range d.disks[:options.DiskCount] {
+		directory := filepath.Join(options.Directory, fmt.Sprint("disk-", index+1))
+		d.Directories = append(d.Directories, directory)
 		if index == options.RealIndex {
 			err = os.Mkdir(directory, 0o750)
 		} else {
-			work := task{Directory: directory, SizeBytes: options.SizeBytes, SpareBytes: options.SpareBytes, Capacity: d.Capacity, ReplayLag: time.Duration(len(servers)+1) * replayLagStep}
-			err = next.mountEmulatedDisk(options.Command, work, original)
+			err = next.mountEmulatedDisk(options.Command, task{
+				Directory: directory, SizeBytes: options.SizeBytes, SpareBytes: options.SpareBytes,
+				Capacity: d.Capacity, ReplayLag: time.Duration(len(servers)+1) * replayLagStep, WritesPerSync: d.WritesPerSync,
+			}, original)
 			servers = append(servers, next.server)
 		}
 		if err != nil {
 			return err
 		}
-	}
-	archive := &disk{}
-	d.disks, d.ArchiveDirectory = append(d.disks, archive), filepath.Join(options.Directory, "archive-disk")
-	if err := archive.mountEmulatedDisk(options.Command, task{Directory: d.ArchiveDirectory, SizeBytes: archiveBytes}, original); err != nil {
-		return err
 	}
 	if err := d.startOverheadProbe(options.Command, archive); err != nil {
 		return fmt.Errorf("measure the emulation's overhead: %w", err)

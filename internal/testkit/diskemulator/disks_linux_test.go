@@ -60,6 +60,7 @@ func TestDisksKeepTheirContentAndLeaveNoMount(t *testing.T) {
 		require.Equal(t, getDeviceNumber(t, directory), getDeviceNumber(t, disks.Directories[0]))
 		require.Equal(t, getDeviceNumber(t, directory), getDeviceNumber(t, disks.ArchiveDirectory))
 	}()
+	require.Positive(t, disks.WritesPerSync)
 	require.NotEqual(t, getDeviceNumber(t, directory), getDeviceNumber(t, disks.Directories[0]))
 	require.Equal(t, getDeviceNumber(t, directory), getDeviceNumber(t, disks.Directories[1]))
 

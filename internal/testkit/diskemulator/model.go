@@ -63,6 +63,8 @@ const ProbeBytes = 4096
 type delayModel struct {
 	capacity  Capacity
 	replayLag time.Duration
+	// writesPerSync is the number of consecutive writes into which the file system turns one OperationWrite of a probe. 0 stands for 1.
+	writesPerSync int
 	// queueEnd is when the queue will be empty.
 	queueEnd time.Duration
 
@@ -86,7 +88,7 @@ func countEndedSamples(trace []Sample, instant time.Duration) int {
 	return sort.Search(len(trace), func(index int) bool { return trace[index].End > instant })
 }
 
-// getReplayedDelay returns the latency of the next sample or, if that is longer, the rest of the one in progress.
+// getReplayedDelay returns one request's share of the next sample or, if that is longer, the rest of the one in progress.
 // Requests that arrive during a stall therefore complete together at its end, as they do on the real disk.
 func (m *delayModel) getReplayedDelay(operation Operation, arrivalTime time.Duration) (delay time.Duration) {
 	m.mutex.Lock()
@@ -97,7 +99,11 @@ func (m *delayModel) getReplayedDelay(operation Operation, arrivalTime time.Dura
 		delay, index = trace[index].End-instant, index+1
 	}
 	if index < len(trace) {
-		delay = max(delay, trace[index].End-trace[index].Start)
+		latency := trace[index].End - trace[index].Start
+		if operation == OperationWrite {
+			latency /= time.Duration(max(m.writesPerSync, 1))
+		}
+		delay = max(delay, latency)
 	}
 	return delay
 }

@@ -21,6 +21,15 @@ func TestRequestsDuringAReplayedStallCompleteAtItsEnd(t *testing.T) {
 	require.EqualValues(t, lag+21+7, model.scheduleRequest(OperationWrite, ProbeBytes, lag+21))
 }
 
+func TestTheWritesOfOneSyncShareItsLatency(t *testing.T) {
+	model := &delayModel{writesPerSync: 2}
+	model.addSample(Sample{OperationWrite, 100, 140}, 0)
+	model.addSample(Sample{OperationRead, 100, 140}, 0)
+	require.EqualValues(t, 40, model.scheduleRequest(OperationRead, ProbeBytes, 0))
+	require.EqualValues(t, 40, model.scheduleRequest(OperationWrite, ProbeBytes, model.scheduleRequest(OperationWrite, ProbeBytes, 0)))
+	require.EqualValues(t, 140, model.scheduleRequest(OperationWrite, ProbeBytes, 110), "a stall is not shared")
+}
+
 func TestAReadWaitsBehindItsOwnDisksWrites(t *testing.T) {
 	model := &delayModel{capacity: Capacity{RequestsPerSecond: 1000, ReadBytesPerSecond: 1e6, WriteBytesPerSecond: 1e5}}
 	require.InDelta(t, 101*time.Millisecond, model.scheduleRequest(OperationWrite, ProbeBytes+10_000, 0), 10)

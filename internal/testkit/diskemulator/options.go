@@ -42,6 +42,8 @@ type Layout struct {
 
 	FileSystem FileSystem `json:"file_system"`
 	Capacity   Capacity   `json:"capacity"`
+	// WritesPerSync is the number of writes that a synced overwrite causes. Without a journal, ext4 also writes the inode.
+	WritesPerSync int `json:"writes_per_sync"`
 	// ReadOverhead and WriteOverhead are the median latencies of an idle emulated disk without delays.
 	// The replayed delays are shorter than the real disk's samples by the present value of those latencies.
 	ReadOverhead  time.Duration `json:"read_overhead_ns"`

@@ -11,6 +11,7 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,6 +110,36 @@ func measureCapacity(directory string) (Capacity, error) {
 	requestRate, requestErr := file.measureRate(OperationRead, ProbeBytes, smallThreadCount)
 	capacity := Capacity{RequestsPerSecond: requestRate, ReadBytesPerSecond: readRate * maxRequestBytes, WriteBytesPerSecond: writeRate * maxRequestBytes}
 	return capacity, errors.Join(writeErr, readErr, requestErr, file.Close())
+}
+
+// countWritesPerSync returns how many writes the idle device of directory receives for one OperationWrite of a probe.
+func countWritesPerSync(directory, devicePath string) (count int, err error) {
+	const syncCount = 20
+	file, err := createDirectFile(directory, maxRequestBytes)
+	if err != nil {
+		return 0, err
+	}
+	startCount, err := readWriteCount(devicePath)
+	for index := 0; index < syncCount && err == nil; index++ {
+		time.Sleep(probeIntervals[OperationWrite])
+		err = cmp.Or(file.accessRandomOffset(OperationWrite, 0, ProbeBytes), unix.Fdatasync(int(file.Fd())))
+	}
+	endCount, countErr := readWriteCount(devicePath)
+	return (endCount - startCount + syncCount/2) / syncCount, errors.Join(err, countErr, file.Close())
+}
+
+// readWriteCount returns the completed writes of a block device without its flushes, which the kernel counts as writes too.
+func readWriteCount(devicePath string) (int, error) {
+	const writeField, flushField = 4, 15
+	statistics, err := os.Open(filepath.Join("/sys/block", filepath.Base(devicePath), "stat"))
+	if err != nil {
+		return 0, err
+	}
+	var fields [flushField + 1]int
+	for index := 0; index < len(fields) && err == nil; index++ {
+		_, err = fmt.Fscan(statistics, &fields[index])
+	}
+	return fields[writeField] - fields[flushField], errors.Join(err, statistics.Close())
 }
 
 // probeDisk writes samples of the disk that holds directory to output, until ctx ends.

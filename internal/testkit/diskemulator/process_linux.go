@@ -29,6 +29,7 @@ type task struct {
 	SizeBytes, SpareBytes int64
 	Capacity              Capacity
 	ReplayLag             time.Duration
+	WritesPerSync         int
 }
 
 // RunProcess is the main function of Options.Command, and takes the argument that was appended to it.
@@ -50,7 +51,7 @@ func RunProcess(argument string) error {
 	if err != nil {
 		return err
 	}
-	model := &delayModel{capacity: work.Capacity, replayLag: work.ReplayLag}
+	model := &delayModel{capacity: work.Capacity, replayLag: work.ReplayLag, writesPerSync: work.WritesPerSync}
 	result := make(chan error, 2)
 	go func() {
 		result <- (&fileServer{descriptor: fuseDescriptor, sizeBytes: work.SizeBytes, memory: memory, model: model}).serveRequests()
