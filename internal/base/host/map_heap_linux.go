@@ -2,23 +2,31 @@ package host
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// MapHeap gives the Go heap sizeBytes of free memory in huge pages, so that later allocations cause no page faults.
-func MapHeap(sizeBytes int64) {
+// MapHeap fills the Go heap up to the collector's goal with garbage in huge pages, so that later allocations cause no page faults.
+// The collector must be on, and starts by itself. After a forced collection, the runtime would return those pages to the system.
+func MapHeap() {
 	var group sync.WaitGroup
-	slots := make(chan struct{}, runtime.GOMAXPROCS(0))
-	reserveHeap(sizeBytes, func(piece []byte) bool {
-		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE) // A failure costs CPU time only.
-		slots <- struct{}{}
+	startCount := readCollectionCount()
+	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
-			clear(piece)
-			<-slots
+			for readCollectionCount() == startCount {
+				piece := make([]byte, reservationBytes)
+				_ = unix.Madvise(piece, unix.MADV_HUGEPAGE) // A failure costs CPU time only.
+				clear(piece)
+			}
 		})
-		return true
-	})
+	}
 	group.Wait()
+}
+
+func readCollectionCount() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

@@ -3,4 +3,4 @@
 package host
 
 // MapHeap does nothing.
-func MapHeap(int64) {}
+func MapHeap() {}

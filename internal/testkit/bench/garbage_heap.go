@@ -26,9 +26,11 @@ func reserveGarbageHeap(rate int) (ballast []byte) {
 	}
 	garbageBytes := min(int64(rate)*garbageBytesPerRate, int64(memory.Total/maxGarbageDivisor))
 	percent := debug.SetGCPercent(-1)
-	defer debug.SetGCPercent(percent)
+	if debug.SetGCPercent(percent); percent <= 0 {
+		return nil
+	}
 	ballast = make([]byte, garbageBytes*100/int64(max(percent, 100)))
-	host.MapHeap(garbageBytes)
 	runtime.GC()
+	host.MapHeap()
 	return ballast
 }
