@@ -182,6 +182,7 @@ func (g *generator) connectLoadTerminals(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(connectConcurrency)
 	for _, t := range g.loadTerminals {
+		t.mayUseTask = options.Rate > 0
 		group.Go(func() error {
 			t.connection.Reconnect(ctx)
 			return context.Cause(ctx)
@@ -200,12 +201,8 @@ func getMeanInterval(terminalCount, rate int) time.Duration {
 // reconnectHalf makes every second terminal reconnect as soon as it has no outstanding request.
 func (g *generator) reconnectHalf() {
 	for _, t := range g.loadTerminals {
-		if t.staysConnected() {
-			continue
-		}
-		select {
-		case t.reconnectRequests <- struct{}{}:
-		default:
+		if !t.staysConnected() {
+			t.requestReconnect()
 		}
 	}
 }
