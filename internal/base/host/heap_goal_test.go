@@ -17,3 +17,14 @@ func TestHeapGoalStaysBelowTheLimitAndChangesRarely(t *testing.T) {
 		require.Equal(t, step.expected, percent, "live_bytes=%d", step.liveBytes)
 	}
 }
+
+func TestHeapGoalStaysBelowTheLimitBesideALargeCache(t *testing.T) {
+	const limitBytes = 24 << 30
+	percent := serverGCPercent
+	for liveBytes := uint64(100 << 20); liveBytes <= 22<<30; liveBytes += 100 << 20 {
+		percent = chooseGCPercent(percent, liveBytes, limitBytes)
+		growthBytes := liveBytes * uint64(percent) / 100
+		require.Less(t, liveBytes+growthBytes, uint64(limitBytes-400<<20), "live_bytes=%d", liveBytes)
+		require.GreaterOrEqual(t, growthBytes, min(2*liveBytes, 1<<30), "live_bytes=%d", liveBytes)
+	}
+}

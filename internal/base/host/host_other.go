@@ -22,6 +22,13 @@ func allowHugePages(bool) {}
 
 func limitMemory(budgetBytes int64) { debug.SetMemoryLimit(budgetBytes) }
 
+func raiseMemoryLimit(int64) {}
+
+func readMachineMemory() machineMemory { return machineMemory{} }
+
+// AllocateForRandomReads is an ordinary allocation except on Linux.
+func AllocateForRandomReads(sizeBytes int64) []byte { return make([]byte, sizeBytes) }
+
 func limitResidentMemory() bool { return false }
 
 func allocatePrefaultedPages() bool { return false }

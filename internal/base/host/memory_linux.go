@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,21 @@ func adviseHugePages(heapBudgetBytes int64) {
 	})
 	// The budget also covers the runtime's metadata.
 	prefaulter.start, prefaulter.sizeBytes = start, min(end-start, uintptr(max(heapBudgetBytes-prefaultMarginBytes, 0)))
+}
+
+// hasRaisedBudget is set once the heap may exceed what adviseHugePages has covered.
+var hasRaisedBudget atomic.Bool
+
+// AllocateForRandomReads returns a buffer that is in huge pages wherever the start of the heap is.
+func AllocateForRandomReads(sizeBytes int64) []byte {
+	buffer := make([]byte, sizeBytes)
+	if hasRaisedBudget.Load() && sizeBytes > 0 {
+		// The runtime maps its heap in aligned pieces of reservationBytes. Adjacent advised pieces become one mapping.
+		start := getAddress(buffer) &^ (reservationBytes - 1)
+		end := (getAddress(buffer) + uintptr(sizeBytes) + reservationBytes - 1) &^ (reservationBytes - 1)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE) // A failure costs CPU time only.
+	}
+	return buffer
 }
 
 // reserveHeap allocates up to sizeBytes in pieces, for as long as visit returns true, and then frees them.

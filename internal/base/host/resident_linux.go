@@ -29,6 +29,17 @@ func limitMemory(budgetBytes int64) {
 	debug.SetMemoryLimit(budgetBytes)
 }
 
+// raiseMemoryLimit has no effect before limitMemory.
+func raiseMemoryLimit(addedBytes int64) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if limiter.budgetBytes > 0 {
+		limiter.budgetBytes, limiter.limitBytes = limiter.budgetBytes+addedBytes, limiter.limitBytes+addedBytes
+		debug.SetMemoryLimit(limiter.limitBytes)
+		hasRaisedBudget.Store(true)
+	}
+}
+
 // addSample takes the resident memory as the kernel and the runtime count it. Near the budget, the limit excludes their difference.
 func (l *residentLimiter) addSample(residentBytes, countedBytes int64) {
 	marginBytes := int64(residentMarginBytes)

@@ -21,7 +21,7 @@ var errBaseExpired = errors.New("base has expired")
 // which may be in use. It returns ErrNoSource if no peer retains the same flush
 // points now, and store.ErrDamaged if the damage extends to the store itself.
 func RepairSnapshots(ctx context.Context, committed *store.Store, options Options, verifyThrottle pacing.Throttle) error {
-	options.Store.CacheBytes = onlineCacheBytes
+	options.Store.CacheBytes, options.Store.ReserveCache = onlineCacheBytes, nil
 	r := newReceiver(options)
 	r.committed = committed
 	if len(options.Peers) == 0 {

@@ -45,7 +45,9 @@ type Config struct {
 	// HasMembershipChecksum is false if an earlier release wrote KnownMembership.
 	HasMembershipChecksum bool
 	// Insecure selects plain HTTP without authentication on both ports.
-	Insecure             bool
+	Insecure bool
+	// IsMemoryBudgetSet is false for the default, which grows with the store.
+	IsMemoryBudgetSet    bool
 	MemoryBudgetBytes    int64
 	WALRetentionBytes    int64
 	WALRetentionDuration time.Duration

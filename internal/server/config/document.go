@@ -24,6 +24,7 @@ import (
 const formatVersion = 1
 
 const (
+	automaticMemoryBudget      = "auto"
 	defaultMemoryBudgetBytes   = 2 << 30
 	defaultWALRetentionBytes   = 2 << 30
 	defaultWALRetentionMinutes = 20
@@ -91,6 +92,10 @@ func (d document) parseConfig() (*Config, error) {
 
 	// The minimums catch an omitted unit, as in memory_budget = 4.
 	var sizeErrors [3]error
+	if values.MemoryBudget == automaticMemoryBudget {
+		values.MemoryBudget = nil
+	}
+	config.IsMemoryBudgetSet = values.MemoryBudget != nil
 	config.MemoryBudgetBytes, sizeErrors[0] = d.parseSize("memory_budget", values.MemoryBudget, defaultMemoryBudgetBytes, minMemoryBudgetBytes)
 	config.WALRetentionBytes, sizeErrors[1] = d.parseSize("wal_retention", values.WALRetention, defaultWALRetentionBytes, 64<<10)
 	config.ScrubBytesPerSecond, sizeErrors[2] = d.parseSize("scrub_per_second", values.ScrubRate, defaultScrubBytesPerSecond, 1<<10)

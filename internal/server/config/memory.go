@@ -1,5 +1,7 @@
 package config
 
+import "hubbard.example/ledgerkv/internal/base/host"
+
 const (
 	// replicaBytes covers the memtables, the log's cache and the speculative state under the heaviest writes.
 	replicaBytes = 384 << 20
@@ -25,4 +27,12 @@ func (c *Config) GetClientBytes() int64 {
 // GetAllocatableBytes returns the part of the memory budget that the program itself leaves.
 func (c *Config) GetAllocatableBytes() int64 {
 	return c.MemoryBudgetBytes - programBytes
+}
+
+// NewCacheReserver returns the function through which the store asks for more than GetCacheBytes, or nil if the budget is set.
+func (c *Config) NewCacheReserver() func(neededBytes int64) (cacheBytes int64) {
+	if c.IsMemoryBudgetSet {
+		return nil
+	}
+	return host.NewCacheAllowance(c.MemoryBudgetBytes, c.GetCacheBytes()).ReserveBytes
 }

@@ -24,7 +24,8 @@ insecure = %[4]t
 
 # A size is a byte count or a string with a unit. The defaults are shown.
 
-# Memory of the node. Whatever exceeds the default becomes cache for the store.
+# Memory of the node. "auto" is 2 GiB, and grows with a large store up to three
+# quarters of the machine's memory. Whatever exceeds 2 GiB is cache for the store.
 # memory_budget = %[5]q
 
 # Write-ahead log kept so that a lagging node can catch up from it.
@@ -72,7 +73,7 @@ func (t Template) Format() []byte {
 		}
 	}
 	content := fmt.Appendf(nil, configTemplate, t.NodeID, t.ClusterName, formatVersion, t.Insecure,
-		humanize.IBytes(defaultMemoryBudgetBytes), humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit, siteLine, defaultWALRetentionMinutes)
+		automaticMemoryBudget, humanize.IBytes(defaultWALRetentionBytes), humanize.IBytes(defaultScrubBytesPerSecond), defaultTombstoneLimit, siteLine, defaultWALRetentionMinutes)
 	for _, member := range t.Members {
 		content = fmt.Appendf(content, memberTemplate, member.ID, member.PeerAddress, member.ClientAddress)
 	}

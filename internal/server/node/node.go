@@ -61,6 +61,9 @@ type Options struct {
 	// BatchInterval is that of sequencer.Options.
 	BatchInterval time.Duration
 	Logger        *slog.Logger
+
+	// reserveCache outlasts a promotion, like the memory limit that it raises.
+	reserveCache func(neededBytes int64) int64
 }
 
 // Node is a running server.
@@ -100,6 +103,7 @@ type Node struct {
 
 // Run serves until ctx ends, then transfers leadership, drains and returns nil.
 func Run(ctx context.Context, options Options) error {
+	options.reserveCache = options.Config.NewCacheReserver()
 	if options.Config.Standby != nil {
 		isPromoted, err := runStandby(ctx, options, host.NewFileSystem())
 		if err != nil || !isPromoted || ctx.Err() != nil {

@@ -29,6 +29,7 @@ func (n *Node) getStoreOptions() store.Options {
 		DataDirectory:    n.disk.Path,
 		Genesis:          n.config.Genesis,
 		CacheBytes:       n.config.GetCacheBytes(),
+		ReserveCache:     n.options.reserveCache,
 		OpenThrottle:     n.openThrottle,
 		OnUnhashedTables: func() error { return n.scrubs.RecordUnhashedTables(n.disk.GetPath(datadir.ScrubFileName)) },
 		Logger:           n.logger,

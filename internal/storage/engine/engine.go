@@ -44,6 +44,8 @@ type Options struct {
 	Governor *pacing.Governor
 	// MemoryBytes bounds the filters and indexes in memory, and then the fingerprints. The newest tables get each first.
 	MemoryBytes int64
+	// ReserveMemory, unless nil, receives the memory that all of them need, and returns a bound that replaces MemoryBytes.
+	ReserveMemory func(neededBytes int64) int64
 	// TailGate, unless nil, delays the loading of filters and indexes, and the compaction of a backlog, until it is closed. Deterministic ignores it.
 	TailGate <-chan struct{}
 	Shape    Shape

@@ -114,9 +114,9 @@ func (e *Engine) serveFingerprintRequests() {
 func (e *Engine) loadNextFingerprints() bool {
 	view := e.AcquireView()
 	defer view.Release()
-	prefixes, freeBytes := e.fingerprints.getPrefixes(), e.fingerprints.budgetBytes.Load()
+	prefixes, freeBytes := e.fingerprints.getPrefixes(), e.reserveMemory(view)
 	for _, listed := range view.tables {
-		freeBytes -= listed.fingerprints.Load().GetSizeBytes()
+		freeBytes -= listed.getTailBytes() + listed.fingerprints.Load().GetSizeBytes()
 	}
 	for _, listed := range view.tables {
 		key := listed.missedKey.Swap(nil)

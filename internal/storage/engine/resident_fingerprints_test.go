@@ -82,6 +82,26 @@ func TestFingerprintsStayWithinTheMemoryBound(t *testing.T) {
 	}
 }
 
+func TestEngineReservesTheMemoryThatItNeeds(t *testing.T) {
+	options, reservedBytes := newFingerprintOptions(), int64(0)
+	options.MemoryBytes, options.ReserveMemory = 1, func(neededBytes int64) int64 {
+		reservedBytes = max(reservedBytes, neededBytes)
+		return reservedBytes
+	}
+	e := openTestEngine(t, options)
+	for range 6 {
+		seekWithPayloads(t, e, ingestRandomRows(t, e), 0)
+	}
+	view := e.AcquireView()
+	defer view.Release()
+	for _, listed := range view.tables {
+		require.NotNil(t, listed.tail.Load())
+		require.NotNil(t, listed.fingerprints.Load())
+	}
+	metrics := e.GetMetrics()
+	require.Less(t, reservedBytes, 2*int64(metrics.TailBytes+metrics.FingerprintBytes))
+}
+
 // The forged table has valid checksums and tags, and the engine has verified or written the original of each block.
 func TestVerifiedBlockIsRejectedAfterAnEdit(t *testing.T) {
 	options := newFingerprintOptions()

@@ -7,7 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/keyedhash"
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
 // After a start, lookups without filters would leave a single worker of a large store little CPU time.
@@ -65,7 +67,7 @@ func (t *table) getFilter() bloomFilter {
 }
 
 func (t *table) loadTail() error {
-	region := fileRegion{offset: t.tailOffset, content: make([]byte, t.fileBytes-t.tailOffset)}
+	region := fileRegion{offset: t.tailOffset, content: host.AllocateForRandomReads(t.fileBytes - t.tailOffset)}
 	if err := t.ReadAt(context.Background(), region.content, region.offset); err != nil {
 		return t.describeError(err)
 	}
@@ -90,7 +92,20 @@ func (e *Engine) waitForTailGate() {
 	}
 }
 
-// balanceTails keeps the tails of the newest tables in memory, up to Options.MemoryBytes.
+// reserveMemory returns the bound on the tails and the fingerprints. It asks for those of view, and for the fingerprints of two more tables.
+func (e *Engine) reserveMemory(view *View) int64 {
+	if e.options.ReserveMemory == nil {
+		return e.options.MemoryBytes
+	}
+	var neededBytes, maxRowCount int64
+	for _, listed := range view.tables {
+		neededBytes += listed.getTailBytes() + listed.fingerprints.Load().GetSizeBytes()
+		maxRowCount = max(maxRowCount, listed.size.rowCount)
+	}
+	return e.options.ReserveMemory(neededBytes + 2*maxRowCount*fingerprint.EstimatedRowBytes)
+}
+
+// balanceTails keeps the tails of the newest tables in memory, up to the result of reserveMemory.
 // Open does not wait for it: a lookup without a tail is slower, but right.
 func (e *Engine) balanceTails() {
 	e.waitForTailGate()
@@ -98,7 +113,7 @@ func (e *Engine) balanceTails() {
 	defer e.tailMutex.Unlock()
 	view := e.AcquireView()
 	defer view.Release()
-	remainingBytes := e.options.MemoryBytes
+	remainingBytes := e.reserveMemory(view)
 	var workers errgroup.Group
 	workers.SetLimit(min(1+len(view.tables)/tablesPerTailWorker, maxTailWorkerCount))
 	for _, listed := range view.tables {

@@ -51,6 +51,8 @@ type Options struct {
 	// CacheBytes bounds the tables' indexes and Bloom filters in memory.
 	// Zero selects 512 MiB.
 	CacheBytes int64
+	// ReserveCache, if set, replaces CacheBytes; see engine.Options.ReserveMemory.
+	ReserveCache func(neededBytes int64) int64
 	// FlushBytes overrides the cluster version's parameter in a test. It must be equal on all replicas.
 	FlushBytes int
 	// SpareDeltaBytes bounds the deltas that are kept from before the oldest base.
@@ -107,7 +109,7 @@ func (o Options) applyDefaults() Options {
 func (o Options) getEngineOptions() engine.Options {
 	return engine.Options{
 		FS: o.DatabaseFS, UnpacedFS: o.UnpacedFS, MemoryBytes: o.CacheBytes, Shape: o.Shape, Deterministic: o.Deterministic, Logger: o.Logger,
-		Governor: o.Governor, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
+		ReserveMemory: o.ReserveCache, Governor: o.Governor, ShortLivedKeysEnd: (keyspacePages + 1).encodeKey(nil),
 		Migrator: migrate.Migrator{SequenceKey: keyspaceMetadata.encodeKey(nil), DecodeSequence: o.decodeLogIndex, Deterministic: o.Deterministic},
 	}
 }
