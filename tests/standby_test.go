@@ -785,6 +785,38 @@ func TestConformanceOfSuccessionOfAnIdleTerminal(t *testing.T) {
 	})
 }
 
+// Neither standby can learn of the other's promotion, because only one runs at a time.
+func TestOnlyTheOldestStandbyReplacesALostCluster(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	var standbys []*localcluster.Cluster
+	for range 3 {
+		standbys = append(standbys, startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1}))
+	}
+	removed, oldest, newest := standbys[0], standbys[1], standbys[2]
+	require.NoError(t, removed.Stop(ctx))
+	arguments := listSwitchArguments(cluster, removed)
+	arguments[1] = "remove"
+	runCommand(ctx, t, arguments...)
+	written, err := newClient(t, cluster.GetEndpoints()...).Put(ctx, "key", nil)
+	require.NoError(t, err)
+	waitForStandby(ctx, t, written.TransactionID, oldest.Nodes[0], newest.Nodes[0])
+	killNodes(t, cluster.Nodes[0], newest.Nodes[0])
+	waitUntil(ctx, t, "the oldest standby is promoted", func() bool {
+		return tryJSONCommand(ctx, t, new(promotion.Result), listFailoverArguments(cluster, oldest)...)
+	})
+
+	killNodes(t, oldest.Nodes...)
+	startNodes(t, newest.Nodes...)
+	waitUntil(ctx, t, "the newest standby is refused for its age", func() bool {
+		output, err := exec.CommandContext(ctx, binaryPath, listFailoverArguments(cluster, newest)...).CombinedOutput()
+		require.Error(t, err, "a second standby was promoted")
+		return strings.Contains(string(output), "not the oldest")
+	})
+	runCommand(ctx, t, append(listFailoverArguments(cluster, newest), "--older-standbys-stopped")...)
+}
+
 func TestUnsafePromotionsAreRefused(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)

@@ -153,6 +153,9 @@ func printCreatedStandby(stdout io.Writer, options promotion.CreateOptions, crea
 	} else {
 		fmt.Fprintf(stdout, "Its nodes start from the archived snapshot of version %d.\n", created.BaseVersion)
 	}
+	if !created.IsOldest {
+		fmt.Fprintln(stdout, "The cluster has an older standby, which is the one to promote if the cluster is lost.")
+	}
 	if created.HasNewKey {
 		fmt.Fprintf(stdout, "The cluster's succession key is %s. Keep it secret, and where it outlasts the cluster's site.\n", quoteShellWord(options.KeyPath))
 	}
@@ -209,7 +212,7 @@ that a node lacks. The exit status is 0 if every node is ready and all have one 
 }
 
 func newStandbyPromoteCommand() *cobra.Command {
-	var acceptsLoss, outputJSON bool
+	var acceptsLoss, areOlderStandbysStopped, outputJSON bool
 	command := &cobra.Command{
 		Use:   "promote STANDBY_DIR",
 		Short: "Turn the standby into the cluster",
@@ -225,12 +228,17 @@ or once a node that was down has returned.`,
 	}
 	flags := addStandbyFlags(command).addKeyFlag(command)
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "promote without the cluster, and lose the writes that the standby has not received")
+	command.Flags().BoolVar(&areOlderStandbysStopped, "older-standbys-stopped", false, "with --accept-loss, confirm that every standby which was created earlier is stopped for good")
 	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, directory string) error {
+		if areOlderStandbysStopped && !acceptsLoss {
+			return newUsageError("--older-standbys-stopped needs --accept-loss")
+		}
 		options, err := flags.loadPromotionOptions(command, target, !acceptsLoss)
 		if err != nil {
 			return err
 		}
+		options.AreOlderStandbysStopped = areOlderStandbysStopped
 		result, err := target.Promote(command.Context(), options)
 		if err != nil {
 			return err

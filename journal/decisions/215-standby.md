@@ -67,3 +67,15 @@ With one member and one standby node on disk, a promotion of 4 million keys (a s
 | A damaged open chunk passed the preparation, and was cut at the promotion | The preparation verifies it |
 | A run that another had overtaken replaced `trust.json`, and gave its own genesis to a late node | The command never replaces a decision, and requires its statement on each node that is already a member |
 | With a node down, a canceled decision could be neither completed nor canceled | It is dropped once too many nodes have refused it for a majority to accept |
+
+## Two standbys, one successor
+
+A model tester promoted two standbys that could not reach each other, and both ledgers confirmed writes. No message can prevent that, so the right to succeed must be settled while the cluster still runs.
+
+| Option | Verdict |
+|---|---|
+| A conditional write to the archive as a lock | Not every standby has an archive, and the promotion would depend on it |
+| A setting that names the standby | A standby that has not yet received a change of it would still see itself named |
+| The oldest registered standby | Chosen. Only the removal of a stopped standby changes it, and the list of addresses already held it once that kept its order |
+
+The cost is one more confirmation, `--older-standbys-stopped`, when the cluster and its oldest standby are lost together. A wrong confirmation, or a restore beside a promotion, still gives two ledgers.

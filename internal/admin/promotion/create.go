@@ -29,6 +29,8 @@ type Created struct {
 	BaseVersion ledger.Version `json:"base_version"`
 	// HasNewKey is set if the cluster had no succession key before.
 	HasNewKey bool `json:"new_succession_key"`
+	// IsOldest is set if the cluster has no other standby that would be promoted after its loss.
+	IsOldest bool `json:"oldest"`
 }
 
 // Create writes the directories of a standby, and registers it with its cluster. The nodes copy the data when they start.
@@ -80,6 +82,7 @@ func Create(ctx context.Context, options CreateOptions) (_ *Created, err error) 
 		if state, err = target.ChangeSettings(ctx, change); err != nil {
 			return fmt.Errorf("register the standby: %w", err)
 		}
+		created.IsOldest = state.IsOldestStandby(change.AddedAddresses)
 		if settings.SettingsVersion = state.SettingsVersion; settings.Token == "" {
 			return nil
 		}

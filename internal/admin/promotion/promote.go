@@ -49,6 +49,8 @@ type Options struct {
 	Key ed25519.PrivateKey
 	// Cluster is nil if the cluster is lost, and its last writes with it.
 	Cluster *Cluster
+	// AreOlderStandbysStopped is the operator's word that no standby which was created earlier is, or will be, promoted.
+	AreOlderStandbysStopped bool
 	// Report receives each step that the operator should see at once.
 	Report func(message string)
 }
@@ -287,6 +289,10 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	}
 	if key := succession.GetPublicKey(p.Key); key != report.Succession.PublicKey {
 		return nil, fmt.Errorf("the succession key is %s, and the cluster has named %s", key, report.Succession.PublicKey)
+	}
+	if !p.result.IsPlanned && !p.AreOlderStandbysStopped && !report.Succession.IsOldestStandby(p.listAddresses()) {
+		return nil, fmt.Errorf("this is not the oldest of the cluster's standbys, whose addresses are %q in order of age; promote the oldest, "+
+			"or give --older-standbys-stopped if each older one is stopped for good", report.Succession.StandbyAddresses)
 	}
 	parent.Genesis, parent.FirstTerm, parent.IsComplete = followed, ledger.DrawFirstTerm(max(parent.TransactionID.Term, p.result.LastSeenID.Term)), p.result.IsPlanned
 	if earlier := followed.Parent; earlier != nil {

@@ -175,7 +175,7 @@ type StatementList struct {
 // Settings is the value of SettingsKey. A successor inherits it.
 type Settings struct {
 	PublicKey PublicKey `json:"public_key"`
-	// StandbyAddresses are the client addresses at which nodes and clients look for a statement.
+	// StandbyAddresses are the client addresses at which nodes and clients look for a statement, in the order of their registration.
 	StandbyAddresses []string `json:"standby_addresses"`
 	// Statements lead to this ledger, in order of time.
 	Statements []SignedStatement `json:"statements"`
@@ -196,6 +196,12 @@ func (s Settings) Encode() []byte {
 	s.StandbyAddresses, s.Statements = append([]string{}, s.StandbyAddresses...), append([]SignedStatement{}, s.Statements...)
 	value, _ := json.Marshal(s) // Strings always encode.
 	return value
+}
+
+// IsOldestStandby reports whether the standby with addresses was registered before every other. Only the removal
+// of a stopped standby changes that, so two standbys never both find it true, however far either has followed.
+func (s Settings) IsOldestStandby(addresses []string) bool {
+	return len(s.StandbyAddresses) > 0 && slices.Contains(addresses, s.StandbyAddresses[0])
 }
 
 // AddStatement returns the settings with which the successor in signed starts. It has no standby yet.

@@ -76,7 +76,15 @@ func (s *Service) ChangeSuccession(call *Call, change succession.SettingsChange)
 		if change.PublicKey != "" {
 			settings.PublicKey = change.PublicKey
 		}
-		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.StandbyAddresses, change.AddedAddresses))))
+		if err := succession.ValidateAddresses(change.AddedAddresses); err != nil {
+			return nil, NewError(CodeInvalidRequest, "%v", err)
+		}
+		addresses := settings.StandbyAddresses
+		for _, address := range change.AddedAddresses {
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
 		settings.StandbyAddresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(change.RemovedAddresses, address) })
 		if err := errors.Join(settings.PublicKey.Validate(), succession.ValidateAddresses(settings.StandbyAddresses)); err != nil {
 			return nil, NewError(CodeInvalidRequest, "%v", err)

@@ -18,6 +18,8 @@ func init() {
 			replaceText("replication/standby/commit.go", "prepared.RefusalsHash != (Hash{}) {", "prepared.RefusalsHash != prepared.RefusalsHash {")),
 		newMutation("standby/failover-beside-a-serving-cluster", processes, planned, "--accept-loss",
 			replaceText("admin/promotion/promote.go", "case report.HasCluster:", "case false:")),
+		newMutation("standby/any-standby-replaces-a-lost-cluster", processes, "TestOnlyTheOldestStandbyReplacesALostCluster", "a second standby was promoted",
+			replaceText("model/succession/succession.go", "slices.Contains(addresses, s.StandbyAddresses[0])", "true")),
 		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
 			replaceText("../client/call.go", "h.checkSuccession(time.Now())", "")),
 		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
