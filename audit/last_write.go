@@ -15,6 +15,11 @@ import (
 // that write, or nil. A zero version selects the last signed one. It reads the chunks from there back to that write.
 // It returns ErrHistoryUnavailable in place of nil if the ledger lacks the records of an ancestor.
 func (s Source) FindLastWrite(ctx context.Context, key []byte, to ledger.Version) (*ledger.Record, error) {
+	return s.findLastWriteAfter(ctx, key, 0, to)
+}
+
+// findLastWriteAfter reads no chunk before that of version start, unless that is 0.
+func (s Source) findLastWriteAfter(ctx context.Context, key []byte, start, to ledger.Version) (*ledger.Record, error) {
 	files, err := s.listFiles(ledger.GenesisID.Version)
 	if err != nil {
 		return nil, err
@@ -29,7 +34,7 @@ func (s Source) FindLastWrite(ctx context.Context, key []byte, to ledger.Version
 	var frame []byte
 	var total Coverage
 	// The number of chunks doubles, so that a long search uses all cores.
-	for index, count := findChunkIndex(files, cmp.Or(to, math.MaxUint64)), 1; frame == nil && selector.versions.From != ledger.GenesisID.Version; index, count = max(index-count, min(index-1, 0)), 2*count {
+	for index, count := findChunkIndex(files, cmp.Or(to, math.MaxUint64)), 1; frame == nil && (selector.versions.From == 0 || selector.versions.From > max(start, ledger.GenesisID.Version)); index, count = max(index-count, min(index-1, 0)), 2*count {
 		if selector.versions.From = ledger.GenesisID.Version; index >= 0 {
 			selector.versions.From = files[index].name.FirstVersion
 		}
@@ -51,7 +56,7 @@ func (s Source) FindLastWrite(ctx context.Context, key []byte, to ledger.Version
 		}
 		selector.versions.To = selector.versions.From - 1
 	}
-	if frame == nil {
+	if frame == nil && start == 0 {
 		if err := s.checkHistoryIsComplete(ctx, key); err != nil {
 			return nil, err
 		}

@@ -62,7 +62,8 @@ type ReplayResult struct {
 //
 // It checks each snapshot's digest, and each write's previous version and replaced
 // hash against the key's preceding write. Together these imply that the digests
-// are those of the real states. It also checks that no transaction violates a ledger.Rule.
+// are those of the real states. It also checks that no transaction violates a ledger.Rule,
+// and that each ledger.Cut was due and states the keys that it removed.
 // The writes are checked in key order, so entries
 // can be visited before an error is returned.
 func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
@@ -100,6 +101,7 @@ type replayer struct {
 	// base is zero without a saved state. point follows the records that were read.
 	base, point      replayPoint
 	horizons         horizonList
+	cuts             cutHistory
 	probes           probeSource
 	copiedParent     *ledger.Parent
 	transactionCount uint64
@@ -114,6 +116,7 @@ func (r *replayer) loadState() (keys *runReader, err error) {
 	}
 	r.point, r.probes.hasProbeLikeKey = r.base, r.base.HasProbeLikeKey
 	r.horizons.addChange(horizonChange{version: r.base.LastID.Version, horizon: r.base.Horizon})
+	r.cuts.startAt(r.base.retentionPoint, r.base.LastID.Version)
 	signatures := r.source.getSignatureOptions()
 	if signatures.Checkpoint == nil {
 		signatures.Checkpoint = r.base.Checkpoint

@@ -54,6 +54,9 @@ func (r *replayer) visitKeys(ctx context.Context, baseKeys *runReader, visit fun
 	if err == nil {
 		err = visitor.finishKey()
 	}
+	if err == nil {
+		err = r.cuts.checkRemovals()
+	}
 	if err == nil && visitor.saved != nil {
 		if err = visitor.saved.finishRun(); err != nil {
 			err = fmt.Errorf("save the state: %w", err)
@@ -84,8 +87,8 @@ func (r *replayer) checkWrite(previous, write sortedWrite) (startsKey bool, err 
 	if !startsKey {
 		previousVersion = previous.getVersion()
 	}
-	exists := !startsKey && !previous.hasFlag(flagDelete)
-	// A write may omit the link to an expired delete, and a saved state omits that delete.
+	exists := !startsKey && !previous.hasFlag(flagDelete) && r.cuts.findRemoval(previous, version) == nil
+	// A write may omit the link to a delete or an expired put at or below the horizon, and a saved state omits those.
 	isLinkExpired := linkedVersion == 0 && !exists && previousVersion <= r.horizons.getHorizonBefore(version) || startsKey && linkedVersion <= r.base.Horizon
 	switch {
 	case previousVersion == version:
@@ -108,17 +111,22 @@ func (v *keyVisitor) addJob(job checkedJob) error {
 		if index == 0 || index == job.validCount {
 			startsKey, linkErr = v.checkWrite(v.previous, write)
 		}
+		var isExpired bool
+		var err error
 		if startsKey {
-			if err := v.finishKey(); err != nil {
-				return err
-			}
+			err = v.finishKey()
+		} else if linkErr == nil {
+			isExpired, err = v.endExpiredPut(write.getVersion())
+		}
+		if err != nil {
+			return err
 		}
 		switch key := write.getKey(); {
 		case linkErr != nil:
 			return locateError(v.ctx, v.source, write.getVersion(), fmt.Errorf("write of key %.200q: %w", key, linkErr))
 		case v.probes.isProbe(key):
 			v.rules.addProbe(key, write.getVersion())
-		case startsKey || v.previous.hasFlag(flagDelete):
+		case startsKey || isExpired || v.previous.hasFlag(flagDelete):
 			v.rules.createdAt = write.getVersion()
 		case write.hasFlag(flagDelete):
 			if err := v.checkRules(key, write.getVersion()); err != nil {
@@ -143,9 +151,17 @@ func (v *keyVisitor) finishKey() error {
 	if last == nil || v.probes.isProbe(last.getKey()) {
 		return nil
 	}
-	isLive := !last.hasFlag(flagDelete)
+	isExpired, err := v.endExpiredPut(v.point.LastID.Version + 1)
+	if err != nil {
+		return err
+	}
+	isLive := !last.hasFlag(flagDelete) && !isExpired
 	if v.saved != nil && (isLive || last.getVersion() > v.point.Horizon) {
-		v.buffer = appendSortedWrite(v.buffer[:0], last.getID(), &ledger.Write{Key: last.getKey(), Value: last.getValue(), Delete: !isLive})
+		saved := ledger.Write{Key: last.getKey(), Delete: !isLive}
+		if isLive {
+			saved.Value = last.getValue()
+		}
+		v.buffer = appendSortedWrite(v.buffer[:0], last.getID(), &saved)
 		if err := v.saved.addWrite(v.buffer); err != nil {
 			return fmt.Errorf("save the state: %w", err)
 		}

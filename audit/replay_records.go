@@ -23,6 +23,7 @@ type recordJob struct {
 	digestChange     ledger.StateDigest
 	snapshots        []snapshotPoint
 	horizons         horizonList
+	retention        retentionRecords
 	probes           probeSource
 	// err follows the snapshots in ledger order.
 	err error
@@ -53,7 +54,7 @@ func (r *replayer) sortRecords(ctx context.Context) (err error) {
 		return job, nil
 	}, r.addRecordJob)
 	r.point.Rules, r.point.Horizon, r.point.HasProbeLikeKey = rulesValue, r.horizons.getHorizonBefore(r.point.LastID.Version+1), r.probes.hasProbeLikeKey
-	if coverage.end.Version != 0 {
+	if r.point.retentionPoint = r.cuts.retentionPoint; coverage.end.Version != 0 {
 		r.point.Root, r.point.Checkpoint = coverage.end.Root, coverage.keptCheckpoint
 	}
 	switch to, last := r.options.To, r.point.LastID.Version; {
@@ -130,6 +131,7 @@ func (j *recordJob) addRecord(content []byte, record *ledger.Record, location Lo
 	}
 	j.last, j.lastID = location, record.ID
 	j.digestChange.ApplyRecord(record)
+	j.retention.addRecord(record, location)
 	if err := j.horizons.addRecord(record); err != nil {
 		return nil, err
 	}
@@ -158,6 +160,9 @@ func (r *replayer) addRecordJob(job *recordJob) error {
 	}
 	if err := r.probes.addKeyKinds(job.probes.hasProbes, job.probes.hasProbeLikeKey); err != nil {
 		return &CheckError{Location: job.last, Err: err}
+	}
+	if err := r.cuts.addRecords(job.retention); err != nil {
+		return err
 	}
 	for _, change := range job.horizons {
 		r.horizons.addChange(change)

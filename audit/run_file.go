@@ -25,7 +25,7 @@ const (
 	// These are the offsets of the fields of a sortedWrite, which starts with its size.
 	keySizeOffset, versionOffset, termOffset, previousVersionOffset, flagsOffset, keyOffset = 4, 8, 16, 24, 32, 33
 
-	flagDelete, flagReplaces = 1 << 0, 1 << 1
+	flagDelete, flagReplaces, flagExpires = 1 << 0, 1 << 1, 1 << 2
 )
 
 var (
@@ -42,6 +42,9 @@ func appendSortedWrite(buffer []byte, id ledger.TransactionID, write *ledger.Wri
 	var replacedHash []byte
 	if write.Delete {
 		flags |= flagDelete
+	}
+	if write.Expires {
+		flags |= flagExpires
 	}
 	if write.Replaces {
 		flags, replacedHash = flags|flagReplaces, write.ReplacedHash[:]

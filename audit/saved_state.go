@@ -27,6 +27,7 @@ type replayPoint struct {
 	// The state omits the deletes through Horizon.
 	Horizon         ledger.Version `json:"tombstone_horizon"`
 	HasProbeLikeKey bool           `json:"has_probe_like_key"`
+	retentionPoint
 }
 
 // openSavedState returns the reader of the last write of each key.

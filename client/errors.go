@@ -41,6 +41,10 @@ const (
 	ErrRuleViolated Code = "rule_violated"
 	// ErrRulesConflict is a change of the rules that names another version than the current one.
 	ErrRulesConflict Code = "rules_conflict"
+	// ErrRetentionConflict is a change of the retention policies that names another version than the current one.
+	ErrRetentionConflict Code = "retention_conflict"
+	// ErrConfirmationRequired is a request that would remove keys, and that does not name their prefix in its confirmation.
+	ErrConfirmationRequired Code = "confirmation_required"
 	// ErrUpgradeRequired is a request that needs a higher cluster version, or nodes of a later release.
 	ErrUpgradeRequired Code = "upgrade_required"
 	// ErrInvalidRequest is a malformed request.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/go-json-experiment/json"
-
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -32,12 +30,7 @@ func (c *Client) GetRules(ctx context.Context) (RuleSet, error) {
 // PutRules replaces the version rules.TransactionID of all rules. It needs the right admin on every key, and
 // cluster version 3. The call may be repeated. Any other current version gives ErrRulesConflict.
 func (c *Client) PutRules(ctx context.Context, rules RuleSet) (TransactionID, error) {
-	content, err := json.Marshal(rules)
-	if err != nil {
-		return TransactionID{}, newError(ErrInvalidRequest, "encode rules: %v", err).attributeToWrite(RequestID{}, false)
-	}
-	r := request{method: http.MethodPut, target: rulesPath, contentType: contentTypeJSON, body: content, class: classBulk, deadline: c.getDeadline(ctx)}
-	body, failure := c.decodeWriteResult(c.executeChange(ctx, r), RequestID{}, StatusCommitted)
+	body, failure := c.decodeWriteResult(c.sendChangeJSON(ctx, http.MethodPut, rulesPath, rules), RequestID{}, StatusCommitted)
 	if failure != nil {
 		return TransactionID{}, failure
 	}

@@ -768,7 +768,126 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
         "409":
-          description: "`rules_conflict`: `transaction_id` is not the current version. `upgrade_required`: the cluster version is below 3."
+          description: "`rules_conflict`: `transaction_id` is not the current version. `change_refused`: a rule names keys that have a retention policy. `upgrade_required`: the cluster version is below 3."
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Error"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/retention:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getRetention
+      tags: [principals]
+      summary: List the retention policies
+      description: Needs `admin` or `audit` on the empty prefix. It is linearizable.
+      responses:
+        "200":
+          description: All policies. `transaction_id` is their last change, and absent if the ledger has never had one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [policies]
+                properties:
+                  transaction_id: {$ref: "#/components/schemas/TransactionID"}
+                  policies:
+                    type: array
+                    maxItems: 64
+                    items:
+                      type: object
+                      required: [prefix, seconds, has_backlog, expired_through]
+                      properties:
+                        prefix: {type: string}
+                        seconds: {type: integer, format: int64}
+                        has_backlog: {type: boolean, description: Keys from before the policy may remain.}
+                        expired_through: {type: integer, format: int64, description: "The puts under the prefix through this version have expired; 0 if none has."}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        default: {$ref: "#/components/responses/Retryable"}
+    put:
+      operationId: putRetention
+      tags: [principals]
+      summary: Set or remove the retention policy of one prefix
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [prefix, seconds]
+              properties:
+                prefix: {type: string, minLength: 1, maxLength: 256}
+                seconds: {type: integer, format: int64, minimum: 0, maximum: 3155760000, description: Each key is removed this long after its last put. 0 removes the policy.}
+                confirm: {type: string, description: The prefix again. A new or shorter policy needs it.}
+                transaction_id: {$ref: "#/components/schemas/TransactionID"}
+            example: {prefix: event/, seconds: 21600, confirm: event/}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409":
+          description: >-
+            `confirmation_required`: `confirm` is not the prefix. `retention_conflict`: `transaction_id` is not that of the last `GET`.
+            `change_refused`: the prefix overlaps another policy or a rule, or is one too many. `upgrade_required`: the cluster version is below 3.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Error"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
+  /v1/delete-prefix:
+    post:
+      operationId: deletePrefix
+      tags: [writes]
+      summary: Delete the next keys under a prefix
+      description: >-
+        Needs `read` and `write` on the prefix. It deletes keys in ascending order for about 100 ms, in transactions of up to 500.
+        While `has_more` is true, send it again with `next_start_after` as `start_after`. It may be repeated after any failure.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: A key whose last put follows `through` stays. Pass the `read_at` of the scan that listed the keys.
+              required: [prefix]
+              properties:
+                prefix: {type: string, minLength: 1, maxLength: 1024}
+                confirm: {type: string, description: The prefix again.}
+                through: {$ref: "#/components/schemas/TransactionID"}
+                start_after: {type: string, maxLength: 1024}
+            example: {prefix: event/MSCU1234566/, confirm: event/MSCU1234566/, through: "3.1052"}
+      responses:
+        "200":
+          description: The progress. `transaction_id` is the last transaction of this request, and absent if it deleted no key.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deleted_count, has_more]
+                properties:
+                  deleted_count: {type: integer, format: int64}
+                  has_more: {type: boolean}
+                  next_start_after: {type: string}
+                  transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409":
+          description: >-
+            `confirmation_required`: `confirm` is not the prefix, or `through` is absent. `transaction_invalid`: `through` is not committed.
+            `rule_violated`: a rule protects the next key, which the message names.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Error"}
@@ -1545,7 +1664,7 @@ components:
           properties:
             code:
               type: string
-              enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, already_exists, rule_violated, rules_conflict, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
+              enum: [condition_failed, not_an_integer, integer_overflow, out_of_bounds, already_exists, rule_violated, rules_conflict, retention_conflict, confirmation_required, upgrade_required, invalid_request, too_large, overloaded, unavailable, unauthenticated, permission_denied,
                 principal_conflict, change_refused, request_conflict, transaction_invalid, not_found, method_not_allowed,
                 request_timeout, timeout, quorum_lost, request_expired, request_superseded, out_of_order, ledger_restored, history_unavailable, time_uncertain, wrong_ledger, internal]
             message: {type: string}

@@ -59,14 +59,26 @@ func (d *StateDigest) SubtractHash(hash Hash) {
 // ApplyRecord advances d over the writes of record.
 func (d *StateDigest) ApplyRecord(record *Record) {
 	for index := range record.Writes {
-		write := &record.Writes[index]
-		if write.Replaces {
-			d.SubtractHash(write.ReplacedHash)
-		}
-		if !write.Delete {
-			d.AddHash(HashEntry(write.Key, record.ID.Version, write.Value))
-		}
+		d.ApplyWrite(&record.Writes[index], record.ID.Version)
 	}
+}
+
+// ApplyWrite advances d over one write of the record of version. It returns the entry hash of a put, and zero for a delete.
+func (d *StateDigest) ApplyWrite(write *Write, version Version) (hash Hash) {
+	if write.Replaces {
+		d.SubtractHash(write.ReplacedHash)
+	}
+	if write.Delete {
+		return hash
+	}
+	if string(write.Key) == CutsKey {
+		// An invalid value removes nothing. Stores and replays refuse it.
+		change, _ := DecodeCutChange(write.Value, version)
+		d.SubtractHash(Hash(change.RemovedDigest))
+	}
+	hash = HashEntry(write.Key, version, write.Value)
+	d.AddHash(hash)
+	return hash
 }
 
 func (d StateDigest) String() string {

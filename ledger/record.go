@@ -78,8 +78,10 @@ type Write struct {
 	Key    []byte
 	Value  []byte
 	Delete bool
+	// Expires is set for a put under a RetentionPolicy. A Cut removes no other put.
+	Expires bool
 	// PreviousVersion is the last earlier put or delete of Key, or 0. It may also
-	// be 0 for a delete at or below an earlier record's DecodeTombstoneHorizon.
+	// be 0 for a delete at or below an earlier record's DecodeTombstoneHorizon, and for a put that a Cut has dropped.
 	PreviousVersion Version
 	// Replaces is set if Key had a value; ReplacedHash is then that entry's
 	// hash. It lets a replay maintain the StateDigest without holding the state.
@@ -90,6 +92,7 @@ type Write struct {
 const (
 	writeFlagDelete   = 1 << 0
 	writeFlagReplaces = 1 << 1
+	writeFlagExpires  = 1 << 2
 	minWriteBytes     = 3
 )
 
@@ -118,6 +121,9 @@ func (w *Write) appendEncoding(buffer []byte) []byte {
 	}
 	if w.Replaces {
 		flags |= writeFlagReplaces
+	}
+	if w.Expires {
+		flags |= writeFlagExpires
 	}
 	buffer = codec.AppendBytes(append(buffer, flags), w.Key)
 	if !w.Delete {
@@ -212,10 +218,10 @@ func (r *Record) readPrefix(decoder *codec.Decoder) {
 
 func readWrite(decoder *codec.Decoder) Write {
 	flags := decoder.ReadUint8()
-	if flags > writeFlagDelete|writeFlagReplaces {
+	if flags > writeFlagExpires|writeFlagReplaces || flags == writeFlagExpires|writeFlagDelete {
 		decoder.Fail("unknown write flags %#x", flags)
 	}
-	write := Write{Key: decoder.ReadBytes(), Delete: flags&writeFlagDelete != 0, Replaces: flags&writeFlagReplaces != 0}
+	write := Write{Key: decoder.ReadBytes(), Delete: flags&writeFlagDelete != 0, Replaces: flags&writeFlagReplaces != 0, Expires: flags&writeFlagExpires != 0}
 	if !write.Delete {
 		write.Value = decoder.ReadBytes()
 	}

@@ -27,3 +27,9 @@ func DecodeTombstoneHorizon(value []byte, version Version) (Version, error) {
 	}
 	return manifest.Horizon, nil
 }
+
+// IsIndexed reports whether the deletion index lists the write. It lists each write whose row can leave a
+// store without a successor, and each write of CutsKey, so that a read finds the cuts of any version with one lookup.
+func (w *Write) IsIndexed() bool {
+	return w.Delete || w.Expires || string(w.Key) == CutsKey
+}

@@ -41,6 +41,7 @@ func TestServerConformsToOpenAPI(t *testing.T) {
 	checkLedgerOperations(c, id)
 	checkBackupOperations(c)
 	checkRuleOperations(c)
+	checkRetentionOperations(c)
 	tokenWithoutRights := checkPrincipalOperations(c)
 	for _, path := range []string{"/v1/status", "/v1/status?root_at=committed", "/healthz", "/readyz", "/metrics"} {
 		c.checkCall(apiCall{request: "GET " + path})

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from chunks import DirectoryVerifier, Position, check_ledger_directory
 from codec import CheckError, JSONObject, require_that
+from cuts import CutChecker
 from genesis import Genesis, parse_genesis
 from proofs import verify_consistency, verify_receipt
 from records import Kind, Record, Transaction
@@ -144,11 +145,11 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     position.file = str(arguments.path)
     with report_as_usage_error("LEDGER_DIR"):
         check_ledger_directory(arguments.path)
-    rules = RuleChecker()
-    replay = Replay(genesis, all_kept, link, rules)
+    rules, cuts = RuleChecker(), CutChecker()
+    replay = Replay(genesis, all_kept, link, rules, cuts)
     DirectoryVerifier(replay, position).verify_directory(arguments.path)
-    if rules.seen_patterns:
-        replay = Replay(genesis, all_kept, link, RuleChecker(rules.seen_patterns))
+    if rules.seen_patterns or cuts.steps:
+        replay = Replay(genesis, all_kept, link, RuleChecker(rules.seen_patterns), CutChecker(cuts))
         DirectoryVerifier(replay, position).verify_directory(arguments.path)
     signed_version = max(replay.signed_tree.size, kept.tree_size if kept else 0)
     unsigned_kinds = [kind for _, kind in replay.unsigned_leaves][signed_version - replay.signed_tree.size :]

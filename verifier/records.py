@@ -22,7 +22,7 @@ MAXIMUM_CLUSTER_VERSION = 3
 MAXIMUM_MEMBER_COUNT = 100
 MAXIMUM_ADDRESS_SIZE = 300
 DIGEST_MODULUS = 2**256
-FLAG_DELETE, FLAG_REPLACES = 1, 2
+FLAG_DELETE, FLAG_REPLACES, FLAG_EXPIRES = 1, 2, 4
 FLAG_TIME_BOUND = 0x80
 TIME_BOUND_UNIT_MS = 250
 MAXIMUM_TIME_BOUND = (2**63 - 1) // (TIME_BOUND_UNIT_MS * 10**6)
@@ -94,7 +94,8 @@ def parse_transaction_id(text: str) -> tuple[int, int]:
 
 
 def _read_write(reader: BodyReader, version: int) -> Write:
-    flags = require_range("a write's flags", reader.read_u8(), 0, FLAG_DELETE | FLAG_REPLACES)
+    flags = require_range("a write's flags", reader.read_u8(), 0, FLAG_EXPIRES | FLAG_REPLACES)
+    require_that(flags != FLAG_EXPIRES | FLAG_DELETE, "a delete has the flag expires")
     key = reader.read_bytes()
     value = None if flags & FLAG_DELETE else reader.read_bytes()
     previous_version = require_range("a write's previous version", reader.read_varint(), 0, version - 1)

@@ -3,6 +3,7 @@
 from collections import deque
 
 from codec import HASH_SIZE, CheckError, decode_integer, decode_text, require_equal, require_range, require_that
+from cuts import CutChecker
 from genesis import Genesis, Parent
 from merkle import CompactRange, hash_leaf
 from records import (
@@ -61,7 +62,7 @@ class RestoredRecords:
 class Replay:
     """What follows from versions 1 through tree.size. Memory grows only with the unsigned tail."""
 
-    def __init__(self, genesis: Genesis, kept: list[Checkpoint], link: Parent | None, rules: RuleChecker) -> None:
+    def __init__(self, genesis: Genesis, kept: list[Checkpoint], link: Parent | None, rules: RuleChecker, cuts: CutChecker) -> None:
         """link is the parent field of a ledger that was restored from this one."""
         self.genesis = genesis
         self.first_version = genesis.parent.first_version if genesis.parent else 1
@@ -79,6 +80,7 @@ class Replay:
         self._kept = kept
         self._link = link
         self._rules = rules
+        self._cuts = cuts
         self._state_digest = 0
         self._knows_state_digest = size == 0
         self._trust_chain = TrustChain(genesis)
@@ -95,7 +97,7 @@ class Replay:
         if self._restored_records and record.version > 1:
             self._restored_records.check_record(record)
         if isinstance(record.content, Transaction):
-            self._apply_transaction(record.version, record.content)
+            self._apply_transaction(record.version, record.time, record.content)
         elif isinstance(record.content, Membership):
             self._trust_chain.add_membership(record.version, leaf_hash, record.content)
             self._membership_versions.add(record.version)
@@ -158,10 +160,13 @@ class Replay:
             self._state_digest, self._knows_state_digest = recorded, True
         require_equal(name, hex(recorded), hex(self._state_digest))
 
-    def _apply_transaction(self, version: int, transaction: Transaction) -> None:
+    def _apply_transaction(self, version: int, time: int, transaction: Transaction) -> None:
         self.discarded_count += self._link is not None and version > self._link.version
         self.transaction_count += 1
-        self._rules.apply_transaction(transaction)
+        self._rules.apply_transaction(version, transaction)
+        if change := self._cuts.apply_transaction(version, time, transaction, self.first_version):
+            self._rules.apply_cuts(change.through)
+            self._state_digest -= change.removed_digest
         for write in transaction.writes:
             added_hash = 0 if write.value is None else compute_entry_hash(version, write.key, write.value)
             self._state_digest = (self._state_digest - (write.replaced_hash or 0) + added_hash) % DIGEST_MODULUS

@@ -57,10 +57,11 @@ class RuleChecker:
         self.seen_patterns: set[Pattern] = set()
         self._followed_patterns = followed_patterns
         self._rules: list[Rule] = []
-        self._existing_keys: set[bytes] = set()
+        # The version of the last put of each followed key that exists.
+        self._existing_keys: dict[bytes, int] = {}
         self._key_counts: Counter[tuple[Pattern, bytes]] = Counter()
 
-    def apply_transaction(self, transaction: Transaction) -> None:
+    def apply_transaction(self, version: int, transaction: Transaction) -> None:
         for rule in self._rules:
             for write in transaction.writes:
                 matched_id = rule.write.find_id(write.key)
@@ -72,6 +73,14 @@ class RuleChecker:
                 self.seen_patterns.update(rule.requires_absent for rule in self._rules)
             elif (write.value is not None) != (write.key in self._existing_keys):
                 self._toggle_key(write.key, write.value is not None)
+            if write.key in self._existing_keys:
+                self._existing_keys[write.key] = version
+
+    def apply_cuts(self, through_versions: dict[bytes, int]) -> None:
+        for prefix, through in through_versions.items():
+            if any(pattern.start.startswith(prefix) or prefix.startswith(pattern.start) for pattern in self._followed_patterns):
+                for key in [key for key, version in self._existing_keys.items() if version <= through and key.startswith(prefix)]:
+                    self._toggle_key(key, False)
 
     def _toggle_key(self, key: bytes, exists: bool) -> None:
         for pattern in self._followed_patterns:
@@ -81,6 +90,6 @@ class RuleChecker:
             if not self._key_counts[pattern, matched_id]:
                 del self._key_counts[pattern, matched_id]
             if exists:
-                self._existing_keys.add(key)
+                self._existing_keys[key] = 0
             else:
-                self._existing_keys.discard(key)
+                self._existing_keys.pop(key, None)

@@ -16,7 +16,7 @@ func newAuditGetCommand() *cobra.Command {
 		Short: "Print the signed write that gave a key its value at a time or version",
 		Long: "Print the last signed write of a key, up to a time or version.\n\n" + writeColumnsHelp + `
 
-A key that had no value then exits with status 1, after printing its delete if there is one.`,
+A key that had no value then exits with status 1, after printing its delete or its expired put if there is one.`,
 		Example: "  ledgerkv audit get data/ledger container/MSCU1234566 --as-of 2027-01-15T09:30:00+01:00 --trust trust.json",
 	}
 	flags := addSignedSourceFlags(command)
@@ -34,10 +34,14 @@ A key that had no value then exits with status 1, after printing its delete if t
 			return newUsageError("--as-of is 0, expected at least 1")
 		}
 		var record *ledger.Record
+		var isExpired bool
 		key := arguments[len(arguments)-1]
 		err := flags.readSource(command, arguments[:len(arguments)-1], "writes", func(source audit.Source) (err error) {
 			if err = asOf.resolveVersion(command.Context(), source.FindLastVersion, &version); err == nil {
 				record, err = source.FindLastWrite(command.Context(), []byte(key), version)
+			}
+			if err == nil && record != nil {
+				isExpired, err = source.CheckPutExpired(command.Context(), record, version)
 			}
 			return err
 		})
@@ -49,6 +53,8 @@ A key that had no value then exits with status 1, after printing its delete if t
 			return fmt.Errorf("key %.200q had not been written", key)
 		case record.Writes[0].Delete:
 			err = fmt.Errorf("key %.200q had been deleted", key)
+		case isExpired:
+			err = fmt.Errorf("key %.200q had expired under a retention policy", key)
 		}
 		printer.printHistoryEntry(record)
 		return printer.finishOutput(err)

@@ -118,6 +118,7 @@ func TestConnectionFlagsReachEveryRequest(t *testing.T) {
 		"checkpoint": "--trust " + filepath.Join(clusterDirectory, "trust.json"), "bench": "--keys 10 --terminals 1 --rate 1",
 		"member add": addition, "member replace": "1" + addition, "member remove": "1",
 		"rule add": "a --write a/{id} --requires-absent b/{id}/", "rule remove": "a",
+		"delete-prefix": "a", "retention set": "a 1h", "retention remove": "a",
 		"principal add": "a", "principal rotate": "a", "principal revoke": "a", "principal update": "a --drop-grants",
 	}
 	settings := map[string]string{"endpoints": server.URL, "ledger-id": ledgerID, "token-file": tokenPath, "ca-file": authorityPath}

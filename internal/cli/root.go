@@ -52,9 +52,9 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
+	root.AddCommand(newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newDeletePrefixCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
 	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand(), newTopCommand())
-	root.AddCommand(newRuleCommand(), newAuditCommand())
+	root.AddCommand(newRuleCommand(), newRetentionCommand(), newAuditCommand())
 	addOperatorCommands(root)
 	makeFlagsStrict(root)
 	return root

@@ -5,6 +5,7 @@ import (
 )
 
 // Entry is the last write of a key. The zero value means never written, or deleted at or below the tombstone horizon.
+// A put that has expired under a retention policy reads as a delete with the ID of that put.
 type Entry struct {
 	ID      ledger.TransactionID
 	Value   []byte
@@ -33,4 +34,6 @@ type Page struct {
 	ReadAt  ledger.TransactionID
 	// NextStartAfter continues a scan at an earlier version, whose page may end early or be empty.
 	NextStartAfter []byte
+	// DroppedAfter, unless 0, means that the page may lack puts after that version which ScanRange.Cuts leave.
+	DroppedAfter ledger.Version
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // ScanRange selects the keys that begin with Prefix, and lie between StartAfter and EndBefore in the order of
@@ -22,6 +24,8 @@ type ScanRange struct {
 	// Each 256 bytes of a superseded value that the scan had to read count as one more row.
 	MaxSkippedRows int
 	Deadline       time.Time
+	// Cuts, unless nil, replace the store's for a scan as of another version. Page.DroppedAfter tells whether the store still had their keys.
+	Cuts *ledger.Cuts
 }
 
 // ErrTooManySkippedRows ends a scan that exceeds its MaxSkippedRows.

@@ -33,6 +33,7 @@ type findingKind byte
 const (
 	// findingNone leaves the lookup to the leader.
 	findingNone findingKind = iota
+	// findingConditionHolds and findingConditionFails are followed by the version of the key's entry, or 0.
 	findingConditionHolds
 	findingConditionFails
 	// findingNoValue is followed by the version of the key's tombstone, or 0.
@@ -41,19 +42,21 @@ const (
 	findingValue
 )
 
-func appendConditionFinding(buffer []byte, holds bool) []byte {
-	if holds {
-		return append(buffer, byte(findingConditionHolds))
+func appendConditionFinding(buffer []byte, result ConditionResult) []byte {
+	if result.Holds {
+		return codec.AppendUvarint(append(buffer, byte(findingConditionHolds)), result.Version)
 	}
-	return append(buffer, byte(findingConditionFails))
+	return codec.AppendUvarint(append(buffer, byte(findingConditionFails)), result.Version)
 }
 
-func readConditionFinding(decoder *codec.Decoder) (holds, found bool) {
+func readConditionFinding(decoder *codec.Decoder) (_ ConditionResult, found bool) {
 	kind := findingKind(decoder.ReadUint8())
 	if kind > findingConditionFails {
 		decoder.Fail("finding of a condition has kind %d", kind)
+	} else if kind == findingNone {
+		return ConditionResult{}, false
 	}
-	return kind == findingConditionHolds, kind != findingNone
+	return ConditionResult{Holds: kind == findingConditionHolds, Version: ledger.Version(decoder.ReadUvarint())}, true
 }
 
 func appendWriteFinding(buffer []byte, linked *ledger.Write) []byte {

@@ -106,8 +106,8 @@ func (g *group) encodeRequestFindings(request *transaction.Request) error {
 		condition := &request.Conditions[index]
 		if !isDelegated(condition.Key) {
 			g.encoded = append(g.encoded, byte(findingNone))
-		} else if holds, err := g.reader.TestCondition(condition); err == nil {
-			g.encoded = appendConditionFinding(g.encoded, holds)
+		} else if result, err := g.reader.TestCondition(condition); err == nil {
+			g.encoded = appendConditionFinding(g.encoded, result)
 		} else if err := g.skipLargeValue(err); err != nil {
 			return err
 		}

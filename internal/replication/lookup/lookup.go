@@ -6,7 +6,7 @@
 //
 // Invariant: an accepted finding equals the result of a lookup in the leader's own log, at or after the start of
 // the leader's prefetch. To the sequencer it is therefore one more read of that prefetch, under the same fence.
-// Three checks establish that:
+// The exception is a put that a cut has removed since, which the sequencer detects by its version. Three checks establish that:
 //
 //  1. The entry node reads only a store whose blocks hash trees authenticate, and that awaits no comparison with the voters.
 //  2. Its log position and state digest after the reads equal those of an entry that the leader has applied or proposed.

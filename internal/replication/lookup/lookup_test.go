@@ -90,7 +90,7 @@ func prepareRequests(store EntryStore, requests ...transaction.Request) (finding
 
 func applyFindings(validator *Validator, findings []byte, request *transaction.Request) Results {
 	conditionCount, writeCount := len(request.Conditions), len(request.Writes)
-	results := Results{make([]bool, conditionCount), make([]ledger.Write, writeCount), slices.Repeat([]bool{true}, conditionCount+writeCount)}
+	results := Results{make([]ConditionResult, conditionCount), make([]ledger.Write, writeCount), slices.Repeat([]bool{true}, conditionCount+writeCount)}
 	validator.ApplyFindings(findings, request, &results)
 	return results
 }
@@ -143,7 +143,7 @@ func TestAcceptedFindingsEqualTheLeadersLookups(t *testing.T) {
 			for index, condition := range request.Conditions {
 				if results.IsResolved[index] {
 					require.False(t, transaction.IsSystemKey(condition.Key), "seed=%d: a system key has a finding", seed)
-					require.Equal(t, condition.IsSatisfiedBy(leader.getEntry(condition.Key)), results.ConditionHolds[index], "seed=%d", seed)
+					require.Equal(t, condition.IsSatisfiedBy(leader.getEntry(condition.Key)), results.Conditions[index].Holds, "seed=%d", seed)
 					resolvedCount++
 				}
 			}

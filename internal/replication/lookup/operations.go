@@ -5,16 +5,27 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// ConditionResult is that of a condition on one stored entry.
+type ConditionResult struct {
+	Holds bool
+	// Version is that of the entry, or 0. A later cut may remove it.
+	Version ledger.Version
+}
+
 // TestCondition evaluates condition on the stored entry of its key. It reads a large value only to compare it with one of the same size.
-func (r *Reader) TestCondition(condition *transaction.Condition) (holds bool, err error) {
+func (r *Reader) TestCondition(condition *transaction.Condition) (ConditionResult, error) {
 	entry, omittedBytes, err := r.GetSmallEntry(condition.Key)
 	if err != nil || omittedBytes == 0 || condition.Kind != transaction.ValueEquals {
-		return condition.IsSatisfiedBy(entry), err
+		return testEntry(condition, entry), err
 	}
 	if omittedBytes != len(condition.Value) {
-		return false, nil
+		return ConditionResult{Version: entry.ID.Version}, nil
 	}
-	return useLargeEntry(r.job, condition.Key, condition.IsSatisfiedBy)
+	return useLargeEntry(r.job, condition.Key, func(entry transaction.Entry) ConditionResult { return testEntry(condition, entry) })
+}
+
+func testEntry(condition *transaction.Condition, entry transaction.Entry) ConditionResult {
+	return ConditionResult{Holds: condition.IsSatisfiedBy(entry), Version: entry.ID.Version}
 }
 
 // LinkWrite relates write to the stored entry of its key.

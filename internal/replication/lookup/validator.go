@@ -14,9 +14,9 @@ type RecentWrites interface {
 
 // Results holds what the evaluation of a request needs from the store. The caller sizes the slices.
 type Results struct {
-	// ConditionHolds and LinkedWrites are parallel to the request's conditions and writes.
-	ConditionHolds []bool
-	LinkedWrites   []ledger.Write
+	// Conditions and LinkedWrites are parallel to the request's conditions and writes.
+	Conditions   []ConditionResult
+	LinkedWrites []ledger.Write
 	// IsResolved has one element per condition and then one per write. It is set where a finding has supplied the result.
 	IsResolved []bool
 }
@@ -56,8 +56,8 @@ func (v *Validator) decodeFindings(findings []byte, request *transaction.Request
 		return isUnchanged
 	}
 	for index := range request.Conditions {
-		holds, found := readConditionFinding(&decoder)
-		results.ConditionHolds[index], results.IsResolved[index] = holds, found && isCurrent(request.Conditions[index].Key)
+		result, found := readConditionFinding(&decoder)
+		results.Conditions[index], results.IsResolved[index] = result, found && isCurrent(request.Conditions[index].Key)
 	}
 	for index := range request.Writes {
 		write, linked := &request.Writes[index], &results.LinkedWrites[index]

@@ -11,7 +11,7 @@ import (
 func (r *Replica) activateSequencer() {
 	r.sequencer.Activate(sequencer.Base{
 		Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest, SystemVersion: r.store.GetSystemVersion(),
-		ClusterVersion: r.applied.ClusterVersion, Rules: r.store.GetRules(), IsFenced: r.options.IsFenced != nil && r.options.IsFenced(),
+		ClusterVersion: r.applied.ClusterVersion, Rules: r.store.GetRules(), Retention: r.applied.Expiry.Retention, IsFenced: r.options.IsFenced != nil && r.options.IsFenced(),
 	})
 	r.signatures = signatureCollector{proposedVersion: r.checkpoint.Version, signatures: map[ledger.Checkpoint]map[ledger.NodeID][]byte{}}
 }

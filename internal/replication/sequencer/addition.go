@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // preparedAddition is the result of an addition as of the committed state.
@@ -11,6 +12,8 @@ type preparedAddition struct {
 	writeIndex int
 	sum        int64
 	failure    transaction.WriteFailure
+	// version is that of the entry that gave the result.
+	version ledger.Version
 }
 
 // loadAdditions runs on the Prefetch stage. An omitted large value is empty, and thus no integer.
@@ -22,7 +25,7 @@ func (p *preparedRequest) loadAdditions(reader *entryReader) error {
 				return err
 			}
 			sum, failure := write.Add.ComputeSum(entry)
-			p.additions = append(p.additions, preparedAddition{writeIndex: index, sum: sum, failure: failure})
+			p.additions = append(p.additions, preparedAddition{writeIndex: index, sum: sum, failure: failure, version: entry.ID.Version})
 		}
 	}
 	return nil

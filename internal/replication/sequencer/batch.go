@@ -55,6 +55,8 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 		// No request shares the batch, and no later entry shares its flush, so each has one cluster version.
 		s.hasProposedUpgrade, b.batch.RequestsFlush = true, true
 		b.appendRecord(&ledger.Record{Kind: ledger.KindUpgrade, Payload: s.upgrade.AppendPayload(nil)}, nil)
+	case s.isCutDue(wallTime):
+		b.appendCut()
 	}
 	s.signaturesRequested, s.flushRequested, s.checkpointNote = false, false, nil
 	return b
@@ -100,7 +102,7 @@ func (b *batchBuilder) appendRecord(record *ledger.Record, keyHashes []uint64) l
 	record.ID = ledger.TransactionID{Term: b.batch.Term, Version: state.lastVersion}
 	record.Time, record.TimeBound = b.batch.Time, b.timeBound
 	for index := range record.Writes {
-		state.applyWrite(&record.Writes[index], keyHashes[index], record.ID)
+		state.applyWrite(record, &record.Writes[index], keyHashes[index])
 	}
 	b.batch.Frames = record.AppendFrame(b.batch.Frames)
 	b.batch.RecordCount++

@@ -148,6 +148,7 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 			return
 		}
 		prepared.CreateOnly = request.CreateOnly
+		s.speculation.hideExpiredEntries(prepared)
 		decision = builder.decideRequest(prepared, request.Origin == transaction.OriginEarlier || request.Number < lastNumber)
 		builder.setLastNumber(prepared, max(lastNumber, request.Number))
 	}
@@ -193,7 +194,7 @@ func getResult(outcome transaction.Outcome, fingerprint transaction.Fingerprint)
 func (s *speculation) findFailedCondition(request *preparedRequest) int {
 	for index := range request.Conditions {
 		condition := &request.Conditions[index]
-		holds := request.conditionHolds[index]
+		holds := request.conditionResults[index].Holds
 		if condition.IsOnPrefix() {
 			holds = s.prefixes.satisfiesCondition(condition)
 		} else if write := s.writes.findEntry(layerKey{condition.Key, request.conditionHashes[index]}); write != nil {
@@ -218,7 +219,7 @@ func (s *speculation) findRefusalVersion(request *preparedRequest, conditionInde
 	case failure != 0 || request.HasPrefixCondition():
 		return s.lastVersion
 	}
-	version := s.evictedVersion
+	version := max(s.evictedVersion, s.retention.State.GetCutsVersion())
 	for index := range request.Conditions {
 		if write := s.writes.findEntry(layerKey{request.Conditions[index].Key, request.conditionHashes[index]}); write != nil {
 			version = max(version, write.value.entry.ID.Version)
@@ -228,7 +229,8 @@ func (s *speculation) findRefusalVersion(request *preparedRequest, conditionInde
 }
 
 // applyWrite links write to the key's latest entry and makes it the new one.
-func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.TransactionID) {
+func (s *speculation) applyWrite(record *ledger.Record, write *ledger.Write, keyHash uint64) {
+	id := record.ID
 	next := s.writes.allocateEntry(&s.builder.pending.writes, layerKey{write.Key, keyHash}, speculativeWrite{entry: transaction.Entry{ID: id, Value: write.Value, Deleted: write.Delete}})
 	if replaced := s.writes.putEntry(next); replaced != nil {
 		previous := &replaced.value
@@ -240,8 +242,11 @@ func (s *speculation) applyWrite(write *ledger.Write, keyHash uint64, id ledger.
 	if !write.Delete {
 		s.hashWrite(write.Key, &next.value)
 	}
+	write.Expires = s.retention.State.IsExpiring(write, id.Version)
+	s.applyRetention(record, write, next.value.hash)
 	s.prefixes.applyWrite(write.Key, write.Delete)
-	if transaction.IsSystemKey(write.Key) {
+	// A cut changes no principal, and would make every request in flight read its own again.
+	if transaction.IsSystemKey(write.Key) && string(write.Key) != ledger.CutsKey {
 		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}
 		if string(write.Key) == succession.FenceKey {
 			s.isFenced = len(write.Value) > 0

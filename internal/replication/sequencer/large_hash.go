@@ -53,10 +53,15 @@ func (s *speculation) hashWrite(key []byte, write *speculativeWrite) {
 // completeDigest returns the state digest after the last speculative write.
 func (s *speculation) completeDigest() ledger.StateDigest {
 	for _, deferred := range s.deferredHashes {
-		s.partialDigest.AddHash(deferred.getHash())
+		s.addDeferredHash(deferred)
 	}
 	s.deferredHashes = nil
 	return s.partialDigest
+}
+
+func (s *speculation) addDeferredHash(deferred *deferredHash) {
+	s.partialDigest.AddHash(deferred.getHash())
+	s.retention.AddHash(deferred.key, deferred.version, deferred.getHash())
 }
 
 // startHash reports false if too many tasks of any fence are running.
@@ -79,7 +84,7 @@ func (s *Sequencer) completeHash(deferred *deferredHash) {
 	s.prefetchTaskCount--
 	if state := s.speculation; state != nil {
 		if index := slices.Index(state.deferredHashes, deferred); index >= 0 {
-			state.partialDigest.AddHash(deferred.getHash())
+			state.addDeferredHash(deferred)
 			state.deferredHashes = slices.Delete(state.deferredHashes, index, index+1)
 		}
 	}

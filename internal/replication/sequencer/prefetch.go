@@ -63,8 +63,8 @@ type preparedRequest struct {
 	lastNumber    uint64
 
 	// Set for RequestNew, as of the committed state.
-	conditionHolds []bool
-	recordWrites   []ledger.Write
+	conditionResults []lookup.ConditionResult
+	recordWrites     []ledger.Write
 	// isResolved is that of lookup.Results.
 	isResolved []bool
 	additions  []preparedAddition
@@ -221,7 +221,7 @@ func (p *preparedRequest) announceKeys(findings []byte, validator *lookup.Valida
 	if p.state != transaction.RequestNew {
 		return
 	}
-	validator.ApplyFindings(findings, &p.Request, &lookup.Results{ConditionHolds: p.conditionHolds, LinkedWrites: p.recordWrites, IsResolved: p.isResolved})
+	validator.ApplyFindings(findings, &p.Request, &lookup.Results{Conditions: p.conditionResults, LinkedWrites: p.recordWrites, IsResolved: p.isResolved})
 	for index := range p.Conditions {
 		if !p.isResolved[index] {
 			reader.AnnounceKey(p.Conditions[index].Key, p.Conditions[index].Value)
@@ -239,7 +239,7 @@ func (p *preparedRequest) loadEntries(reader *entryReader) (err error) {
 		if p.conditionHashes[index] = newLayerKey(p.Conditions[index].Key).hash; p.isResolved[index] {
 			continue
 		}
-		if p.conditionHolds[index], err = reader.TestCondition(&p.Conditions[index]); err != nil {
+		if p.conditionResults[index], err = reader.TestCondition(&p.Conditions[index]); err != nil {
 			return err
 		}
 	}

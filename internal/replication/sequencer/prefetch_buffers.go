@@ -6,6 +6,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -39,13 +40,13 @@ func resizeBuffer[Element any](buffer *[]Element, length int) []Element {
 
 // requestArrays are shared by the requests of one task.
 type requestArrays struct {
-	sizes          []transaction.ContentSize
-	conditions     []transaction.Condition
-	conditionHolds []bool
-	writes         []transaction.Write
-	recordWrites   []ledger.Write
-	hashes         []uint64
-	isResolved     []bool
+	sizes            []transaction.ContentSize
+	conditions       []transaction.Condition
+	conditionResults []lookup.ConditionResult
+	writes           []transaction.Write
+	recordWrites     []ledger.Write
+	hashes           []uint64
+	isResolved       []bool
 }
 
 // resetRequests gives each prepared request its key and its part of the arrays.
@@ -56,7 +57,7 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 		a.sizes[index], conditionCount, writeCount = size, conditionCount+size.ConditionCount, writeCount+size.WriteCount
 		keyBytes += len(requests[index].Principal) + 1 + len(requests[index].ClientID) + requestNumberBytes
 	}
-	conditions, conditionHolds := resizeBuffer(&a.conditions, conditionCount), resizeBuffer(&a.conditionHolds, conditionCount)
+	conditions, conditionResults := resizeBuffer(&a.conditions, conditionCount), resizeBuffer(&a.conditionResults, conditionCount)
 	writes, recordWrites := resizeBuffer(&a.writes, writeCount), resizeBuffer(&a.recordWrites, writeCount)
 	hashes, isResolved := resizeBuffer(&a.hashes, conditionCount+writeCount), resizeBuffer(&a.isResolved, conditionCount+writeCount)
 	// The speculative layer retains the keys.
@@ -67,7 +68,7 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 			// Only a new request is decoded.
 			Request: transaction.Request{Conditions: cutPrefix(&conditions, size.ConditionCount)[:0], Writes: cutPrefix(&writes, size.WriteCount)[:0]},
 			key:     newLayerKey(keys), keyNumber: requests[index].Number, cost: size.GetCost(),
-			conditionHolds: cutPrefix(&conditionHolds, size.ConditionCount), conditionHashes: cutPrefix(&hashes, size.ConditionCount),
+			conditionResults: cutPrefix(&conditionResults, size.ConditionCount), conditionHashes: cutPrefix(&hashes, size.ConditionCount),
 			recordWrites: cutPrefix(&recordWrites, size.WriteCount), writeHashes: cutPrefix(&hashes, size.WriteCount),
 			isResolved: cutPrefix(&isResolved, size.ConditionCount+size.WriteCount),
 		}

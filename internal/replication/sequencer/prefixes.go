@@ -36,6 +36,8 @@ type prefixState struct {
 	segments map[string]readAhead
 	loads    []*rangeLoad
 	waits    []prefixWait
+	// lastCut is the last batch of this speculation that has removed keys, or nil.
+	lastCut *pendingBatch
 }
 
 // readAhead counts what was read ahead in one segment.
@@ -55,6 +57,8 @@ type rangeLoad struct {
 	prefix, start string
 	// isPage is set if the load reads ahead, and prefix is a segment.
 	isPage bool
+	// isOutdated is set if a cut may have removed some of the keys.
+	isOutdated bool
 	// changes has each key of the load with a write that the store may lack, and whether the key exists after the last one.
 	changes map[string]bool
 }
@@ -136,7 +140,7 @@ func (s *speculation) suspendForPrefix(ready *[]*prefetch) bool {
 func (s *Sequencer) startRangeLoads() {
 	p := &s.speculation.prefixes
 	for _, wait := range p.waits {
-		if len(p.loads) >= maxRangeLoadCount {
+		if len(p.loads) >= maxRangeLoadCount || s.speculation.hasUnappliedCut() {
 			return
 		}
 		prefix := string(wait.prefix)
@@ -202,7 +206,7 @@ func (s *Sequencer) completeRangeLoad(load *rangeLoad, keys []string, end string
 	}
 	p := &s.speculation.prefixes
 	p.loads = slices.DeleteFunc(p.loads, func(other *rangeLoad) bool { return other == load })
-	if p.limitMemory(); len(load.changes) < maxLoadChangeCount {
+	if p.limitMemory(); len(load.changes) < maxLoadChangeCount && !load.isOutdated {
 		p.index.AddRange(load.start, end, load.applyChanges(keys, end))
 	}
 	if load.isPage {

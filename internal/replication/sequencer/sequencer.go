@@ -31,6 +31,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/internal/replication/lookup"
@@ -133,7 +134,8 @@ type Base struct {
 	// IsFenced is set if succession.FenceKey is in force.
 	IsFenced bool
 	// Rules is the value of ledger.RulesKey, or nil.
-	Rules []byte
+	Rules     []byte
+	Retention *retention.State
 }
 
 // Sequencer belongs to the loop.
@@ -272,7 +274,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	state.isBulkDelayed = now.Before(state.bulkDueAt)
 	// These run beside the evaluation, which can queue further ones.
 	s.startPrefetches()
-	for mayPropose && state.hasWork() && state.unappliedBytes < maxUnappliedBytes {
+	for mayPropose && state.hasWork(wallTime) && state.unappliedBytes < maxUnappliedBytes {
 		if state.advanceCost >= s.getAdvanceLimit() {
 			return now, nil
 		}

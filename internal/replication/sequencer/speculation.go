@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/ledger"
@@ -33,6 +34,7 @@ type speculation struct {
 	keyPinCounts, requestPinCounts map[string]int
 	prefixes                       prefixState
 	rules                          ruleState
+	retention                      retention.Editor
 
 	// writes has the last write of each key that was written after evictedVersion.
 	evictedVersion ledger.Version
@@ -140,17 +142,18 @@ func newSpeculation(base Base) *speculation {
 		keyPinCounts:     map[string]int{},
 		requestPinCounts: map[string]int{},
 
+		retention:       retention.Editor{State: base.Retention},
 		clusterVersion:  base.ClusterVersion,
 		isFenced:        base.IsFenced,
 		lastSystemWrite: systemWrite{version: cmp.Or(base.SystemVersion, base.LastVersion)},
 	}
 }
 
-func (s *speculation) hasWork() bool {
+func (s *speculation) hasWork(wallTime ledger.Timestamp) bool {
 	if s.hasProposedUpgrade {
 		return false
 	}
-	return s.selectReadyQueue() != nil || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil || s.isUpgradeDue()
+	return s.selectReadyQueue() != nil || s.signaturesRequested || s.flushRequested || s.checkpointNote != nil || s.membership != nil || s.isUpgradeDue() || s.isCutDue(wallTime)
 }
 
 func (s *speculation) isUpgradeDue() bool {

@@ -68,7 +68,9 @@ func TestHistoryAndReadsCrossExpiredDeletes(t *testing.T) {
 			}))
 			require.Equal(t, expected, actual, "seed %d, version %d", seed, maxVersion)
 			page, err := NewGetter().GetItems(func() (Source, func()) { return (&memoryLedger{bodies: l.bodies}).visitBodies, func() {} },
-				func([]byte) (transaction.Entry, error) { return stored, nil }, bindFinder(findDelete), [][]byte{key}, ledger.TransactionID{Term: 2, Version: maxVersion}, 1<<20)
+				func(read []byte) (transaction.Entry, error) {
+					return map[string]transaction.Entry{string(key): stored}[string(read)], nil
+				}, bindFinder(findDelete), [][]byte{key}, ledger.TransactionID{Term: 2, Version: maxVersion}, 1<<20)
 			require.NoError(t, err)
 			require.Equal(t, expectedItems, page.Items, "seed %d, version %d", seed, maxVersion)
 		}

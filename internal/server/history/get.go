@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/lru"
@@ -40,6 +41,8 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, newFi
 	page := transaction.Page{ReadAt: asOf, Items: make([]transaction.Item, len(keys))}
 	oversized := transaction.Page{ReadAt: asOf, HasMore: true}
 	changed := map[string]ledger.Version{}
+	// deleted has the keys whose last write precedes asOf, and is a delete or a put that has expired.
+	deleted := map[string]ledger.Version{}
 	unchangedBytes := 0
 	for index, key := range keys {
 		switch entry, err := readEntry(key); {
@@ -54,9 +57,11 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, newFi
 			if unchangedBytes += len(key) + len(entry.Value); unchangedBytes > maxBytes {
 				return oversized, nil
 			}
+		default:
+			deleted[string(key)] = entry.ID.Version
 		}
 	}
-	if err := g.searchNewSource(openSource, newFinder, changed, asOf.Version); err != nil {
+	if err := g.findPuts(openSource, readEntry, newFinder, changed, deleted, asOf.Version); err != nil {
 		return transaction.Page{}, err
 	}
 	for index, key := range keys {
@@ -78,10 +83,40 @@ func (g *Getter) GetItems(openSource SourceFactory, readEntry EntryReader, newFi
 	return page, nil
 }
 
-func (g *Getter) searchNewSource(openSource SourceFactory, newFinder DeleteFinderFactory, versions map[string]ledger.Version, asOf ledger.Version) error {
+// findPuts lowers each of versions to the write that gave its key the value at asOf, to a delete, or to 0.
+// It adds those of deleted that may be puts which expired after asOf.
+func (g *Getter) findPuts(openSource SourceFactory, readEntry EntryReader, newFinder DeleteFinderFactory, versions, deleted map[string]ledger.Version, asOf ledger.Version) error {
+	if len(versions)+len(deleted) == 0 {
+		return nil
+	}
+	// These cuts are read last, so they include each that has hidden one of the entries.
+	cuts, cutsVersion, err := readCuts(readEntry)
+	if err != nil {
+		return err
+	}
 	source, release := openSource()
 	defer release()
-	return g.continueSearch(source, newFinder(release), versions, asOf)
+	findDelete := newFinder(release)
+	if err := g.continueSearch(source, findDelete, versions, asOf); err != nil {
+		return err
+	}
+	affected := map[string]ledger.Version{}
+	for _, candidates := range []map[string]ledger.Version{versions, deleted} {
+		for key, version := range candidates {
+			if expired := cuts.GetExpiredVersion([]byte(key)); expired != 0 && version <= expired {
+				affected[key] = version
+			}
+		}
+	}
+	if len(affected) > 0 && cutsVersion > asOf {
+		err = g.applyCuts(source, findDelete, affected, cuts, cutsVersion, asOf)
+	} else {
+		for key := range affected {
+			affected[key] = 0
+		}
+	}
+	maps.Copy(versions, affected)
+	return err
 }
 
 // continueSearch is findVersions from the versions that earlier attempts reached.

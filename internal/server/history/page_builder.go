@@ -29,6 +29,10 @@ func (b *pageBuilder) fillPage() error {
 		if err != nil {
 			return err
 		}
+		if later.DroppedAfter != 0 && later.DroppedAfter < b.index.startVersion {
+			b.index.startVersion = later.DroppedAfter
+			b.index.resetIndex(b.scan.StartAfter)
+		}
 		if err := b.extendIndex(later.ReadAt.Version); err != nil || b.index.indexedVersion < later.ReadAt.Version {
 			return err
 		}
@@ -114,8 +118,10 @@ func (b *pageBuilder) addItems(items []transaction.Item) (isComplete bool, err e
 		if len(b.page.Items) > 0 && b.pageBytes >= b.scan.MaxBytes {
 			return false, nil
 		}
-		b.page.Items, b.page.NextStartAfter = append(b.page.Items, item), item.Key
-		b.pageBytes += len(item.Key) + len(item.Value)
+		// An entry of the index that names a delete has lost its ID.
+		if b.page.NextStartAfter = item.Key; !item.ID.IsZero() {
+			b.page.Items, b.pageBytes = append(b.page.Items, item), b.pageBytes+len(item.Key)+len(item.Value)
+		}
 	}
 	return count == len(items), nil
 }

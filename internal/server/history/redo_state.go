@@ -19,9 +19,10 @@ type redoState struct {
 	// keys is the range of the session, without a start.
 	keys transaction.ScanRange
 	asOf ledger.TransactionID
+	cuts ledger.Cuts
 	// indexedVersion is the last record that writes reflects. ScanItems requires that it is asOf.
 	indexedVersion ledger.Version
-	// writes holds the version of each key's last write, or 0 for a delete.
+	// writes holds the version of each key's last write, or 0 for a delete and for a put that had expired at asOf.
 	writes    btree.Map[string, ledger.Version]
 	sizeBytes int64
 }
@@ -55,7 +56,7 @@ func (r *redoState) addRecord(record *ledger.Record) {
 		if !r.keys.ContainsKey(write.Key) {
 			continue
 		}
-		if write.Delete {
+		if write.Delete || r.cuts.IsExpired(write.Key, version) {
 			version = 0
 		}
 		if _, isReplaced := r.writes.Set(string(write.Key), version); !isReplaced {
@@ -122,7 +123,7 @@ func (s *Scanner) prepareRedoState(current *session, replica Replica, asOf ledge
 			s.adjustSnapshotCount(-1)
 		} else {
 			current.index.resetIndex(nil)
-			current.snapshot = &redoState{earlier: earlier, budget: &s.budget, keys: current.index.keys, asOf: asOf, indexedVersion: version}
+			current.snapshot = &redoState{earlier: earlier, budget: &s.budget, keys: current.index.keys, asOf: asOf, cuts: current.index.cuts, indexedVersion: version}
 		}
 	}
 	redo, isRedo := current.snapshot.(*redoState)

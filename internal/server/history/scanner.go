@@ -40,6 +40,8 @@ type Replica struct {
 	// OpenEarlierState, unless nil, returns a state from shortly before the scan's version, or nil.
 	OpenEarlierState func() (Snapshot, ledger.Version)
 	OpenSource       SourceFactory
+	// GetCuts, unless nil, returns the result of Getter.GetCuts for the scan.
+	GetCuts func() (ledger.Cuts, error)
 	// ScanState, unless nil, makes each call of State.ScanItems. That call may continue after ScanState has failed.
 	ScanState func(State, transaction.ScanRange) (transaction.Page, error)
 	// AdmitScan, unless nil, precedes each scan of a State.
@@ -92,11 +94,12 @@ type sessionKey struct {
 }
 
 type session struct {
-	// lock is held for a page, and guards the next three fields.
+	// lock is held for a page, and guards the next four fields.
 	lock             chan struct{}
 	index            undoIndex
 	snapshot         Snapshot
 	hasAbandonedRedo bool
+	hasCuts          bool
 
 	// Guarded by Scanner.mutex.
 	userCount         int
@@ -131,6 +134,12 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 	if current.index.callDisk = replica.CallDisk; replica.CallDisk == nil {
 		current.index.callDisk = func(call func() error) error { return call() }
 	}
+	if !current.hasCuts && replica.GetCuts != nil {
+		if current.index.cuts, err = replica.GetCuts(); err != nil {
+			return page, err
+		}
+	}
+	current.hasCuts, scan.Cuts = true, new(current.index.cuts)
 	if !current.index.coversStart(scan.StartAfter) {
 		current.index.resetIndex(scan.StartAfter)
 	}
@@ -183,7 +192,7 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte, principal st
 			return nil, fmt.Errorf("%w: %d scans with as_of are in progress", cluster.ErrUnavailable, len(s.sessions))
 		}
 		keys := transaction.ScanRange{Prefix: []byte(key.prefix), EndBefore: []byte(key.endBefore), IsReverse: key.isReverse}
-		current = &session{createdAt: time.Now(), lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, keys: keys, asOf: key.asOf}}
+		current = &session{createdAt: time.Now(), lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, keys: keys, asOf: key.asOf, startVersion: key.asOf}}
 		current.index.resetIndex(startAfter)
 		s.sessions[key] = current
 	}

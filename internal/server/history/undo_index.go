@@ -17,13 +17,18 @@ const entryOverheadBytes = 48
 // undoIndex holds the keys of a range that had a value at asOf and were written
 // since, each with the version of that value. A key's first write after asOf names
 // that version, so a key has one entry however often it is written.
+//
+// If the scanned state has dropped puts that expired after asOf, the index also reads the ledger from before those
+// puts. A key can then have several entries, of which the highest counts. An entry may name a delete.
 type undoIndex struct {
 	budget *indexBudget
 	// keys is the range and the order of the entries.
 	keys transaction.ScanRange
 	asOf ledger.Version
-	// indexedVersion is the last record that the index reflects.
-	indexedVersion ledger.Version
+	// The index reflects the records after startVersion, which is at most asOf, through indexedVersion.
+	startVersion, indexedVersion ledger.Version
+	// cuts are those of asOf. laterCuts are those of the last indexed write of ledger.CutsKey after it.
+	cuts, laterCuts ledger.Cuts
 
 	buffer      btree.Map[string, ledger.Version]
 	bufferBytes int64
@@ -47,14 +52,37 @@ func (x *undoIndex) indexNextBlock(source Source, lastVersion ledger.Version) er
 			return err
 		}
 		for index := range record.Writes {
-			if write := &record.Writes[index]; write.Replaces && write.PreviousVersion <= x.asOf && x.keys.ContainsKey(write.Key) {
-				x.buffer.Set(string(write.Key), write.PreviousVersion)
-				x.resizeBuffer(x.bufferBytes + int64(len(write.Key)+entryOverheadBytes))
+			if err := x.addWrite(&record.Writes[index], record.ID.Version); err != nil {
+				return err
 			}
 		}
 		x.indexedVersion = record.ID.Version
 		return nil
 	})
+}
+
+func (x *undoIndex) addWrite(write *ledger.Write, version ledger.Version) error {
+	switch previous := write.PreviousVersion; {
+	case string(write.Key) == ledger.CutsKey && version > x.asOf:
+		change, err := ledger.DecodeCutChange(write.Value, version)
+		x.laterCuts = change.Cuts
+		return err
+	case !x.keys.ContainsKey(write.Key):
+	case version <= x.asOf:
+		// Each write that can supersede an entry gets one.
+		if (write.Expires || previous > x.startVersion) && !x.cuts.IsExpired(write.Key, version) {
+			x.setEntry(write.Key, version)
+		}
+	case previous <= x.asOf && (write.Replaces || x.laterCuts.IsExpired(write.Key, previous) && !x.cuts.IsExpired(write.Key, previous)):
+		x.setEntry(write.Key, previous)
+	}
+	return nil
+}
+
+func (x *undoIndex) setEntry(key []byte, version ledger.Version) {
+	if _, isReplaced := x.buffer.Set(string(key), version); !isReplaced {
+		x.resizeBuffer(x.bufferBytes + int64(len(key)+entryOverheadBytes))
+	}
 }
 
 // coversStart reports whether the index has every key that follows startAfter.
@@ -98,7 +126,7 @@ func (x *undoIndex) resetIndex(startAfter []byte) {
 	if x.resizeBuffer(0); x.spilled != nil {
 		x.spilled.closeFile()
 	}
-	*x = undoIndex{budget: x.budget, keys: x.keys, asOf: x.asOf, indexedVersion: x.asOf, callDisk: x.callDisk}
+	*x = undoIndex{budget: x.budget, keys: x.keys, asOf: x.asOf, startVersion: x.startVersion, indexedVersion: x.startVersion, cuts: x.cuts, callDisk: x.callDisk}
 	x.keys.StartAfter = bytes.Clone(startAfter)
 }
 
@@ -125,9 +153,15 @@ func (x *undoIndex) listItems(startAfter []byte, limit int) (items []transaction
 			merged.cursors = append(merged.cursors, &cursor{item, readNext})
 		}
 	}
-	for heap.Init(&merged); len(merged.cursors) > 0 && len(items) < limit; {
+	for heap.Init(&merged); len(merged.cursors) > 0; {
 		lowest := merged.cursors[0]
-		items = append(items, lowest.item)
+		if last := len(items) - 1; last >= 0 && bytes.Equal(items[last].Key, lowest.item.Key) {
+			items[last].ID.Version = max(items[last].ID.Version, lowest.item.ID.Version)
+		} else if len(items) < limit {
+			items = append(items, lowest.item)
+		} else {
+			break
+		}
 		if lowest.item, err = lowest.readNext(); err != nil {
 			return nil, err
 		} else if lowest.item.Key == nil {

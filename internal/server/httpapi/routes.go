@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/server/service"
@@ -80,7 +81,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/readyz", operation: service.OperationCheckHealth, handle: (*Server).handleReadiness},
 		{method: http.MethodGet, pattern: "/metrics", operation: service.OperationInspectNode, handle: (*Server).handleMetrics},
 	}
-	routes = append(routes, newSuccessionRoutes()...)
+	routes = slices.Concat(routes, newSuccessionRoutes(), newRetentionRoutes())
 	for _, route := range routes {
 		if route.operation == nil {
 			panic("route " + route.method + " " + route.pattern + " declares no operation")

@@ -43,25 +43,32 @@ func (s *Service) GetItemsAsOf(ctx context.Context, keys [][]byte, maxBytes int,
 
 // getCommittedItems requires that asOf is committed.
 func (s *Service) getCommittedItems(ctx context.Context, current *instance.Instance, keys [][]byte, maxBytes int, asOf ledger.TransactionID) (transaction.Page, error) {
+	openSource, readEntry, newFinder, release := s.openPastReaders(ctx, current)
+	defer release()
+	return current.Getter.GetItems(openSource, readEntry, newFinder, keys, asOf, maxBytes)
+}
+
+// openPastReaders returns the arguments of a history.Getter. The caller releases them.
+func (s *Service) openPastReaders(ctx context.Context, current *instance.Instance) (history.SourceFactory, history.EntryReader, history.DeleteFinderFactory, func()) {
 	// The lookups in the store precede the first source, which acquires its own worker.
 	var slot admission.Slot
 	releaseSlot := sync.OnceFunc(slot.Release)
-	defer releaseSlot()
-	return current.Getter.GetItems(func() (history.Source, func()) {
+	openSource := func() (history.Source, func()) {
 		releaseSlot()
 		return s.newSourceFactory(ctx, current)()
-	}, func(key []byte) (entry transaction.Entry, err error) {
+	}
+	readEntry := func(key []byte) (entry transaction.Entry, err error) {
 		if err := slot.Acquire(ctx, admission.Workers, func() {}); err != nil {
 			return entry, err
 		}
 		if ctx.Err() != nil {
-			return entry, fmt.Errorf("%w while reading %d keys", cluster.ErrTimeout, len(keys))
+			return entry, fmt.Errorf("%w while reading key %.64q", cluster.ErrTimeout, key)
 		}
 		key = bytes.Clone(key)
 		return instance.QueryStore(ctx, current, func(committed *store.Store) (transaction.Entry, error) { return committed.GetEntry(key) })
-	}, func(releaseSource func()) history.DeleteFinder {
-		return s.newDeleteFinder(ctx, current, releaseSource)
-	}, keys, asOf, maxBytes)
+	}
+	newFinder := func(releaseSource func()) history.DeleteFinder { return s.newDeleteFinder(ctx, current, releaseSource) }
+	return openSource, readEntry, newFinder, releaseSlot
 }
 
 // ScanItemsAsOf implements service.LedgerBackend.
@@ -86,6 +93,14 @@ func (s *Service) scanCommittedItems(ctx context.Context, current *instance.Inst
 		OpenSnapshot:     func() (history.Snapshot, error) { return openReadSnapshot(current) },
 		OpenEarlierState: func() (history.Snapshot, ledger.Version) { return openScanState(ctx, current, asOf.Version) },
 		OpenSource:       s.newSourceFactory(ctx, current),
+		GetCuts: func() (ledger.Cuts, error) {
+			if state := current.Replica.GetStore().GetPosition().Expiry.Retention; state.GetCutsVersion() <= asOf.Version {
+				return state.GetCuts().SelectOverlapping(string(scan.Prefix)), nil
+			}
+			openSource, readEntry, newFinder, release := s.openPastReaders(ctx, current)
+			defer release()
+			return current.Getter.GetCuts(openSource, readEntry, newFinder, string(scan.Prefix), asOf.Version)
+		},
 		ScanState: func(state history.State, scan transaction.ScanRange) (transaction.Page, error) {
 			scan = instance.CloneScanRange(scan)
 			scan.Deadline = instance.GetDeadline(ctx)

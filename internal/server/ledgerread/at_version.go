@@ -58,11 +58,11 @@ func (s *Service) GetItemAtVersion(ctx context.Context, key []byte, version ledg
 	}
 	entry, err := instance.QueryStore(ctx, current, func(committed *store.Store) (transaction.Entry, error) { return committed.GetEntry(key) })
 	client.Release(admission.StoreReads, 1)
-	switch {
+	switch expiry := current.Replica.GetStore().GetPosition().Expiry; {
 	case err != nil:
 		return nil, err
-	// Without an entry, the key may have been deleted at any version through the horizon.
-	case entry.ID.Version > version || entry.ID.IsZero() && current.Replica.GetStore().GetPosition().Expiry.Horizon > version:
+	// Without an entry, the key may have been deleted at any version through the horizon. Without a value, a later cut may have removed it.
+	case entry.ID.Version > version || entry.ID.IsZero() && expiry.Horizon > version || !entry.HasValue() && expiry.Retention.GetCutsVersion() > version:
 		ctx, cancel := limitOldVersionRead(ctx, current, version)
 		defer cancel()
 		page, err := s.getCommittedItems(ctx, current, [][]byte{key}, math.MaxInt32, asOf)

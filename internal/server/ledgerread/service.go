@@ -34,7 +34,7 @@ type Options struct {
 type Service struct {
 	Options
 	hub *watch.Hub
-	// timeBarriers lets concurrent reads share one call of commitTimeBarrier.
+	// timeBarriers lets concurrent reads share one call of CommitTimeBarrier.
 	timeBarriers singleflight.Group
 }
 

@@ -75,7 +75,7 @@ func (s *Service) waitUntilTimePassed(ctx context.Context, current *instance.Ins
 			timing.SleepContext(ctx, max(remaining, time.Millisecond))
 		}
 		select {
-		case result := <-s.timeBarriers.DoChan("", func() (any, error) { return time.Now(), s.commitTimeBarrier() }):
+		case result := <-s.timeBarriers.DoChan("", func() (any, error) { return time.Now(), s.CommitTimeBarrier() }):
 			if barrierStart = result.Val.(time.Time); result.Err != nil {
 				return 0, result.Err
 			}
@@ -95,9 +95,9 @@ func isFutureTime(instant time.Time, clock ledgerclock.Status, version ledger.Cl
 	return instant.After(clock.MajorityTime.Add(clock.TimeBound + maxStatusAge))
 }
 
-// commitTimeBarrier raises the store's time to the present, without a record. It submits a request that
+// CommitTimeBarrier raises the store's time to the present, without a record. It submits a request that
 // is always refused: a refusal commits in a batch, and no leader's later batch has an earlier time.
-func (s *Service) commitTimeBarrier() error {
+func (s *Service) CommitTimeBarrier() error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeBarrierTimeout)
 	defer cancel()
 	key := []byte(transaction.SystemKeyPrefix + "time-barrier")

@@ -73,7 +73,7 @@ func (n *Node) countUserKeys(keyCount uint64) uint64 {
 	if n.copies.HasDeclarations() {
 		keyCount -= min(keyCount, 1)
 	}
-	keyCount -= min(keyCount, n.succession.GetView().KeyCount)
+	keyCount -= min(keyCount, n.succession.GetView().KeyCount+n.getExpiry().Retention.CountSystemKeys())
 	if n.config.Insecure {
 		return keyCount
 	}

@@ -121,6 +121,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	workers.Go(func() { n.maintainReplica(workerContext, current, guard) })
 	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
 	workers.Go(func() { current.Deletions.Maintain(workerContext) })
+	workers.Go(func() { n.deleteBacklogs(workerContext, current) })
 	workers.Go(func() { ledgerread.ExpireScans(workerContext, current) })
 	workers.Go(func() { n.security.LoadPrincipalsOfWaitingNode(workerContext, current) })
 	err = current.RunLoop(ctx)

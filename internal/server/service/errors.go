@@ -30,37 +30,39 @@ type Code struct {
 }
 
 var (
-	CodeConditionFailed    = &Code{"condition_failed", outcomeRefused}
-	CodeNotAnInteger       = &Code{"not_an_integer", outcomeRefused}
-	CodeIntegerOverflow    = &Code{"integer_overflow", outcomeRefused}
-	CodeOutOfBounds        = &Code{"out_of_bounds", outcomeRefused}
-	CodeAlreadyExists      = &Code{"already_exists", outcomeRefused}
-	CodeRuleViolated       = &Code{"rule_violated", outcomeRefused}
-	CodeRequestSuperseded  = &Code{"request_superseded", outcomeRefused}
-	CodeInvalidRequest     = &Code{"invalid_request", outcomeRefused}
-	CodeTooLarge           = &Code{"too_large", outcomeRefused}
-	CodeOverloaded         = &Code{"overloaded", outcomeNotSubmitted}
-	CodeUnavailable        = &Code{"unavailable", outcomeNotSubmitted}
-	CodeUnauthenticated    = &Code{"unauthenticated", outcomeNotSubmitted}
-	CodePermissionDenied   = &Code{"permission_denied", outcomeNotSubmitted}
-	CodePrincipalConflict  = &Code{"principal_conflict", outcomeNotSubmitted}
-	CodeRulesConflict      = &Code{"rules_conflict", outcomeNotSubmitted}
-	CodeChangeRefused      = &Code{"change_refused", outcomeNotSubmitted}
-	CodeRequestConflict    = &Code{"request_conflict", outcomeNotSubmitted}
-	CodeNotFound           = &Code{"not_found", outcomeNotSubmitted}
-	CodeMethodNotAllowed   = &Code{"method_not_allowed", outcomeNotSubmitted}
-	CodeRequestTimeout     = &Code{"request_timeout", outcomeNotSubmitted}
-	CodeTransactionInvalid = &Code{"transaction_invalid", outcomeNotSubmitted}
-	CodeHistoryUnavailable = &Code{"history_unavailable", outcomeNotSubmitted}
-	CodeTimeUncertain      = &Code{"time_uncertain", outcomeNotSubmitted}
-	CodeUpgradeRequired    = &Code{"upgrade_required", outcomeNotSubmitted}
-	CodeWrongLedger        = &Code{"wrong_ledger", outcomeNotSubmitted}
-	CodeTimeout            = &Code{"timeout", outcomeUnknown}
-	CodeQuorumLost         = &Code{"quorum_lost", outcomeUnknown}
-	CodeRequestExpired     = &Code{"request_expired", outcomeUnknown}
-	CodeLedgerRestored     = &Code{"ledger_restored", outcomeUnknown}
-	CodeOutOfOrder         = &Code{"out_of_order", outcomeUnknown}
-	CodeInternal           = &Code{"internal", outcomeUnknown}
+	CodeConditionFailed      = &Code{"condition_failed", outcomeRefused}
+	CodeNotAnInteger         = &Code{"not_an_integer", outcomeRefused}
+	CodeIntegerOverflow      = &Code{"integer_overflow", outcomeRefused}
+	CodeOutOfBounds          = &Code{"out_of_bounds", outcomeRefused}
+	CodeAlreadyExists        = &Code{"already_exists", outcomeRefused}
+	CodeRuleViolated         = &Code{"rule_violated", outcomeRefused}
+	CodeRequestSuperseded    = &Code{"request_superseded", outcomeRefused}
+	CodeInvalidRequest       = &Code{"invalid_request", outcomeRefused}
+	CodeTooLarge             = &Code{"too_large", outcomeRefused}
+	CodeOverloaded           = &Code{"overloaded", outcomeNotSubmitted}
+	CodeUnavailable          = &Code{"unavailable", outcomeNotSubmitted}
+	CodeUnauthenticated      = &Code{"unauthenticated", outcomeNotSubmitted}
+	CodePermissionDenied     = &Code{"permission_denied", outcomeNotSubmitted}
+	CodePrincipalConflict    = &Code{"principal_conflict", outcomeNotSubmitted}
+	CodeRulesConflict        = &Code{"rules_conflict", outcomeNotSubmitted}
+	CodeRetentionConflict    = &Code{"retention_conflict", outcomeNotSubmitted}
+	CodeConfirmationRequired = &Code{"confirmation_required", outcomeNotSubmitted}
+	CodeChangeRefused        = &Code{"change_refused", outcomeNotSubmitted}
+	CodeRequestConflict      = &Code{"request_conflict", outcomeNotSubmitted}
+	CodeNotFound             = &Code{"not_found", outcomeNotSubmitted}
+	CodeMethodNotAllowed     = &Code{"method_not_allowed", outcomeNotSubmitted}
+	CodeRequestTimeout       = &Code{"request_timeout", outcomeNotSubmitted}
+	CodeTransactionInvalid   = &Code{"transaction_invalid", outcomeNotSubmitted}
+	CodeHistoryUnavailable   = &Code{"history_unavailable", outcomeNotSubmitted}
+	CodeTimeUncertain        = &Code{"time_uncertain", outcomeNotSubmitted}
+	CodeUpgradeRequired      = &Code{"upgrade_required", outcomeNotSubmitted}
+	CodeWrongLedger          = &Code{"wrong_ledger", outcomeNotSubmitted}
+	CodeTimeout              = &Code{"timeout", outcomeUnknown}
+	CodeQuorumLost           = &Code{"quorum_lost", outcomeUnknown}
+	CodeRequestExpired       = &Code{"request_expired", outcomeUnknown}
+	CodeLedgerRestored       = &Code{"ledger_restored", outcomeUnknown}
+	CodeOutOfOrder           = &Code{"out_of_order", outcomeUnknown}
+	CodeInternal             = &Code{"internal", outcomeUnknown}
 )
 
 // Part is the part of a request that CodeInvalidRequest or CodeTooLarge rejects. A proxy can

@@ -1,7 +1,7 @@
 package service
 
 import (
-	"bytes"
+	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -44,21 +44,23 @@ func (s *Service) PutRules(call *Call, change *RuleSet) (id ledger.TransactionID
 	if failure := s.requireClusterVersion3(call, "a rule"); failure != nil {
 		return id, failure
 	}
-	write := transaction.Write{Key: []byte(ledger.RulesKey), Value: ledger.EncodeRules(change.Rules)}
-	condition := transaction.Condition{Kind: transaction.IDEquals, Key: write.Key, ID: change.TransactionID}
-	if change.TransactionID.IsZero() {
-		condition.Kind = transaction.KeyAbsent
+	// The request is repeated if only the retention policies have changed.
+	for {
+		view, failure := s.readRetention(call)
+		switch {
+		case failure != nil:
+			return id, failure
+		case view.rulesID == change.TransactionID:
+		case !view.rulesID.IsZero() && slices.Equal(view.rules, change.Rules):
+			return view.rulesID, nil
+		default:
+			return id, NewError(CodeRulesConflict, "transaction_id is not the current version of the rules, which is %s; read them and apply the change again", view.rulesID)
+		}
+		if failure := checkRetentionOverlap(view.settings.Policies, change.Rules); failure != nil {
+			return id, failure
+		}
+		if result, failure := s.changeSettings(call, &view, ledger.RulesKey, ledger.EncodeRules(change.Rules)); result.Code != transaction.ConditionFailed {
+			return result.ID, failure
+		}
 	}
-	requests := []transaction.Request{{Conditions: []transaction.Condition{condition}, Writes: []transaction.Write{write}}}
-	if !s.attributeRequests(call, requests) {
-		return id, ErrPrincipalChanged
-	}
-	if result := s.submitRequest(call, requests[0], false); result.Code != transaction.ConditionFailed {
-		return result.ID, getResultError(result)
-	}
-	current, failure := s.readRulesItem(call)
-	if failure != nil || bytes.Equal(current.Value, write.Value) {
-		return current.ID, failure
-	}
-	return id, NewError(CodeRulesConflict, "transaction_id is not the current version of the rules, which is %s; read them and apply the change again", current.ID)
 }

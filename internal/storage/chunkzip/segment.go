@@ -82,6 +82,7 @@ func (e *segmentEncoder) addField(sizeColumn, column int, value []byte) {
 const (
 	flagDelete = 1 << iota
 	flagReplaces
+	flagExpires
 )
 
 // flagTimeBound is set in a kind that a time bound follows.
@@ -116,6 +117,9 @@ func (e *segmentEncoder) addRecord(previousID ledger.TransactionID, previousTime
 		if write.Replaces {
 			flags |= flagReplaces
 			e.addBytes(columnRandom, write.ReplacedHash[:])
+		}
+		if write.Expires {
+			flags |= flagExpires
 		}
 		e.addNumber(columnShape, flags)
 		e.addField(columnKeys, columnKeys, write.Key)
@@ -201,7 +205,7 @@ func (d *segmentDecoder) readRecord() {
 		flags := shape.ReadUint8()
 		write := ledger.Write{
 			Key: d.columns[columnKeys].ReadBytes(), PreviousVersion: ledger.Version(numbers.ReadUvarint()),
-			Delete: flags&flagDelete != 0, Replaces: flags&flagReplaces != 0,
+			Delete: flags&flagDelete != 0, Replaces: flags&flagReplaces != 0, Expires: flags&flagExpires != 0,
 		}
 		if !write.Delete {
 			write.Value = d.readValue()

@@ -42,7 +42,7 @@ func (x *Index) scanLedger(ctx context.Context, versions versionRange) (run, err
 			return err
 		}
 		for index := range record.Writes {
-			if write := &record.Writes[index]; write.Delete {
+			if write := &record.Writes[index]; write.IsIndexed() {
 				entries = append(entries, entry{keyHash: hashKey(write.Key), version: record.ID.Version})
 			}
 		}

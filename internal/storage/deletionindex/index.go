@@ -1,4 +1,5 @@
-// Package deletionindex finds the deletes whose tombstones have left the store.
+// Package deletionindex finds the deletes whose tombstones have left the store. It treats each write
+// with ledger.Write.IsIndexed as a delete, so it also finds the puts that retention has removed.
 //
 // The index is a list of immutable runs, each with the deletes of one range of versions.
 // The runs are in the archive or, without one, on every node. Their manifest is a system

@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/memtable"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // Costs count small rows; see engine.Iterator.GetPassedCost.
@@ -42,7 +43,10 @@ type mergeIterator struct {
 	// lastKey, unless empty, is the highest key that every cursor covers.
 	lastKey string
 	memory  []memtableCursor // newest first
+	state   *State
 	view    *engine.View
+	// cuts hide puts, and are empty unless some overlap the scan.
+	cuts ledger.Cuts
 	// disk is nil until seekRange.
 	disk   *engine.Iterator
 	copies memtable.Arena
@@ -123,6 +127,9 @@ func (m *mergeIterator) peekRow() (key string, isDeleted bool, err error) {
 	}
 	if err = m.disk.GetError(); err == nil && m.lastKey != "" && (key == "" || key > m.lastKey) {
 		err = errWindowExhausted
+	}
+	if len(m.cuts) > 0 && err == nil && !isDeleted {
+		isDeleted, err = m.isRowExpired(key)
 	}
 	return key, isDeleted, err
 }
@@ -257,6 +264,7 @@ func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRa
 
 // readPage returns the items of scan without a version, and closes m.
 func (m *mergeIterator) readPage(scan transaction.ScanRange) (page transaction.Page, err error) {
+	page.DroppedAfter = m.selectCuts(&scan)
 	m.seekRange(&scan)
 	err = m.closeIterator(m.fillPage(&page, scan))
 	return page, err

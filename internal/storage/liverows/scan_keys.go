@@ -1,6 +1,7 @@
 package liverows
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/memtable"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // One call of ScanKeys passes about this much in the tables, and returns about this many keys from the memtables at most.
@@ -20,6 +22,7 @@ const (
 type keyScan struct {
 	start, end string
 	keyLimit   int
+	cuts       ledger.Cuts
 	storedKeys []string
 	// exists has the keys that the memtables write, and whether the last write is a put.
 	exists map[string]bool
@@ -34,11 +37,13 @@ func (s *Scanner) ScanKeys(prefix, start string, keyLimit int) (keys []string, e
 		// A window of this size would index whole memtables under s.mutex, which takes a new leader over 100 ms. One pass takes a few.
 		state, view := s.source.AcquireState()
 		defer view.Release()
+		scan.cuts = state.Cuts.SelectOverlapping(prefix)
 		err = scan.readTables(view)
 		scan.filterMemtables(state)
 	} else {
 		merged, _ := s.openMergeIterator(memtable.ScanWindow{Prefix: prefix, Start: start, KeyCount: keyLimit})
 		defer merged.view.Release()
+		scan.cuts = merged.state.Cuts.SelectOverlapping(prefix)
 		scan.seekMemtables(&merged)
 		err = scan.readTables(merged.view)
 	}
@@ -58,6 +63,10 @@ func (s *Scanner) ScanKeys(prefix, start string, keyLimit int) (keys []string, e
 	return keys, strings.Clone(scan.end), nil
 }
 
+func (k *keyScan) isLive(key []byte, entry transaction.Entry) bool {
+	return !entry.Deleted && !k.cuts.IsExpired(key, entry.ID.Version)
+}
+
 func (k *keyScan) readTables(view *engine.View) error {
 	rows := view.NewIterator(engine.KeyRange{Start: encodeRowKey(k.start), End: encodeRowKey(k.end)})
 	for row, rowCount, valueBytes := rows.GetRow(), 0, 0; row != nil; row = rows.GetRow() {
@@ -66,7 +75,11 @@ func (k *keyScan) readTables(view *engine.View) error {
 			break
 		}
 		if row.Value != nil {
-			k.storedKeys = append(k.storedKeys, string(row.Key[1:]))
+			if entry, err := DecodeEntry(row.Value); err != nil {
+				return errors.Join(engine.MarkDamage(err), rows.Close())
+			} else if k.isLive(row.Key[1:], entry) {
+				k.storedKeys = append(k.storedKeys, string(row.Key[1:]))
+			}
 		}
 		rowCount, valueBytes = rowCount+1, valueBytes+len(row.Value)
 		rows.Advance()
@@ -80,7 +93,7 @@ func (k *keyScan) filterMemtables(state *State) {
 		writes := state.GetWrites(index)
 		for writeIndex := range writes.GetCount() {
 			if key := writes.GetKey(writeIndex); k.start <= key && key < k.end {
-				k.exists[key] = !writes.IsDelete(writeIndex)
+				k.exists[key] = k.isLive(memtable.AliasBytes(key), writes.GetEntry(writeIndex))
 			}
 		}
 	}
@@ -100,7 +113,7 @@ func (k *keyScan) seekMemtables(merged *mergeIterator) {
 			if rowCount++; keyCount >= k.keyLimit || rowCount > maxKeyScanRows {
 				k.end = cursor.Key()
 			} else if _, isDecided := k.exists[cursor.Key()]; !isDecided {
-				if k.exists[cursor.Key()] = !cursor.writes.GetEntry(cursor.Value()).Deleted; k.exists[cursor.Key()] {
+				if k.exists[cursor.Key()] = k.isLive(memtable.AliasBytes(cursor.Key()), cursor.writes.GetEntry(cursor.Value())); k.exists[cursor.Key()] {
 					keyCount++
 				}
 			}

@@ -15,6 +15,9 @@ import (
 type State struct {
 	LastID ledger.TransactionID
 	memtable.Stack
+	// Cuts have removed some of the puts. Compactions drop those that are at or below both Horizon and the Dropped of their cut.
+	Cuts    ledger.Cuts
+	Horizon ledger.Version
 }
 
 // Source supplies the current state of a store.
@@ -69,7 +72,7 @@ func (s *Scanner) openMergeIterator(window memtable.ScanWindow) (merged mergeIte
 	defer s.mutex.Unlock()
 
 	state, view := s.source.AcquireState()
-	merged = mergeIterator{view: view, knownRanges: s.emptyRanges.copyRanges(state), costDivisor: s.CostDivisor}
+	merged = mergeIterator{state: state, view: view, knownRanges: s.emptyRanges.copyRanges(state), costDivisor: s.CostDivisor}
 	merged.recordRanges = func(ranges []emptyRange) { s.recordEmptyRanges(state.getWritePosition(), ranges) }
 	for index, table := range state.Tables {
 		writes := state.GetWrites(index)

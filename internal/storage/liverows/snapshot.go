@@ -43,7 +43,7 @@ func (s *Snapshot) GetState() *State {
 
 // ScanItems is Scanner.ScanItems at the snapshot's version.
 func (s *Snapshot) ScanItems(scan transaction.ScanRange) (transaction.Page, error) {
-	merged := mergeIterator{view: s.view, knownRanges: s.emptyRanges, costDivisor: 1}
+	merged := mergeIterator{state: s.state, view: s.view, knownRanges: s.emptyRanges, costDivisor: 1}
 	for index, ordered := range s.indexes {
 		merged.memory = append(merged.memory, memtableCursor{MapIter: ordered.Iter(), writes: s.state.GetWrites(index)})
 	}

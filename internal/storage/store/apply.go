@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
@@ -23,6 +24,7 @@ type stagedBatch struct {
 	// irregularVersion, unless 0, has a record that contradicts the snapshot interval. A leader of an
 	// earlier release with a damaged trust.json could commit one, and it has the same effect on every replica.
 	irregularVersion ledger.Version
+	retention        retention.Editor
 	record           ledger.Record // decode buffer
 }
 
@@ -141,7 +143,7 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 // stageEntry checks an entry against applied and replaces b with its effects.
 func (b *stagedBatch) stageEntry(applied progress, position cluster.LogPosition, batch *transaction.Batch, genesis *ledger.Genesis) error {
 	b.progress, b.writes, b.isSnapshot, b.irregularVersion = applied, b.writes[:0], false, 0
-	b.Log = position
+	b.Log, b.retention = position, retention.Editor{State: applied.Expiry.Retention}
 	switch {
 	case position.Index != applied.Log.Index+1 || position.Term < applied.Log.Term:
 		return fmt.Errorf("it does not follow the applied entry %s", applied.Log)
@@ -178,7 +180,7 @@ func (b *stagedBatch) stageEntry(applied progress, position cluster.LogPosition,
 	if batch.Time < b.Time {
 		return fmt.Errorf("batch time is %d, expected at least %d", batch.Time, b.Time)
 	}
-	b.Time = batch.Time
+	b.Time, b.Expiry.Retention = batch.Time, b.retention.State
 	return nil
 }
 
@@ -223,9 +225,13 @@ func (b *stagedBatch) stageRecord(record *ledger.Record, genesis *ledger.Genesis
 }
 
 func (b *stagedBatch) stageWrites(record *ledger.Record) error {
-	b.Digest.ApplyRecord(record)
 	for index := range record.Writes {
 		write := &record.Writes[index]
+		if cut, err := b.retention.ApplyWrite(record, write, b.Digest.ApplyWrite(write, record.ID.Version)); err != nil {
+			return err
+		} else if cut != nil {
+			b.KeyCount -= cut.RemovedCount
+		}
 		if b.ClusterVersion >= ledger.ClusterVersion2 {
 			if err := b.Expiry.applyWrite(write, record.ID.Version); err != nil {
 				return err

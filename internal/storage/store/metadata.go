@@ -8,6 +8,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -110,6 +111,9 @@ func (m *metadata) encodeRow(ledgerID string) []byte {
 	if m.ClusterVersion >= ledger.ClusterVersion2 {
 		value = m.Expiry.appendEncoding(value)
 	}
+	if m.ClusterVersion >= ledger.ClusterVersion3 {
+		value = m.Expiry.Retention.AppendEncoding(value)
+	}
 	return append(append(codec.AppendBool(value, m.isSnapshot), m.Digest[:]...), m.root[:]...)
 }
 
@@ -153,6 +157,9 @@ func decodeMetadata(value []byte, ledgerID string) (metadata, error) {
 	}
 	if m.ClusterVersion >= ledger.ClusterVersion2 {
 		m.Expiry = readExpiry(&decoder)
+	}
+	if m.ClusterVersion >= ledger.ClusterVersion3 {
+		m.Expiry.Retention = retention.ReadState(&decoder)
 	}
 	m.isSnapshot = decoder.ReadBool()
 	copy(m.Digest[:], decoder.ReadFixed(len(m.Digest)))

@@ -43,7 +43,7 @@ func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 	start := keyspaceLive.encodeKey(nil)
 	for _, end := range append(boundaries, (keyspaceLive + 1).encodeKey(nil)) {
 		var part Position
-		require.NoError(t, view.VisitRows(engine.KeyRange{Start: start, End: end}, func(row *engine.Row) error { return part.addLiveRow(row.Key, row.Value) }))
+		require.NoError(t, view.VisitRows(engine.KeyRange{Start: start, End: end}, func(row *engine.Row) error { return part.addLiveRow(row.Key, row.Value, nil) }))
 		require.LessOrEqual(t, part.KeyCount, uint64(2*deltaCount*rowsPerDelta/engine.PartitionCount), "range from %q", start)
 		start = end
 	}

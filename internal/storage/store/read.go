@@ -74,7 +74,7 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 		}
 		return err
 	})
-	return expiry.hideExpiredEntry(entry), err
+	return expiry.hideExpiredEntry(key, entry), err
 }
 
 // GetItems returns those of keys that exist, in request order and at one
@@ -111,7 +111,7 @@ func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (trans
 					return err
 				}
 			}
-			if entry.HasValue() {
+			if state.Expiry.hideExpiredEntry(key, entry).HasValue() {
 				if page.Items == nil {
 					page.Items = make([]transaction.Item, 0, min(len(keys)-index, max(maxBytes, 0)/(len(key)+len(entry.Value)+1)+1))
 				}

@@ -21,7 +21,7 @@ func (s scanSource) AcquireState() (*liverows.State, *engine.View) {
 }
 
 func (v *visibleState) describeLiveRows() *liverows.State {
-	return &liverows.State{LastID: v.LastID, Stack: v.Stack}
+	return &liverows.State{LastID: v.LastID, Stack: v.Stack, Cuts: v.Expiry.Retention.GetCuts(), Horizon: v.Expiry.Horizon}
 }
 
 // ScanItems returns one page of existing keys, in the order of scan and at one version.

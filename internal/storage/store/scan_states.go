@@ -60,7 +60,7 @@ func (s *Store) OpenScanState(asOf ledger.Version) (*ReadSnapshot, error) {
 	if version := reader.point.LastID.Version; version > asOf {
 		return nil, errors.Join(fmt.Errorf("%w: the scan state is at version %d, expected at most %d", ErrNotRetained, version, asOf), reader.Close())
 	}
-	opened := &ReadSnapshot{store: s, rows: liverows.NewSnapshot(&liverows.State{LastID: reader.point.LastID}, reader.view), scanStateBytes: int64(s.GetMetrics().DiskBytes)}
+	opened := &ReadSnapshot{store: s, rows: liverows.NewSnapshot((&visibleState{Position: reader.point.Position}).describeLiveRows(), reader.view), scanStateBytes: int64(s.GetMetrics().DiskBytes)}
 	s.scanStateBytes.Add(opened.scanStateBytes)
 	return opened, nil
 }

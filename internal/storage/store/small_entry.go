@@ -111,7 +111,9 @@ func (s *entrySearch) continueLookup(lookup *transaction.Lookup, position *searc
 		s.searchTables(lookup, position)
 	}
 	position.isFinished = lookup.Err == nil || !errors.Is(lookup.Err, host.ErrNotCached)
-	if lookup.Entry = s.state.Expiry.hideExpiredEntry(lookup.Entry); len(lookup.Entry.Value) > transaction.MaxSmallValueBytes {
+	if lookup.Entry = s.state.Expiry.hideExpiredEntry(lookup.Key, lookup.Entry); !lookup.Entry.HasValue() {
+		lookup.OmittedBytes = 0
+	} else if len(lookup.Entry.Value) > transaction.MaxSmallValueBytes {
 		lookup.Entry.Value, lookup.OmittedBytes = nil, len(lookup.Entry.Value)
 	}
 }

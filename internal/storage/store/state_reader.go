@@ -97,7 +97,7 @@ func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, 
 		if index+1 < len(estimates) {
 			keys.End = estimates[index+1][1:]
 		}
-		if err := scanRows(r.view, keyspaceLive, keys, func(key, _ []byte) error {
+		if err := r.point.Expiry.scanUnexpiredRows(r.view, keyspaceLive, keys, r.recordProgress, func(key, _ []byte) error {
 			if r.recordProgress(); !statehash.StartsSegment(key) {
 				return nil
 			}
@@ -222,13 +222,13 @@ func (r *StateReader) visitKeys(keys engine.KeyRange, actual *Position, visit fu
 		return visit(key, buffer)
 	}
 	deletedKey, deletedID, hasTombstone := readTombstone()
-	err := scanRows(r.view, keyspaceLive, keys, func(key, value []byte) (err error) {
+	err := r.point.Expiry.scanUnexpiredRows(r.view, keyspaceLive, keys, r.recordProgress, func(key, value []byte) (err error) {
 		for ; err == nil && hasTombstone && bytes.Compare(deletedKey, key) <= 0; deletedKey, deletedID, hasTombstone = readTombstone() {
 			if !bytes.Equal(deletedKey, key) {
 				err = visitEntry(deletedKey, deletedID, true)
 			}
 		}
-		if err = cmp.Or(err, tombstoneErr, actual.addLiveRow(key, value)); err != nil {
+		if err = cmp.Or(err, tombstoneErr, actual.addLiveRow(key, value, r.point.Expiry.Retention.GetCuts())); err != nil {
 			return err
 		}
 		return visitEntry(key, value, false)

@@ -159,11 +159,11 @@ func TestRestoreRefusesEveryAlteredRow(t *testing.T) {
 		"value": func(s *forgeableSnapshot) {
 			key := s.findRow(t, keyspaceLive)
 			var replaced Position
-			require.NoError(t, replaced.addLiveRow([]byte(key[1:]), s.rows[key]))
+			require.NoError(t, replaced.addLiveRow([]byte(key[1:]), s.rows[key], nil))
 			s.point.Digest.SubtractHash(ledger.Hash(replaced.Digest))
 			s.point.KeyCount--
 			s.rows[key] = append(slices.Clip(s.rows[key]), 'Z')
-			require.NoError(t, s.point.addLiveRow([]byte(key[1:]), s.rows[key]))
+			require.NoError(t, s.point.addLiveRow([]byte(key[1:]), s.rows[key], nil))
 		},
 	}
 	for _, space := range []keyspace{keyspacePages, keyspaceInactive, keyspaceTerms, keyspaceLive, keyspaceTombstones} {

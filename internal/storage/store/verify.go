@@ -41,11 +41,13 @@ func (s *Store) endAtClose(throttle pacing.Throttle) pacing.Throttle {
 	}
 }
 
-// addLiveRow adds a stored row to Digest and KeyCount.
-func (p *Position) addLiveRow(key, value []byte) error {
+// addLiveRow adds a stored row to Digest and KeyCount, unless one of cuts has removed it.
+func (p *Position) addLiveRow(key, value []byte, cuts ledger.Cuts) error {
 	entry, err := liverows.DecodeEntry(value)
-	p.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
-	p.KeyCount++
+	if !cuts.IsExpired(key, entry.ID.Version) {
+		p.Digest.AddHash(ledger.HashEntry(key, entry.ID.Version, entry.Value))
+		p.KeyCount++
+	}
 	return engine.MarkDamage(err)
 }
 

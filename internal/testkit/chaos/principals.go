@@ -151,7 +151,8 @@ func checkAuthors(source audit.Source) error {
 				}
 				records[string(name)] = changed
 			}
-			if string(write.Key) == ledger.DeletionIndexKey && string(record.Principal) == ledger.ExpiryPrincipal ||
+			if string(record.Principal) == ledger.RetentionPrincipal ||
+				string(write.Key) == ledger.DeletionIndexKey && string(record.Principal) == ledger.ExpiryPrincipal ||
 				string(write.Key) == membership.HeldVersionsKey && string(record.Principal) == membership.HeldVersionsPrincipal {
 				continue
 			}

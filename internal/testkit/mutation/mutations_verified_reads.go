@@ -31,6 +31,6 @@ func init() {
 		newMutation("replay-not-compared", "TestForgedOpenChunkIsDetected", "record differs from the ledger", "storage/chunkstore/replay.go",
 			"if !bytes.HasPrefix(", "if false && !bytes.HasPrefix("),
 		newMutation("scan-undoes-later-values", "TestScansAndMultiGetsMatchTheEarlierState", "Not equal", "server/history/undo_index.go",
-			" && write.PreviousVersion <= x.asOf", ""),
+			"case previous <= x.asOf && ", "case "),
 	)
 }

@@ -58,7 +58,7 @@ func RunFullDiskSeed(seed uint64, trace io.Writer) (SeedResult, error) {
 	return runSeed(seed, trace, operatorTasks{fillsDisks: true})
 }
 
-type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, runsOutboxes, expiresRows, placesHolds bool }
+type operatorTasks struct{ usesSites, replacesDisks, fillsDisks, changesMembers, upgrades, runsOutboxes, expiresRows, expiresKeys, placesHolds bool }
 
 func runSeed(seed uint64, trace io.Writer, tasks operatorTasks) (SeedResult, error) {
 	return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSchedule(reporter, seed, trace, tasks) })
@@ -104,7 +104,9 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 	if tasks.expiresRows {
 		config.RequestLimits, clients.DatesClientIDs, clients.ClientCount = expiryRequestLimits, true, clients.ClientCount+3
 	}
-	clients.PlacesHolds = tasks.placesHolds
+	if clients.PlacesHolds, clients.ExpiresKeys = tasks.placesHolds, tasks.expiresKeys; tasks.expiresKeys {
+		config.MaxMessageCount, clients.ClientCount = 4*maxSeedMessageCount, clients.ClientCount+2
+	}
 	if tasks.replacesDisks {
 		config.ChunkSizeBytes, config.FlushBytes, config.WALRetentionBytes, config.WALSegmentBytes, clients.BulkCount = 1<<10, 1, 1, 8<<10, 0
 	}
@@ -150,6 +152,12 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 	if tasks.expiresRows {
 		faults.workload.scheduleHorizonChange()
 	}
+	if tasks.expiresKeys {
+		// A key expires only if a leader lasts for some commits, more than a second after its put.
+		faults.meanInterval *= time.Duration(drawElement(random, 2, 4, 8))
+		faults.workload.schedulePolicyChange()
+		c.RunFor(retentionPhaseDuration)
+	}
 	if tasks.upgrades {
 		faults.scheduleUpgradeStep(c.drawDuration(faultPhaseDuration / 2))
 	}
@@ -177,6 +185,10 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		c.finishUpgrade()
 	}
 	c.CheckInvariants()
+	if tasks.expiresKeys {
+		c.Coverage["key removed by a cut"], c.Coverage["write after a cut"] = c.Checker.RemovedKeyCount, c.Checker.WriteAfterCutCount
+		c.checkKeysExpire()
+	}
 	for outcome := range lookup.OutcomeCount {
 		c.Coverage["lookup "+outcome.String()] = int(c.Lookups[outcome].Load())
 	}

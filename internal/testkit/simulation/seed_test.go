@@ -53,6 +53,10 @@ func TestRandomExpiry(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunExpirySeed)
 }
 
+func TestRandomRetention(t *testing.T) {
+	checkSeeds(t, max(*seedCount/12, 1), RunRetentionSeed)
+}
+
 func TestRandomRebuilds(t *testing.T) {
 	var chunkCount atomic.Int64
 	checkSeeds(t, max(*seedCount/12, 1), func(seed uint64, trace io.Writer) (SeedResult, error) {

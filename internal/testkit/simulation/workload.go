@@ -29,6 +29,8 @@ type workloadConfig struct {
 	DatesClientIDs bool
 	// PlacesHolds makes most requests those of drawHoldRequest.
 	PlacesHolds bool
+	// ExpiresKeys makes most requests those of drawExpiringRequest.
+	ExpiresKeys bool
 }
 
 // workload starts operations in an open loop. Every value is unique, so any leak names its request.
@@ -161,6 +163,9 @@ func (w *workload) drawRequest(clientID string, number uint64) transaction.Reque
 	if w.PlacesHolds && w.cluster.supportsSessions() && random.IntN(4) != 0 {
 		return w.drawHoldRequest(clientID, number, value)
 	}
+	if w.ExpiresKeys && random.IntN(8) != 0 {
+		return w.drawExpiringRequest(clientID, number, value)
+	}
 	var keys []string
 	for range drawElement(random, 1, 1, 2, 3) {
 		if key := w.drawKey(); !slices.Contains(keys, key) {
@@ -260,6 +265,11 @@ func (w *workload) startRead() {
 		}
 	} else {
 		options.Keys = slices.Compact([]string{w.drawKey(), w.drawKey()})
+	}
+	if w.ExpiresKeys && options.Keys != nil {
+		options.Keys = []string{w.drawExpiringKey(4)}
+	} else if w.ExpiresKeys {
+		options.Scan = transaction.ScanRange{Prefix: []byte(expiringPrefix), Limit: 1 + random.IntN(2*expiringSlotCount)}
 	}
 	w.drawNode().ReadWithOptions(options)
 }

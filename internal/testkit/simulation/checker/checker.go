@@ -24,6 +24,8 @@ type Checker struct {
 	GetTrueTime func() ledger.Timestamp
 	// ExpiredLinkCount counts the writes that have no link to the preceding delete.
 	ExpiredLinkCount int
+	// RemovedKeyCount counts the keys that cuts have removed, and WriteAfterCutCount those that were written again.
+	RemovedKeyCount, WriteAfterCutCount int
 
 	genesis  *ledger.Genesis
 	verifier *ledger.Verifier
@@ -32,11 +34,12 @@ type Checker struct {
 	checkpointVersion ledger.Version
 
 	// records[v-1] is version v of the agreed ledger.
-	records []agreedRecord
-	state   state
-	tree    ledger.Tree
-	digest  ledger.StateDigest
-	horizon ledger.Version
+	records   []agreedRecord
+	state     state
+	tree      ledger.Tree
+	digest    ledger.StateDigest
+	horizon   ledger.Version
+	retention retentionModel
 
 	// wrongClockIDs holds the nodes whose clocks have ever been wrong.
 	wrongClockIDs []ledger.NodeID
@@ -66,6 +69,7 @@ func New(genesis *ledger.Genesis) (*Checker, error) {
 		verifier:          verifier,
 		memberships:       []*ledger.Membership{genesis.GetMembership()},
 		state:             state{},
+		retention:         retentionModel{removedPuts: map[string]ledger.Version{}},
 		requestsByContent: map[string]*Request{},
 		clients:           map[string]clientHistory{},
 		disclosures:       map[ledger.TransactionID]*Request{},

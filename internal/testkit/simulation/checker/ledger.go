@@ -77,15 +77,19 @@ func (c *Checker) appendFrame(frame []byte) error {
 		return err
 	}
 	agreed := agreedRecord{id: record.ID, time: record.Time, frame: frame}
-	if record.Kind == ledger.KindTransaction && len(record.Writes) == 0 {
-		if err := c.voidRequest(&record); err != nil {
-			return fmt.Errorf("committed record %v: %w", record.ID, err)
-		}
-	} else if record.Kind == ledger.KindTransaction {
+	var err error
+	switch {
+	case record.Kind != ledger.KindTransaction:
+	case len(record.Writes) == 0:
+		err = c.voidRequest(&record)
+	case string(record.Principal) == ledger.RetentionPrincipal:
+		err = c.commitCut(&record)
+	default:
 		agreed.request = c.requestsByContent[getRecordKey(&record)]
-		if err := c.commitRequest(agreed.request, &record); err != nil {
-			return fmt.Errorf("committed record %v: %w", record.ID, err)
-		}
+		err = c.commitRequest(agreed.request, &record)
+	}
+	if err != nil {
+		return fmt.Errorf("committed record %v: %w", record.ID, err)
 	}
 	c.tree.AppendLeaf(body)
 	agreed.tree, agreed.digest = c.tree, c.digest
@@ -153,8 +157,13 @@ func (c *Checker) commitRequest(request *Request, record *ledger.Record) error {
 }
 
 func (c *Checker) applyWrite(write ledger.Write, id ledger.TransactionID) error {
-	previous := c.state.getEntry(write.Key, id.Version)
-	if previous.Deleted && previous.ID.Version <= c.horizon && write.PreviousVersion == 0 {
+	previous := c.resolveRemoval(&write, c.state.getEntry(write.Key, id.Version))
+	if expires := c.retention.isExpiring(&write, id.Version); write.Expires != expires {
+		return fmt.Errorf("P3: write of key %q has expires=%t, expected %t", write.Key, write.Expires, expires)
+	} else if string(write.Key) == ledger.RetentionKey {
+		c.retention.applySettings(write.Value, id)
+	}
+	if previous.Deleted && previous.ID.Term != 0 && previous.ID.Version <= c.horizon && write.PreviousVersion == 0 {
 		previous = transaction.Entry{}
 		c.ExpiredLinkCount++
 	}

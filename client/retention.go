@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const retentionPath = "/v1/retention"
+
+// RetentionPolicy removes each key that begins with Prefix, Seconds of ledger time after its last put.
+type RetentionPolicy struct {
+	ledger.RetentionPolicy
+	// ExpiredThrough is the version through which the puts under Prefix have expired, or 0.
+	ExpiredThrough ledger.Version `json:"expired_through"`
+}
+
+// Retention is all retention policies. TransactionID is their last change, and zero if the ledger has never had one.
+type Retention struct {
+	Policies      []RetentionPolicy `json:"policies"`
+	TransactionID TransactionID     `json:"transaction_id,omitzero"`
+}
+
+// RetentionChange sets the policy of Prefix, or removes it if Duration is 0.
+type RetentionChange struct {
+	Prefix string
+	// Duration is a whole number of seconds.
+	Duration time.Duration
+	// Confirm must equal Prefix if the policy is new or shorter. Otherwise the change fails with ErrConfirmationRequired.
+	Confirm string
+	// TransactionID is that of the last GetRetention. Any other current version gives ErrRetentionConflict.
+	TransactionID TransactionID
+}
+
+// GetRetention returns the current policies. It needs the right admin or audit on every key.
+func (c *Client) GetRetention(ctx context.Context) (Retention, error) {
+	var retention Retention
+	if failure := c.fetchJSON(ctx, request{target: retentionPath, class: classLinearizableRead}, &retention); failure != nil {
+		return Retention{}, failure
+	}
+	return retention, nil
+}
+
+// PutRetention needs the right admin on every key, and cluster version 3. The call may be repeated.
+func (c *Client) PutRetention(ctx context.Context, change RetentionChange) (TransactionID, error) {
+	if change.Duration%time.Second != 0 {
+		return TransactionID{}, newError(ErrInvalidRequest, "duration is %v, expected whole seconds", change.Duration).attributeToWrite(RequestID{}, false)
+	}
+	body, failure := c.decodeWriteResult(c.sendChangeJSON(ctx, http.MethodPut, retentionPath, struct {
+		Prefix        string        `json:"prefix"`
+		Seconds       int64         `json:"seconds"`
+		Confirm       string        `json:"confirm,omitzero"`
+		TransactionID TransactionID `json:"transaction_id,omitzero"`
+	}{change.Prefix, int64(change.Duration / time.Second), change.Confirm, change.TransactionID}), RequestID{}, StatusCommitted)
+	if failure != nil {
+		return TransactionID{}, failure
+	}
+	return body.TransactionID, nil
+}
+
+// sendChangeJSON sends a change that needs no request ID, because it may be repeated.
+func (c *Client) sendChangeJSON(ctx context.Context, method, path string, body any) callResult {
+	content, err := json.Marshal(body)
+	if err != nil {
+		return callResult{failure: newError(ErrInvalidRequest, "encode the body of %s %s: %v", method, path, err)}
+	}
+	return c.executeChange(ctx, request{method: method, target: path, contentType: contentTypeJSON, body: content, class: classBulk, deadline: c.getDeadline(ctx)})
+}
+
+// PrefixDelete selects the keys that begin with Prefix and follow StartAfter, if their last put is not after Through.
+type PrefixDelete struct {
+	Prefix string `json:"prefix"`
+	// Confirm must equal Prefix, and Through must be set. Otherwise the call fails with ErrConfirmationRequired.
+	Confirm string `json:"confirm,omitzero"`
+	// Through is the version of the scan or the count that showed the keys.
+	Through    TransactionID `json:"through,omitzero"`
+	StartAfter string        `json:"start_after,omitzero"`
+}
+
+// DeletePrefix deletes the selected keys in ascending order, in many transactions. It needs the rights read and write on the prefix.
+// It stops with ErrRuleViolated at a key that a rule protects. The call may be repeated after any failure.
+// deletedCount omits the keys of a request whose response was lost.
+func (c *Client) DeletePrefix(ctx context.Context, selection PrefixDelete) (deletedCount int64, _ error) {
+	for {
+		var page struct {
+			DeletedCount   *int64        `json:"deleted_count"`
+			HasMore        bool          `json:"has_more"`
+			NextStartAfter string        `json:"next_start_after"`
+			TransactionID  TransactionID `json:"transaction_id"`
+		}
+		result := c.sendChangeJSON(ctx, http.MethodPost, "/v1/delete-prefix", selection)
+		if result.failure == nil {
+			result.failure = decodeBody(result.body, &page)
+		}
+		if result.failure == nil && (page.DeletedCount == nil || page.HasMore && page.NextStartAfter <= selection.StartAfter) {
+			result.failure = newError(ErrInvalidResponse, "response has no deleted_count, or has_more without a later next_start_after")
+		}
+		if result.failure != nil {
+			return deletedCount, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+		}
+		c.AdvanceSessionToken(page.TransactionID)
+		if deletedCount, selection.StartAfter = deletedCount+*page.DeletedCount, page.NextStartAfter; !page.HasMore {
+			return deletedCount, nil
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"hubbard.example/ledgerkv/client"
+)
+
+func newDeletePrefixCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete-prefix PREFIX [--confirm PREFIX]",
+		Short: "Delete all keys under a prefix",
+		Long: `Delete every key that begins with PREFIX, and print how many. Their history stays.
+Without --confirm the command deletes nothing, and describes the keys.
+
+The keys are deleted in ascending order, 500 per transaction. A key that is put after
+--through stays. The command stops at a key that a rule protects, and may be repeated.`,
+		Example: `  ledgerkv delete-prefix event/MSCU1234566/
+  ledgerkv delete-prefix event/MSCU1234566/ --confirm event/MSCU1234566/`,
+		Args: cobra.ExactArgs(1),
+	}
+	var selection client.PrefixDelete
+	var through transactionIDFlag
+	flags := addClientFlags(command, defaultRequestTimeout)
+	command.Flags().StringVar(&selection.Confirm, "confirm", "", "the `PREFIX` again, to confirm the deletion of its keys")
+	command.Flags().StringVar(&selection.StartAfter, "start-after", "", "delete only the keys after this `KEY`")
+	command.Flags().Var(&through, "through", "keep the keys that were put after this transaction (default: the start of the command)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if selection.Prefix, selection.Through = arguments[0], through.TransactionID; selection.Prefix == "" {
+			return newUsageError("PREFIX is empty, expected the start of the keys to delete")
+		} else if err := checkConfirmation(command, selection.Confirm, selection.Prefix); err != nil {
+			return err
+		}
+		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
+			keys := client.ScanOptions{Prefix: selection.Prefix, StartAfter: selection.StartAfter}
+			if selection.Confirm == "" {
+				description, readAt, err := describeKeys(command.Context(), connection, keys)
+				if err != nil {
+					return err
+				} else if selection.Through.IsZero() {
+					selection.Through = readAt
+				}
+				return fmt.Errorf("nothing was deleted. This command deletes every key that begins with %q; %s. To confirm, repeat it with --confirm %s --through %s",
+					selection.Prefix, description, quoteArgument(selection.Prefix), selection.Through)
+			}
+			if keys.Limit, keys.KeysOnly = 1, true; selection.Through.IsZero() {
+				page, err := connection.Scan(command.Context(), keys)
+				if err != nil {
+					return err
+				}
+				selection.Through = page.ReadAt
+			}
+			deletedCount, err := connection.DeletePrefix(command.Context(), selection)
+			switch {
+			case err != nil:
+				return fmt.Errorf("stopped after %d deleted keys: %w", deletedCount, err)
+			case printer.json:
+				printer.printJSON(struct {
+					DeletedCount int64                `json:"deleted_count"`
+					Through      client.TransactionID `json:"through"`
+				}{deletedCount, selection.Through})
+			default:
+				fmt.Fprintf(printer, "deleted %d keys\n", deletedCount)
+			}
+			return nil
+		})
+	}
+	return command
+}

@@ -1,0 +1,175 @@
+package prefixdelete
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/retention"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// The backlog of a retention policy is the keys that were put before it. They are in no bucket and not in the deletion index,
+// so no cut can remove them. The leader scans the prefix a few times, deletes the keys that are due, and clears HasBacklog once a pass leaves none.
+
+const (
+	pollInterval = 200 * time.Millisecond
+	retryDelay   = time.Second
+	// A key of the backlog is deleted at most the duration of its policy over passesPerDuration late, plus the time of one pass.
+	passesPerDuration = 8
+)
+
+// Replica is what a BacklogWorker needs of an open replica. Each call has its own timeout.
+type Replica interface {
+	IsLeader() bool
+	// GetRetention returns the applied state, and the time of the last applied batch.
+	GetRetention() (*retention.State, ledger.Timestamp)
+	// AdvanceTime makes the time of the last applied batch the present one.
+	AdvanceTime() error
+	// FindLastVersion returns the last record at or before limit.
+	FindLastVersion(ctx context.Context, limit ledger.Timestamp) (ledger.Version, error)
+	// ScanItems is linearizable, and paced.
+	ScanItems(ctx context.Context, scan transaction.ScanRange) (transaction.Page, error)
+	SubmitRequest(ctx context.Context, request transaction.Request) transaction.Result
+}
+
+// BacklogWorker deletes the backlogs while its node leads. It continues its passes when the node leads again.
+type BacklogWorker struct {
+	Replica Replica
+	Logger  *slog.Logger
+	passes  map[policyID]*pass
+}
+
+// policyID differs after a policy was removed and set again.
+type policyID struct {
+	prefix string
+	since  ledger.Version
+}
+
+// pass is the current or the last scan of one backlog.
+type pass struct {
+	Deletion
+	// policy is the one for which Through was due at startTime.
+	policy    ledger.RetentionPolicy
+	startTime ledger.Timestamp
+	// hasKeptKey is set if a key of the backlog was not yet due.
+	hasKeptKey bool
+}
+
+// Run returns when ctx ends.
+func (w *BacklogWorker) Run(ctx context.Context) {
+	for delay := pollInterval; timing.SleepContext(ctx, delay); {
+		hasProgress, err := w.advancePasses(ctx)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			w.Logger.Warn("the deletion of the keys that precede a retention policy failed and will be retried", "error", err)
+			delay = retryDelay
+		case hasProgress:
+			delay = 0
+		default:
+			delay = pollInterval
+		}
+	}
+}
+
+// advancePasses takes one step for each policy, so that a large backlog delays no other.
+func (w *BacklogWorker) advancePasses(ctx context.Context) (hasProgress bool, err error) {
+	state, _ := w.Replica.GetRetention()
+	policies := state.GetPolicies()
+	maps.DeleteFunc(w.passes, func(id policyID, _ *pass) bool {
+		return !slices.ContainsFunc(policies, func(policy retention.Policy) bool {
+			return policy.HasBacklog && id == policyID{policy.Prefix, policy.Since}
+		})
+	})
+	for index := range policies {
+		if policies[index].HasBacklog && w.Replica.IsLeader() {
+			isActive, stepErr := w.advancePass(ctx, state, index)
+			if hasProgress = hasProgress || isActive; stepErr != nil {
+				err = errors.Join(err, fmt.Errorf("prefix %q: %w", policies[index].Prefix, stepErr))
+			}
+		}
+	}
+	return hasProgress, err
+}
+
+func (w *BacklogWorker) advancePass(ctx context.Context, state *retention.State, policyIndex int) (isActive bool, _ error) {
+	policy := &state.Policies[policyIndex]
+	// A change of the policies refuses the transactions that were planned before it.
+	unchanged := []transaction.Condition{{Kind: transaction.IDEquals, Key: []byte(ledger.RetentionKey), ID: state.PoliciesID}}
+	switch current := w.passes[policyID{policy.Prefix, policy.Since}]; {
+	case current == nil || current.policy != policy.RetentionPolicy:
+		return true, w.startPass(ctx, policy)
+	case !current.IsComplete:
+		current.Conditions = unchanged
+		return true, w.deletePage(ctx, current, policy.Since)
+	case !current.hasKeptKey:
+		settings := state.GetSettings()
+		settings.Policies[policyIndex].HasBacklog = false
+		_, err := w.submitRequest(ctx, transaction.Request{Conditions: unchanged, Writes: []transaction.Write{{Key: []byte(ledger.RetentionKey), Value: settings.Encode()}}})
+		return false, err
+	// The local clock decides only when to look at the ledger's time.
+	case time.Since(current.startTime.GetTime()) >= policy.GetDuration()/passesPerDuration || time.Since(policy.SinceTime.GetTime()) >= policy.GetDuration():
+		return false, w.startPass(ctx, policy)
+	}
+	return false, nil
+}
+
+func (w *BacklogWorker) startPass(ctx context.Context, policy *retention.Policy) error {
+	if err := w.Replica.AdvanceTime(); err != nil {
+		return err
+	}
+	_, now := w.Replica.GetRetention()
+	id, through := policyID{policy.Prefix, policy.Since}, policy.Since
+	if now.Subtract(policy.SinceTime) < policy.GetDuration() {
+		if previous := w.passes[id]; previous != nil && previous.policy == policy.RetentionPolicy && now.Subtract(previous.startTime) < policy.GetDuration()/passesPerDuration {
+			return nil
+		}
+		// Without the record of that time, the keys wait for a later pass.
+		version, err := w.Replica.FindLastVersion(ctx, max(now-ledger.Timestamp(policy.GetDuration().Microseconds()), 0))
+		if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) && !errors.Is(err, ledger.ErrTimeUncertain) {
+			return err
+		} else if through = min(version, policy.Since); err != nil {
+			through = 0
+		}
+	}
+	if w.passes == nil {
+		w.passes = map[policyID]*pass{}
+	}
+	w.passes[id] = &pass{Deletion: Deletion{Prefix: []byte(policy.Prefix), Through: through}, policy: policy.RetentionPolicy, startTime: now}
+	return nil
+}
+
+func (w *BacklogWorker) deletePage(ctx context.Context, current *pass, since ledger.Version) error {
+	page, err := w.Replica.ScanItems(ctx, current.GetScan())
+	if err != nil {
+		return err
+	}
+	request := current.BuildRequest(page)
+	if len(request.Writes) > 0 {
+		if isCommitted, err := w.submitRequest(ctx, request); !isCommitted {
+			return err
+		}
+	}
+	current.hasKeptKey = current.hasKeptKey || slices.ContainsFunc(page.Items, func(item transaction.Item) bool { return current.Through < item.ID.Version && item.ID.Version <= since })
+	if current.CompletePage(page, &request); current.IsComplete && current.DeletedCount > 0 {
+		w.Logger.Info("deleted keys that precede a retention policy", "prefix", current.policy.Prefix, "key_count", current.DeletedCount, "has_more", current.hasKeptKey)
+	}
+	return nil
+}
+
+// submitRequest returns no error for a failed condition.
+func (w *BacklogWorker) submitRequest(ctx context.Context, request transaction.Request) (isCommitted bool, _ error) {
+	request.Principal = []byte(ledger.RetentionPrincipal)
+	result := w.Replica.SubmitRequest(ctx, request)
+	if failure, _ := transaction.SplitConditionIndex(result.ConditionIndex); result.Code != transaction.Committed && (result.Code != transaction.ConditionFailed || failure != 0) {
+		return false, fmt.Errorf("a transaction with %d writes has result_code=%d write_failure=%d", len(request.Writes), result.Code, failure)
+	}
+	return result.Code == transaction.Committed, nil
+}

@@ -1,0 +1,50 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations change how the leader decides a request across a cut.
+func init() {
+	const sequencer, model = "replication/sequencer/", "model/retention/"
+	const afterRead, inLayer, prefixIndex = "TestH35KeyThatExpiresAfterItsRead", "TestH35ExpiredPutInTheSpeculativeLayer", "TestH35PrefixIndexAcrossACut"
+	for _, defect := range []struct{ name, test, expectedFailure, file, oldText, newText string }{
+		{"condition-on-expired-key-holds", afterRead, "P1: condition", sequencer + "retention.go", "result.Holds = condition.IsSatisfiedBy(transaction.Entry{})", "_ = result"},
+		{"finding-has-no-version", afterRead, "P1: condition", "replication/lookup/findings.go", "byte(findingConditionHolds)), result.Version)", "byte(findingConditionHolds)), 0)"},
+		{"write-replaces-expired-key", afterRead, "P3: write of key", sequencer + "retention.go", "write.Replaces, write.ReplacedHash = false, ledger.Hash{}", "_ = write"},
+		{"addition-to-expired-key", afterRead, "addition", sequencer + "retention.go", "addition.sum, addition.failure = write.Add.ComputeSum(transaction.Entry{})", "_ = write"},
+		{"refusal-precedes-its-cut", afterRead, "refus", sequencer + "evaluate.go", "max(s.evictedVersion, s.retention.State.GetCutsVersion())", "s.evictedVersion"},
+		{"layer-keeps-expired-put", inLayer, "committed record", sequencer + "retention.go", "write != nil && cuts.IsExpired(", "write != nil && false && cuts.IsExpired("},
+		{"load-before-cut-is-applied", afterRead, "prefix_absent", sequencer + "prefixes.go", " || s.speculation.hasUnappliedCut()", ""},
+		{"prefix-index-keeps-expired-key", prefixIndex, "P1: condition", sequencer + "retention.go", "p.index, p.segments = keyrange.Index{}, nil", "_ = p"},
+		{"load-misses-cut", prefixIndex, "P1: condition", sequencer + "prefixes.go", " && !load.isOutdated", ""},
+		{"bucket-lacks-deferred-hash", "TestCutRemovesALargeValue", "does not follow", sequencer + "large_hash.go", "s.retention.AddHash(deferred.key, deferred.version, deferred.getHash())", ""},
+		{"new-leader-has-no-policy", "TestRandomRetention", "expires=false", "replication/replica/sequencing.go", " Retention: r.applied.Expiry.Retention,", ""},
+		{"bucket-keeps-replaced-put", "TestRandomRetention", "P3: it has removed_count", model + "editor.go", "replaced.digest.SubtractHash(write.ReplacedHash)", ""},
+		{"key-expires-early", "TestRandomRetention", "P1: it removes key", model + "state.go", "p.buckets[index].latestTime, p.GetDuration())", "p.buckets[index].firstTime, p.GetDuration())"},
+		{"get-returns-expired-put", "TestRandomRetention", "P2: read at", "storage/store/read.go", "state.Expiry.hideExpiredEntry(key, entry).HasValue()", "entry.HasValue()"},
+	} {
+		registerMutations(newSimulationMutation("cuts/"+defect.name, defect.test, defect.expectedFailure, replaceText(defect.file, defect.oldText, defect.newText)))
+	}
+}
+
+// These mutations change the stores and the reads of earlier versions.
+func init() {
+	const history, store = "server/history/", "storage/store/"
+	for _, defect := range []struct{ name, expectedFailure, file, oldText, newText string }{
+		{"cut-passes-backlog", "computed digest", "model/retention/state.go", "p.HasBacklog || index", "index"},
+		{"put-dropped-before-horizon", "Not equal", store + "expiry.go", " && version <= e.Horizon && ", " && "},
+		{"dropped-rows-hashed", "Not equal", store + "state_reader.go", "r.point.Expiry.scanUnexpiredRows(r.view, keyspaceLive, keys, r.recordProgress, func(key, value", "scanRows(r.view, keyspaceLive, keys, func(key, value"},
+		{"digest-has-expired-rows", "computed digest", store + "verify.go", "!cuts.IsExpired(key, entry.ID.Version)", "len(cuts) >= 0"},
+		{"scan-returns-expired-put", "Not equal", "storage/liverows/merge_iterator.go", "len(m.cuts) > 0 &&", "false &&"},
+		{"key-scan-returns-expired-put", "should have", "storage/liverows/scan_keys.go", " && !k.cuts.IsExpired(key, entry.ID.Version)", ""},
+		{"earlier-scan-trusts-dropped-range", "Not equal", history + "page_builder.go", "later.DroppedAfter != 0 &&", "false &&"},
+		{"earlier-scan-misses-rewritten-key", "Not equal", history + "undo_index.go", "write.Replaces || x.laterCuts", "write.Replaces || false && x.laterCuts"},
+		{"redo-keeps-expired-put", "Not equal", history + "redo_state.go", " || r.cuts.IsExpired(write.Key, version)", ""},
+		{"earlier-get-misses-dropped-put", "Not equal", history + "cuts.go", "version == 0 && first <= last", "version == 0 && first <= last && false"},
+		{"earlier-get-returns-expired-put", "Not equal", history + "cuts.go", "version <= expired {", "version <= expired && false {"},
+	} {
+		registerMutations(mutation{
+			name: "cuts/" + defect.name, edits: []overlay.Replacement{replaceText(defect.file, defect.oldText, defect.newText)},
+			packagePath: "./internal/server/history", test: "TestReadsAcrossCutsEqualTheModel", expectedFailure: defect.expectedFailure,
+		})
+	}
+}
