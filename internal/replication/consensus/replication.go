@@ -76,9 +76,11 @@ func (l *leadership) recordResponse(followerID ledger.NodeID, envelope *Envelope
 	if _, isMember := n.membership.GetNode(followerID); !isMember {
 		return
 	}
-	if report, err := sites.DecodeReport(envelope.siteReport); len(envelope.siteReport) > 0 && err == nil {
-		n.sites.SetReport(followerID, report)
-		l.sender.UpdateSites()
+	if len(envelope.siteReport) > 0 {
+		if report, err := sites.DecodeReport(envelope.siteReport); err == nil {
+			n.sites.SetReport(followerID, report)
+			l.sender.UpdateSites()
+		}
 	}
 	switch {
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():

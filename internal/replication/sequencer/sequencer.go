@@ -44,6 +44,8 @@ const (
 	MaxBatchRecords = 500
 	// maxBatchBytes ends a batch after the record that reaches it.
 	maxBatchBytes = 1 << 20
+	// maxRetainedPayloadBytes lets the usual large batch, which ends with a value of 1 MiB, reuse its buffer.
+	maxRetainedPayloadBytes = 2 * maxBatchBytes
 	// maxAdvanceCost ends a batch, and a call of Advance, after the request that reaches it.
 	// It bounds the time for which evaluation keeps the loop from heartbeats.
 	maxAdvanceCost transaction.Cost = 2 * maxBatchBytes
@@ -342,7 +344,7 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	}
 	state.payload = builder.batch.AppendEncoding(state.payload[:0])
 	payload := state.payload
-	if cap(payload) > maxBatchBytes {
+	if cap(payload) > maxRetainedPayloadBytes {
 		state.payload = nil
 	}
 	propose := s.options.Propose
