@@ -74,17 +74,24 @@ func (c *Client) sendChangeJSON(ctx context.Context, method, path string, body a
 // PrefixDelete selects the keys that begin with Prefix and follow StartAfter, if their last put is not after Through.
 type PrefixDelete struct {
 	Prefix string `json:"prefix"`
-	// Confirm must equal Prefix, and Through must be set. Otherwise the call fails with ErrConfirmationRequired.
+	// Confirm must equal Prefix. Otherwise the call fails with ErrConfirmationRequired.
 	Confirm string `json:"confirm,omitzero"`
-	// Through is the version of the scan or the count that showed the keys.
+	// Through is the version of the scan or the count that showed the keys. Zero selects the start of the call.
 	Through    TransactionID `json:"through,omitzero"`
 	StartAfter string        `json:"start_after,omitzero"`
 }
 
 // DeletePrefix deletes the selected keys in ascending order, in many transactions. It needs the rights read and write on the prefix.
 // It stops with ErrRuleViolated at a key that a rule protects. The call may be repeated after any failure.
-// deletedCount omits the keys of a request whose response was lost.
+// deletedCount omits the keys of an attempt whose response was lost or overtaken.
 func (c *Client) DeletePrefix(ctx context.Context, selection PrefixDelete) (deletedCount int64, _ error) {
+	if selection.Through.IsZero() {
+		page, err := c.Scan(ctx, ScanOptions{Prefix: selection.Prefix, KeysOnly: true, Limit: 1})
+		if err != nil {
+			return 0, err
+		}
+		selection.Through = page.ReadAt
+	}
 	for {
 		var page struct {
 			DeletedCount   *int64        `json:"deleted_count"`

@@ -34,9 +34,8 @@ The keys are deleted in ascending order, 500 per transaction. A key that is put 
 			return err
 		}
 		return flags.runWithClient(command, func(connection *client.Client, printer *resultPrinter) error {
-			keys := client.ScanOptions{Prefix: selection.Prefix, StartAfter: selection.StartAfter}
 			if selection.Confirm == "" {
-				description, readAt, err := describeKeys(command.Context(), connection, keys)
+				description, readAt, err := describeKeys(command.Context(), connection, client.ScanOptions{Prefix: selection.Prefix, StartAfter: selection.StartAfter})
 				if err != nil {
 					return err
 				} else if selection.Through.IsZero() {
@@ -45,22 +44,12 @@ The keys are deleted in ascending order, 500 per transaction. A key that is put 
 				return fmt.Errorf("nothing was deleted. This command deletes every key that begins with %q; %s. To confirm, repeat it with --confirm %s --through %s",
 					selection.Prefix, description, quoteArgument(selection.Prefix), selection.Through)
 			}
-			if keys.Limit, keys.KeysOnly = 1, true; selection.Through.IsZero() {
-				page, err := connection.Scan(command.Context(), keys)
-				if err != nil {
-					return err
-				}
-				selection.Through = page.ReadAt
-			}
 			deletedCount, err := connection.DeletePrefix(command.Context(), selection)
 			switch {
 			case err != nil:
 				return fmt.Errorf("stopped after %d deleted keys: %w", deletedCount, err)
 			case printer.json:
-				printer.printJSON(struct {
-					DeletedCount int64                `json:"deleted_count"`
-					Through      client.TransactionID `json:"through"`
-				}{deletedCount, selection.Through})
+				printer.printJSON(map[string]int64{"deleted_count": deletedCount})
 			default:
 				fmt.Fprintf(printer, "deleted %d keys\n", deletedCount)
 			}

@@ -34,6 +34,7 @@ from ._model import (
     RequestId,
     RequireAbsent,
     RequireTransactionId,
+    Retention,
     RuleSet,
     Transaction,
     TransactionId,
@@ -347,9 +348,45 @@ class Client:
 
     def put_rules(self, rule_set: RuleSet) -> TransactionId:
         """Replaces the version rule_set.transaction_id of all rules, or fails with the code rules_conflict. The call may be repeated."""
-        request = Request("/v1/rules", LatencyClass.BULK, _codec.encode_json(_codec.encode_rules(rule_set)), is_write=True, method="PUT")
+        return self._send_change("PUT", "/v1/rules", _codec.encode_rules(rule_set), _codec.decode_transaction_id)
+
+    def get_retention(self) -> Retention:
+        """Needs the right admin or audit on every key."""
+        return self._read_json("/v1/retention", {}, _codec.decode_retention)
+
+    def put_retention(self, prefix: str, seconds: int, *, transaction_id: TransactionId | None, confirm: str = "") -> TransactionId:
+        """Sets the policy of prefix, or removes it if seconds is 0. transaction_id is that of the last get_retention.
+
+        confirm must equal prefix if the policy is new or shorter. The call may be repeated.
+        """
+        body: JsonObject = {"prefix": _codec.check_string("prefix", prefix), "seconds": _codec.check_integer("seconds", seconds, 0, 2**63 - 1)}
+        body["confirm"] = _codec.check_string("confirm", confirm)
+        if transaction_id is not None:
+            body["transaction_id"] = _codec.format_transaction_id(transaction_id)
+        return self._send_change("PUT", "/v1/retention", body, _codec.decode_transaction_id)
+
+    def delete_prefix(self, prefix: str, *, confirm: str, through: TransactionId | None = None, start_after: str = "") -> int:
+        """Deletes the keys under prefix in many transactions, and keeps those that were put after through, or after the start of the call.
+
+        confirm must equal prefix. The call may be repeated. The count omits the keys of an attempt whose response was lost or overtaken.
+        """
+        query = self._build_scan_query(prefix, "", "", False, None) | {"count_only": "true", "limit": 1}
+        through = through or self._read_json("/v1/kv", query, _codec.decode_page, is_bulk=True).read_at
+        body: JsonObject = {"prefix": prefix, "confirm": _codec.check_string("confirm", confirm), "through": _codec.format_transaction_id(through)}
+        total_count = 0
+        next_key: str | None = _codec.check_string("start_after", start_after)
+        while next_key is not None:
+            deleted_count, next_key, last_id = self._send_change("POST", "/v1/delete-prefix", body | {"start_after": next_key}, _codec.decode_prefix_deletion)
+            total_count += deleted_count
+            if last_id is not None:
+                self.advance_session_token(last_id)
+        return total_count
+
+    def _send_change(self, method: str, path: str, body: JsonObject, decode: Callable[[JsonObject], T]) -> T:
+        """Sends a change that needs no request ID, because it may be repeated."""
+        request = Request(path, LatencyClass.BULK, _codec.encode_json(body), is_write=True, method=method)
         try:
-            return _codec.decode_json(Call(self._transport, request, time.monotonic() + self._timeout).execute_request().body, _codec.decode_transaction_id)
+            return _codec.decode_json(Call(self._transport, request, time.monotonic() + self._timeout).execute_request().body, decode)
         except LedgerError as failure:
             raise attribute_to_write(failure, None) from None
 

@@ -28,6 +28,8 @@ from ._model import (
     RequirePrefixExists,
     RequireTransactionId,
     RequireValue,
+    Retention,
+    RetentionPolicy,
     Rule,
     RuleSet,
     Transaction,
@@ -253,6 +255,16 @@ def encode_rules(rule_set: RuleSet) -> JsonObject:
     if rule_set.transaction_id is not None:
         body["transaction_id"] = format_transaction_id(rule_set.transaction_id)
     return body
+
+
+def decode_retention(body: JsonObject) -> Retention:
+    policies = [RetentionPolicy(policy["prefix"], policy["seconds"], policy["has_backlog"], policy["expired_through"]) for policy in body["policies"]]
+    return Retention(policies, decode_transaction_id(body) if "transaction_id" in body else None)
+
+
+def decode_prefix_deletion(body: JsonObject) -> tuple[int, str | None, TransactionId | None]:
+    """Returns the count, the next start_after unless this page is the last, and the page's last transaction."""
+    return int(body["deleted_count"]), body["next_start_after"] if body["has_more"] else None, decode_transaction_id(body) if "transaction_id" in body else None
 
 
 def decode_rules(body: JsonObject) -> RuleSet:

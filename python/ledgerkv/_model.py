@@ -216,6 +216,26 @@ class RuleSet:
 
 
 @dataclass(frozen=True)
+class RetentionPolicy:
+    """Removes each key that begins with prefix, seconds of ledger time after its last put."""
+
+    prefix: str
+    seconds: int
+    has_backlog: bool
+    """Keys from before the policy may remain."""
+    expired_through: int
+    """The puts under prefix through this version have expired."""
+
+
+@dataclass(frozen=True)
+class Retention:
+    """All retention policies. transaction_id is their last change, and None if the ledger has never had one."""
+
+    policies: Sequence[RetentionPolicy]
+    transaction_id: TransactionId | None
+
+
+@dataclass(frozen=True)
 class FailedCheck:
     """A condition that did not hold, or a write that was forbidden, with the committed state that refused it."""
 

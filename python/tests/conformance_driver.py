@@ -146,6 +146,13 @@ class Driver:
                 client.put_rules(RuleSet([*current.rules, Rule(key, *command["rule"])], current.transaction_id))
                 for rule in client.get_rules().rules:
                     print_message(key=rule.name)
+            case "set_retention":
+                client.put_retention(key, command["number"], transaction_id=client.get_retention().transaction_id, confirm=command["confirm"])
+                for policy in client.get_retention().policies:
+                    print_message(key=policy.prefix, sequence=policy.seconds)
+            case "delete_prefix":
+                through = TransactionId.parse_text(command["position"]) if command["position"] else None
+                print_message(sequence=client.delete_prefix(key, confirm=command["confirm"], through=through, start_after=command["scan"]["start_after"]))
             case "open_outbox":
                 self.outbox = Outbox(client, key)
                 status = self.outbox.get_status()

@@ -13,6 +13,8 @@ export interface Request {
   kind: "write" | "read" | "probe" | "watch";
   path: string;
   body?: string;
+  /** The default is POST with a body, and GET without one. */
+  method?: "PUT";
 }
 
 export interface Response {
@@ -46,7 +48,7 @@ export class Attempt {
     timeoutMs: number,
     private readonly onChange: () => void,
   ) {
-    const method = request.body === undefined ? "GET" : "POST";
+    const method = request.method ?? (request.body === undefined ? "GET" : "POST");
     const exchange = endpoint.createRequest({ method, path: request.path, headers, timeout: timeoutMs }, (address) => (this.#address = address));
     this.#request = exchange;
     exchange.on("socket", (socket) => {

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Response } from "./attempt";
+import type { Request, Response } from "./attempt";
 import { computeBackoffMs } from "./call";
 import {
   decodeCommit, decodeEvent, decodeItem, encodeTransaction, escapeText, formatPath, getObjects, getString, getTransactionId, isLaterId,
@@ -8,8 +8,8 @@ import {
 } from "./codec";
 import { LedgerError } from "./errors";
 import type {
-  CallOptions, ClientOptions, CommitResult, Item, LedgerEvent, PendingWrite, Position, RangeOptions, ReadOptions, ScanOptions,
-  Transaction, TransactionId, Value, WatchEvent, WatchOptions, Write,
+  CallOptions, ClientOptions, CommitResult, DeletePrefixOptions, Item, LedgerEvent, PendingWrite, Position, RangeOptions, ReadOptions,
+  Retention, RetentionChange, ScanOptions, Transaction, TransactionId, Value, WatchEvent, WatchOptions, Write,
 } from "./model";
 import { Session, type RequestId } from "./session";
 import { Transport } from "./transport";
@@ -139,6 +139,33 @@ export class Client {
     return (await this.#readPath(`/v1/transactions/${encodeURIComponent(id)}/receipt`, {}, options)).text;
   }
 
+  /** Deletes the keys under `prefix` in many transactions, and may be repeated. The count omits the keys of an attempt whose response was lost or overtaken. */
+  async deletePrefix(prefix: string, options: DeletePrefixOptions): Promise<number> {
+    const through = options.through ?? getTransactionId((await this.#readPath("/v1/kv", { prefix, keys_only: true, limit: 1 }, options)).json, "read_at");
+    for (let deletedCount = 0, { startAfter } = options; ;) {
+      const page = await this.#sendChange({ path: "/v1/delete-prefix" }, { prefix, confirm: options.confirm, through, start_after: startAfter }, options);
+      deletedCount += Number(page.deleted_count);
+      if (page.has_more !== true) {
+        return deletedCount;
+      }
+      startAfter = getString(page, "next_start_after");
+    }
+  }
+
+  /** It needs the right `admin` or `audit` on every key. */
+  async getRetention(options: CallOptions = {}): Promise<Retention> {
+    const { json } = await this.#readPath("/v1/retention", {}, options);
+    const policies = getObjects(json, "policies").map((policy) => ({
+      prefix: getString(policy, "prefix"), seconds: Number(policy.seconds), hasBacklog: policy.has_backlog === true, expiredThrough: Number(policy.expired_through),
+    }));
+    return { policies, transactionId: "transaction_id" in json ? getTransactionId(json, "transaction_id") : undefined };
+  }
+
+  /** It needs the right `admin` on every key, and may be repeated. */
+  async putRetention({ transactionId, ...change }: RetentionChange, options: CallOptions = {}): Promise<TransactionId> {
+    return getTransactionId(await this.#sendChange({ path: "/v1/retention", method: "PUT" }, { ...change, transaction_id: transactionId }, options), "transaction_id");
+  }
+
   /** Returns the URLs in use, which follow the cluster's members. */
   getEndpoints(): string[] {
     return this.#transport.endpoints.map((endpoint) => endpoint.url);
@@ -174,6 +201,17 @@ export class Client {
       }
       throw error;
     }
+  }
+
+  /** Sends a change that needs no request ID. */
+  async #sendChange(target: Pick<Request, "path" | "method">, body: Json, options: CallOptions): Promise<Json> {
+    const deadline = this.#getDeadline(options);
+    await this.#transport.getClusterTime(deadline, options.signal);
+    const { json } = await this.#transport.sendRequest({ ...target, kind: "write", body: JSON.stringify(body) }, deadline, options.signal);
+    if ("transaction_id" in json) {
+      this.#recordId(getTransactionId(json, "transaction_id"));
+    }
+    return json;
   }
 
   async #readPath(path: string, query: Query, options: ReadOptions, body?: string): Promise<Response> {

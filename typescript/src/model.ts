@@ -82,6 +82,40 @@ export interface ScanOptions extends RangeOptions {
   keysOnly?: boolean;
 }
 
+export interface DeletePrefixOptions extends CallOptions {
+  /** It must equal the prefix. */
+  confirm: string;
+  /** A key that was put after this transaction stays. The default is the start of the call. */
+  through?: TransactionId;
+  startAfter?: string;
+}
+
+/** It removes each key that begins with `prefix`, `seconds` of ledger time after its last put. */
+export interface RetentionPolicy {
+  prefix: string;
+  seconds: number;
+  /** Keys from before the policy may remain. */
+  hasBacklog: boolean;
+  /** The puts under `prefix` through this version have expired. */
+  expiredThrough: number;
+}
+
+export interface Retention {
+  policies: RetentionPolicy[];
+  /** It is the last change, and absent if the ledger has never had a policy. */
+  transactionId?: TransactionId;
+}
+
+export interface RetentionChange {
+  prefix: string;
+  /** 0 removes the policy. */
+  seconds: number;
+  /** It must equal `prefix` if the policy is new or shorter. */
+  confirm?: string;
+  /** It is that of the last `getRetention`. */
+  transactionId?: TransactionId;
+}
+
 export interface WatchOptions {
   /** It may also be the `cursor` of an event. Without it, the watch starts with the next commit. */
   after?: Position;

@@ -21,6 +21,7 @@ interface Command {
   session: boolean;
   position: string;
   number: number;
+  confirm: string;
   entries?: { transaction: Transaction }[];
   scan: { start_after: string; end_before: string; reverse: boolean; keys_only: boolean };
   watch: { prefixes: string[] | null; partition_index: number; partition_count: number; cursor: string };
@@ -76,7 +77,7 @@ async function printEvents(events: AsyncIterable<LedgerEvent>, eventCount = Infi
   }
 }
 
-async function executeCommand({ operation, key, session, position, number, entries, scan, watch }: Command): Promise<void> {
+async function executeCommand({ operation, key, session, position, number, confirm, entries, scan, watch }: Command): Promise<void> {
   const asOf = position || undefined;
   const range = { asOf, startAfter: scan.start_after, endBefore: scan.end_before };
   switch (operation) {
@@ -104,6 +105,11 @@ async function executeCommand({ operation, key, session, position, number, entri
       return;
     case "count_keys":
       return printMessage({ sequence: await client.countKeys(key, { ...range, reverse: scan.reverse }) });
+    case "delete_prefix":
+      return printMessage({ sequence: await client.deletePrefix(key, { confirm, through: position || undefined, startAfter: scan.start_after }) });
+    case "set_retention":
+      await client.putRetention({ prefix: key, seconds: number, confirm, transactionId: (await client.getRetention()).transactionId });
+      return (await client.getRetention()).policies.forEach((policy) => printMessage({ key: policy.prefix, sequence: policy.seconds }));
     case "history":
       return printEvents(client.iterateHistory(key, { before: asOf }));
     case "watch": {

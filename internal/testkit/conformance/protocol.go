@@ -37,6 +37,8 @@ const (
 	GetUsage     Operation = "get_usage"     // Key as the metric, Number as the limit; the JSON of client.Usage as a Value
 	GetEndpoints Operation = "get_endpoints" // each URL as a Key, sorted
 	AddRule      Operation = "add_rule"      // Key as its name, Rule; the name of each rule afterwards as a Key
+	SetRetention Operation = "set_retention" // Key as the prefix, Number as the seconds, Confirm; each policy afterwards as Key and Sequence
+	DeletePrefix Operation = "delete_prefix" // Key as the prefix, Confirm, Position as through, StartAfter of Scan; the count as Sequence
 	OpenOutbox   Operation = "open_outbox"   // Key as the directory; the last Sequence and Reference
 	Append       Operation = "append"        // Entries
 	Flush        Operation = "flush"         // a result per entry
@@ -52,6 +54,7 @@ type Command struct {
 	// Position is a transaction ID, an RFC 3339 time or empty.
 	Position string  `json:"position"`
 	Number   uint64  `json:"number"`
+	Confirm  string  `json:"confirm"`
 	Entries  []Entry `json:"entries,omitempty"`
 	// Rule has the patterns write and requires_absent.
 	Rule  []string     `json:"rule,omitempty"`

@@ -17,6 +17,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 type driver struct {
@@ -155,6 +156,15 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 		}
 	case conformance.AddRule:
 		return d.addRule(ctx, client.Rule{Name: command.Key, Write: command.Rule[0], RequiresAbsent: command.Rule[1]})
+	case conformance.SetRetention:
+		return d.setRetention(ctx, client.RetentionChange{Prefix: command.Key, Duration: time.Duration(command.Number) * time.Second, Confirm: command.Confirm})
+	case conformance.DeletePrefix:
+		through, _ := ledger.ParseTransactionID(command.Position) // The empty position gives the zero ID.
+		deletedCount, err := d.client.DeletePrefix(ctx, client.PrefixDelete{Prefix: command.Key, Confirm: command.Confirm, Through: through, StartAfter: command.Scan.StartAfter})
+		if err != nil {
+			return err
+		}
+		d.printMessage(conformance.Message{Sequence: uint64(deletedCount)})
 	case conformance.OpenOutbox:
 		if d.outbox, err = d.client.OpenOutbox(command.Key); err != nil {
 			return err
@@ -262,6 +272,22 @@ func (d *driver) printEvents(ctx context.Context, command conformance.Command, o
 		}
 	}
 	return nil
+}
+
+func (d *driver) setRetention(ctx context.Context, change client.RetentionChange) error {
+	current, err := d.client.GetRetention(ctx)
+	if err != nil {
+		return err
+	}
+	change.TransactionID = current.TransactionID
+	if _, err = d.client.PutRetention(ctx, change); err != nil {
+		return err
+	}
+	current, err = d.client.GetRetention(ctx)
+	for _, policy := range current.Policies {
+		d.printMessage(conformance.Message{Key: policy.Prefix, Sequence: uint64(policy.Seconds)})
+	}
+	return err
 }
 
 func (d *driver) addRule(ctx context.Context, added client.Rule) error {

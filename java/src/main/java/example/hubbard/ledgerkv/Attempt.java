@@ -53,7 +53,7 @@ final class Attempt implements Callback {
     this.changes = changes;
     okhttp3.Request.Builder builder = new okhttp3.Request.Builder().headers(headers).tag(this);
     if (request.body != null) {
-      builder.post(RequestBody.create(MediaType.get("application/json"), request.body));
+      builder.method(request.method, RequestBody.create(MediaType.get("application/json"), request.body));
     }
     call = endpoint.createCall(builder, request.path, request.kind == Request.Kind.WATCH);
   }

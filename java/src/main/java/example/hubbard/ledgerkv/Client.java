@@ -149,6 +149,42 @@ public final class Client implements Closeable {
     return readPath("/v1/transactions/" + transactionId + "/receipt", null, false, null).text;
   }
 
+  /**
+   * Deletes the keys under prefix that follow startAfter, in many transactions, and may be repeated. The parameter confirm must equal prefix.
+   * A key that was put after the transaction through stays, or with null one that was put after the start of the call.
+   * The count omits the keys of an attempt whose response was lost or overtaken.
+   */
+  public long deletePrefix(String prefix, String confirm, String through, String startAfter) throws LedgerException {
+    String scanPath = Codec.formatPath("/v1/kv", "prefix", Codec.checkText("prefix", prefix), "keys_only", true, "limit", 1);
+    String lastId = through != null ? through : Codec.getTransactionId(readPath(scanPath, null, false, null).json, "read_at");
+    JsonObject body = Codec.createObject("prefix", prefix, "confirm", confirm, "through", lastId, "start_after", startAfter == null ? "" : startAfter);
+    for (long deletedCount = 0; ;) {
+      JsonObject page = sendChange("POST", "/v1/delete-prefix", body);
+      deletedCount += Codec.getLong(page, "deleted_count");
+      if (!Codec.isTrue(page, "has_more")) {
+        return deletedCount;
+      }
+      body.addProperty("start_after", Codec.getString(page, "next_start_after"));
+    }
+  }
+
+  /** It needs the right admin or audit on every key. */
+  public Retention getRetention() throws LedgerException {
+    return new Retention(readPath("/v1/retention", null, false, null).json);
+  }
+
+  /**
+   * Sets the policy of prefix, or removes it if seconds is 0, and may be repeated. The parameter transactionId is that of the
+   * last getRetention. The parameter confirm must equal prefix if the policy is new or shorter, and may otherwise be null.
+   */
+  public String putRetention(String prefix, long seconds, String confirm, String transactionId) throws LedgerException {
+    JsonObject body = Codec.createObject("prefix", Codec.checkText("prefix", prefix), "seconds", seconds, "confirm", confirm == null ? "" : confirm);
+    if (transactionId != null) {
+      body.addProperty("transaction_id", transactionId);
+    }
+    return Codec.getTransactionId(sendChange("PUT", "/v1/retention", body), "transaction_id");
+  }
+
   /** Ends every running call with the code canceled. */
   @Override
   public void close() {
@@ -199,6 +235,19 @@ public final class Client implements Closeable {
     } catch (LedgerException error) {
       throw error.outcome == null || error.outcome == Outcome.UNKNOWN ? markUnknown(error, body) : error;
     }
+  }
+
+  /** Sends a change that needs no request ID. */
+  private JsonObject sendChange(String method, String path, JsonObject body) throws LedgerException {
+    Deadline deadline = createDeadline();
+    transport.getClusterTimeMs(deadline);
+    Request request = new Request(Request.Kind.WRITE, path, body.toString());
+    request.method = method;
+    JsonObject json = transport.sendRequest(request, deadline).json;
+    if (json.has("transaction_id")) {
+      recordId(Codec.getTransactionId(json, "transaction_id"));
+    }
+    return json;
   }
 
   private static LedgerException markUnknown(LedgerException error, String pendingWrite) {

@@ -103,6 +103,10 @@ final class Codec {
     return json.get(name).getAsString();
   }
 
+  static boolean isTrue(JsonObject json, String name) {
+    return getOptionalString(json, name).equals("true");
+  }
+
   static long getLong(JsonObject json, String name) throws LedgerException {
     try {
       return Long.parseLong(getString(json, name));

@@ -24,7 +24,7 @@ final class PageCursor<T> implements Cursor<T> {
   }
 
   static boolean hasMore(JsonObject json) {
-    return Codec.getOptionalString(json, "has_more").equals("true");
+    return Codec.isTrue(json, "has_more");
   }
 
   static String getLastField(JsonObject json, String name) throws LedgerException {

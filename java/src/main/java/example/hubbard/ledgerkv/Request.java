@@ -11,6 +11,8 @@ final class Request {
   final String path;
   /** It is null for GET. */
   final byte[] body;
+  /** It applies to a request with a body. */
+  String method = "POST";
   /** Unless it is null, the request fails instead of going to a successor of that ledger. */
   String boundLedgerId;
 

@@ -113,6 +113,13 @@ public final class ConformanceDriver {
       case "count_keys":
         OUTPUT.println(Codec.createObject("sequence", client.countKeys(key, read)));
         break;
+      case "delete_prefix":
+        OUTPUT.println(Codec.createObject("sequence", client.deletePrefix(key, command.get("confirm").getAsString(), position, read.startAfter)));
+        break;
+      case "set_retention":
+        client.putRetention(key, number, command.get("confirm").getAsString(), client.getRetention().transactionId);
+        client.getRetention().policies.forEach(policy -> OUTPUT.println(Codec.createObject("key", policy.prefix, "sequence", policy.seconds)));
+        break;
       case "history":
         printEvents(client.iterateHistory(key, position), Integer.MAX_VALUE);
         break;
