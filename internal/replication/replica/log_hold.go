@@ -8,6 +8,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -88,6 +89,21 @@ func (r *Replica) updateHeldIndex(flushIndex cluster.LogIndex) (heldIndex cluste
 		}
 	}
 	return heldIndex
+}
+
+// GetHeldLogBytes returns about what ReleaseHeldLog would free. Any goroutine may call it until Close.
+func (r *Replica) GetHeldLogBytes() uint64 {
+	return uint64(r.log.GetHeldBytes(r.options.WALRetentionBytes))
+}
+
+// ReleaseHeldLog cuts the WAL to its retention without waiting for a flush point. Any goroutine may call it until Close.
+func (r *Replica) ReleaseHeldLog() error {
+	return r.log.ReleaseHeldSegments(r.options.WALRetentionBytes)
+}
+
+// ReleaseClosedLog is ReleaseHeldLog while no Replica or Responder is open.
+func ReleaseClosedLog(options Options) error {
+	return wal.ReleaseClosedLog(options.getWALOptions(), options.WALRetentionBytes)
 }
 
 // advanceLogHold holds the peers' WAL while this node lags and gains.

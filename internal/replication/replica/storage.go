@@ -104,7 +104,7 @@ func (o *Options) reportDamage(err error) {
 	}
 }
 
-func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
+func (o *Options) getWALOptions() wal.Options {
 	walOptions := o.WAL
 	walOptions.FS, walOptions.Directory = o.Store.FS, o.Store.FS.PathJoin(o.Store.DataDirectory, datadir.WALDirectoryName)
 	if walOptions.OnDroppedDamage == nil {
@@ -113,7 +113,11 @@ func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
 			o.reportDamage(errors.Join(wal.ErrCorrupt, err))
 		}
 	}
-	log, recovery, err := wal.Open(walOptions)
+	return walOptions
+}
+
+func (o *Options) openLog() (*wal.Log, wal.Recovery, error) {
+	log, recovery, err := wal.Open(o.getWALOptions())
 	if err != nil {
 		return nil, recovery, fmt.Errorf("open the write-ahead log: %w", err)
 	}

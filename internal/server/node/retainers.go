@@ -39,6 +39,11 @@ func (m *maintainer) listRetainers() (retainers []volume.Retainer) {
 			Name: "the upload of a snapshot", Paths: []string{m.disk.GetPath(datadir.ArchiveStagingDirectoryName)}, Release: m.archive.archiver.CancelSnapshotUpload,
 		})
 	}
+	retainers = append(retainers, volume.Retainer{Name: "the log for lagging peers", OpenBytes: m.current.Replica.GetHeldLogBytes(), Release: func() {
+		if err := m.current.Replica.ReleaseHeldLog(); err != nil {
+			m.logger.Warn("cannot release the log for lagging peers", "error", err)
+		}
+	}})
 	retainers = append(retainers, m.backups.ListRetainers()...)
 	if m.reviewer.HashService != nil {
 		retainers = append(retainers, volume.Retainer{Name: "state hashes", Paths: retained.Hashed, Release: m.reviewer.HashService.CancelJobs})

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"os"
 	"sync"
 	"time"
 
@@ -9,12 +10,34 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/replication/repair"
+	"hubbard.example/ledgerkv/internal/replication/replica"
+	"hubbard.example/ledgerkv/internal/server/volume"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/store"
 )
 
 // maxDiskDelay spaces the retries if writes fail although the file system
 // reports free space, as under a quota or without free inodes.
 const maxDiskDelay = 30 * time.Second
+
+// releaseHeldLog cuts the WAL to its retention, which the replica may not have done before the disk was full.
+func (s *Supervisor) releaseHeldLog() {
+	options := s.GetReplicaOptions()
+	var sizeBytes uint64
+	for _, fileBytes := range volume.MeasureFiles([]string{s.Disk.GetPath(datadir.WALDirectoryName)}, nil) {
+		sizeBytes += fileBytes
+	}
+	if sizeBytes <= uint64(options.WALRetentionBytes) {
+		return
+	}
+	// The WAL replaces its manifest before it deletes a segment.
+	if os.Remove(s.Disk.GetPath(datadir.RejoinReserveFileName)) == nil {
+		defer s.allocateRejoinReserve()
+	}
+	if err := replica.ReleaseClosedLog(options); err != nil {
+		s.Logger.Warn("cannot release the log for lagging peers", "error", err)
+	}
+}
 
 // waitForDiskSpace returns when the disk has enough free space, or ctx ends.
 func (s *Supervisor) waitForDiskSpace(ctx context.Context, cause error) {

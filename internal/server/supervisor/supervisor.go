@@ -152,6 +152,7 @@ func (s *Supervisor) handleFailure(ctx context.Context, cause error) error {
 		}
 		s.refuseAfterDivergence(ctx, cause.Error())
 	case repair.ActionWaitForDiskSpace:
+		s.releaseHeldLog()
 		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
 	case repair.ActionHandleFailedWrite:
 		return s.handleFailedWrite(ctx, cause)

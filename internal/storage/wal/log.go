@@ -146,6 +146,8 @@ type Log struct {
 
 	// maintenanceMutex orders the manifests of Shrink, Trim, PrepareSpare and Append.
 	maintenanceMutex sync.Mutex
+	// trimmedIndex is the durableIndex of the last Trim. maintenanceMutex guards it.
+	trimmedIndex cluster.LogIndex
 
 	// backlogMutex keeps Trim and Shrink from requesting fileMutex during
 	// ReadBacklog, because a waiting writer of fileMutex would block Entries.

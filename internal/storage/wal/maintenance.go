@@ -53,7 +53,13 @@ func (l *Log) PrepareSpare() error {
 func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) error {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
-	dropped, spares, obsolete, err := l.detachPrefix(durableIndex, replicatedIndex, retentionBytes)
+	l.trimmedIndex = durableIndex
+	return l.dropPrefix(durableIndex, replicatedIndex, retentionBytes, maxSpareCount)
+}
+
+// dropPrefix reuses dropped segments while there are fewer than spareLimit spares. The caller holds maintenanceMutex.
+func (l *Log) dropPrefix(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64, spareLimit int) error {
+	dropped, spares, obsolete, err := l.detachPrefix(durableIndex, replicatedIndex, retentionBytes, spareLimit)
 	l.evictOldSegments()
 	if err != nil || !l.writeSummaries(durableIndex) && len(dropped) == 0 {
 		return err
@@ -75,13 +81,6 @@ func (l *Log) Trim(durableIndex, replicatedIndex cluster.LogIndex, retentionByte
 	return nil
 }
 
-// SetHeldIndex exempts the entries above index from the retentionBytes of Trim. An index of 0 exempts none.
-func (l *Log) SetHeldIndex(index cluster.LogIndex) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.heldIndex = index
-}
-
 // evictOldSegments keeps the segments that only a lagging follower needs from displacing the store in the page cache.
 func (l *Log) evictOldSegments() {
 	l.mutex.Lock()
@@ -93,7 +92,7 @@ func (l *Log) evictOldSegments() {
 }
 
 // detachPrefix is the in-memory step of Trim.
-func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64) (dropped, spares, obsolete []*segment, err error) {
+func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, retentionBytes int64, spareLimit int) (dropped, spares, obsolete []*segment, err error) {
 	l.backlogMutex.Lock()
 	defer l.backlogMutex.Unlock()
 	l.fileMutex.Lock()
@@ -124,7 +123,7 @@ func (l *Log) detachPrefix(durableIndex, replicatedIndex cluster.LogIndex, reten
 	minBytes, maxBytes := l.getNextSegmentBytesLocked()/2, 2*l.options.MaxSegmentBytes
 	dropped = slices.Clone(l.segments[:segmentCount])
 	for _, segment := range dropped {
-		if !segment.isUnreadable && l.getSpareCountLocked()+len(spares) < maxSpareCount && segment.sizeBytes >= minBytes && segment.sizeBytes <= maxBytes {
+		if !segment.isUnreadable && l.getSpareCountLocked()+len(spares) < spareLimit && segment.sizeBytes >= minBytes && segment.sizeBytes <= maxBytes {
 			spares = append(spares, segment.recycleFile())
 		} else {
 			obsolete = append(obsolete, segment)
