@@ -26,4 +26,5 @@ const (
 	RelayedAppendMessage                          // consensus; likewise
 	LinkProbeMessage                              // no body: its acknowledgement gives a round trip; likewise
 	LogHoldMessage                                // replica; likewise
+	CommitOfferMessage                            // replica; only from cluster version 3 on
 )

@@ -121,6 +121,24 @@ func TestEstimateFollowsChangesOfThePath(t *testing.T) {
 	require.Less(t, link.GetEstimate(link.now).RoundTrip, 2*maxSharedQueueDelay)
 }
 
+func TestOnlySteadyRoundTripsEndALocalMinimumEarly(t *testing.T) {
+	const localRoundTrip = 100 * time.Microsecond
+	for name, test := range map[string]struct {
+		samples  []time.Duration
+		expected time.Duration
+	}{
+		"longer path": {[]time.Duration{11 * time.Millisecond, 12 * time.Millisecond, 10 * time.Millisecond}, 10 * time.Millisecond},
+		"busy host":   {[]time.Duration{11 * time.Millisecond, 3 * time.Millisecond, 20 * time.Millisecond, 19 * time.Millisecond, 6 * time.Millisecond}, localRoundTrip},
+	} {
+		link := newTestLink(localRoundTrip, 1e9)
+		for _, sample := range test.samples {
+			link.now = link.now.Add(SampleInterval)
+			link.RecordHandshake(link.now.Add(-sample), link.now)
+		}
+		require.Equal(t, test.expected, link.GetEstimate(link.now).MinRoundTrip, name)
+	}
+}
+
 func TestDiscardedBytesAreNeitherPendingNorDelivered(t *testing.T) {
 	link := newTestLink(time.Millisecond, 100_000)
 	link.offerLoad(1e6, time.Second)

@@ -13,6 +13,9 @@ const (
 	// A link is distant if all round trips of the last one to two distancePeriod were minDistantRoundTrip or more.
 	distancePeriod      = 500 * time.Millisecond
 	minDistantRoundTrip = 2 * time.Millisecond
+	// A local link has become a distant one once steadySampleCount consecutive samples are distant and differ by at most
+	// the share 1/steadyDivisor. The delays of a busy host vary more.
+	steadySampleCount, steadyDivisor = 3, 4
 )
 
 // expiringMinimum is the lowest sample of the present and the previous period, so that it follows a change of the path.
@@ -39,6 +42,9 @@ type roundTripFilter struct {
 	samples                [2]time.Duration
 	sampledAt              time.Time
 	minimum, recentMinimum expiringMinimum
+	// The last steadyCount samples were close to steadySample.
+	steadySample time.Duration
+	steadyCount  int
 }
 
 func (f *roundTripFilter) addSample(answered request, now time.Time) {
@@ -48,6 +54,7 @@ func (f *roundTripFilter) addSample(answered request, now time.Time) {
 		f.samples[0] = min(f.samples[0], sample)
 	} else {
 		f.samples, f.sampledAt = [2]time.Duration{sample, cmp.Or(f.samples[0], sample)}, now
+		f.detectDistantPath(sample)
 	}
 	period := max(minimumPeriod, roundTripsPerPeriod*sample)
 	if answered.mayHaveQueue && f.getMinimum() > 0 {
@@ -55,6 +62,17 @@ func (f *roundTripFilter) addSample(answered request, now time.Time) {
 	}
 	f.minimum.addSample(sample, period, now)
 	f.recentMinimum.addSample(sample, distancePeriod, now)
+}
+
+// detectDistantPath discards the minimum of a local link without waiting for its expiry. The leader sends each local
+// peer its own copy of the log, and the queue that those copies form on a link between sites would keep the minimum from expiring.
+func (f *roundTripFilter) detectDistantPath(sample time.Duration) {
+	if (sample - f.steadySample).Abs() > f.steadySample/steadyDivisor {
+		f.steadySample, f.steadyCount = sample, 0
+	}
+	if f.steadyCount++; f.steadyCount >= steadySampleCount && sample >= minDistantRoundTrip && f.getMinimum() < minDistantRoundTrip/2 {
+		f.minimum = expiringMinimum{}
+	}
 }
 
 func (f *roundTripFilter) getCurrent() time.Duration {

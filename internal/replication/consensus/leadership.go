@@ -17,9 +17,12 @@ type leadership struct {
 	node *Node
 	// firstIndex is that of the term's first entry.
 	firstIndex cluster.LogIndex
+	// changeIndex is that of the last configuration change that this leader has proposed, or 0.
+	changeIndex cluster.LogIndex
 	// electedAt is zero once that entry is committed.
-	electedAt time.Time
-	startedAt time.Time
+	electedAt     time.Time
+	startedAt     time.Time
+	proposedBytes int
 
 	heartbeatAt  time.Time
 	followers    map[ledger.NodeID]followerContact
@@ -82,6 +85,7 @@ func newLeadership(n *Node) leadership {
 
 func (l *leadership) recordProposal(payloadBytes int) {
 	n := l.node
+	l.proposedBytes += payloadBytes
 	if l.timedIndex == 0 {
 		l.timedIndex, l.timedAt = n.disk.lastPosition.Index, n.now
 	}

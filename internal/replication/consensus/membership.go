@@ -27,9 +27,11 @@ var ErrRemoved = errors.New("this node was removed from the cluster")
 // the entry to be committed and has not applied it.
 func (n *Node) ProposeConfigurationChange(term ledger.Term, next *ledger.Membership, payload []byte) (cluster.LogIndex, error) {
 	context := append(rejoin.KnownMembership{Current: next, Previous: n.membership}.AppendEncoding(nil), payload...)
-	return n.appendProposal(term, len(payload), func() error {
+	index, err := n.appendProposal(term, len(payload), func() error {
 		return n.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: context})
 	})
+	n.leadership.changeIndex = max(n.leadership.changeIndex, index)
+	return index, err
 }
 
 // GetPayload returns what was proposed as entry; it is empty for a new leader's entry.

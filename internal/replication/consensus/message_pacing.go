@@ -28,6 +28,8 @@ type pacedFollower struct {
 	noticeDueAt time.Time
 	// The follower was sent notifiedIndex as the commit index, and its clients know of answeredIndex.
 	notifiedIndex, answeredIndex uint64
+	// offeredIndex is that of the last CommitOffer, which replaces the notices through it.
+	offeredIndex uint64
 	// firstSentIndex is that of the first entry in the last append with entries.
 	firstSentIndex uint64
 }
@@ -51,6 +53,10 @@ func (n *Node) withholdMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		isNotice := len(message.Entries) == 0 && message.GetCommit() > follower.notifiedIndex
+		if isNotice && message.GetCommit() <= follower.offeredIndex {
+			follower.notice, follower.notifiedIndex = nil, message.GetCommit()
+			return true
+		}
 		if pacingInterval > 0 && isNotice && follower.answeredIndex <= follower.notifiedIndex {
 			if follower.notice == nil {
 				follower.noticeDueAt = n.now.Add(pacingInterval)

@@ -119,6 +119,8 @@ type Node struct {
 	state State
 	// replicatedIndex is the highest index that every member is known to hold.
 	replicatedIndex cluster.LogIndex
+	// offeredIndex is the highest of the commit offers of the present leadership, or 0.
+	offeredIndex    cluster.LogIndex
 	isResigning     bool
 	requestProgress detector.RequestProgress
 	readErrors      readErrorSeries

@@ -42,6 +42,7 @@ func (n *Node) DrainReady() (hadOutput bool) {
 
 func (o *outbox) processReady(ready raft.Ready) {
 	n := o.node
+	n.applyOffers(&ready)
 	write := &logWrite{}
 	var snapshotRecipients []uint64
 	for index, message := range ready.Messages {

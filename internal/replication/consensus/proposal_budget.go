@@ -6,7 +6,11 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
+
+// Across sites, the batches of a term start at firstBatchBytes, and at most double its proposed bytes.
+const firstBatchBytes = 1 << 10
 
 // GetProposalBudget returns how many bytes of further entries the links to a majority can carry without a lasting queue.
 func (n *Node) GetProposalBudget() int {
@@ -19,15 +23,24 @@ func (n *Node) GetProposalBudget() int {
 		if voterCount++; member.ID == n.options.NodeID {
 			budgets = append(budgets, math.MaxInt)
 		} else if n.detector.IsConnected(member.ID) {
-			firstHopID := cmp.Or(n.leadership.sender.GetRelayID(member.ID), member.ID)
-			budgets = append(budgets, n.detector.GetLinkEstimate(firstHopID).GetBudgetBytes())
+			budgets = append(budgets, n.detector.GetLinkEstimate(n.getFirstHopID(member.ID)).GetBudgetBytes())
 		}
 	}
 	if len(budgets) == 0 {
 		return math.MaxInt
 	}
 	slices.Sort(budgets)
-	return budgets[max(len(budgets)-cluster.GetMajority(voterCount), 0)]
+	budgetBytes := budgets[max(len(budgets)-cluster.GetMajority(voterCount), 0)]
+	if n.detector.IsMajorityDistant() {
+		// The requests that an election has held would form one batch, which commits only once all of it has crossed a link.
+		return min(budgetBytes, max(n.leadership.proposedBytes, firstBatchBytes))
+	}
+	return budgetBytes
+}
+
+// getFirstHopID returns the follower whose link carries the entries for followerID.
+func (n *Node) getFirstHopID(followerID ledger.NodeID) ledger.NodeID {
+	return cmp.Or(n.leadership.sender.GetRelayID(followerID), followerID)
 }
 
 // typicalVoterCount keeps a slice with one value for each voter on the stack.

@@ -17,7 +17,7 @@ import (
 // sent, and that index covers every earlier commit. Every other case falls back to Raft's ReadIndex.
 //
 // A query is a MsgReadIndex, and its answer a MsgReadIndexResp, that has a Context and no entries. In the
-// leader's answer, Index is its commit index or 0, and LogTerm is the version of its membership.
+// leader's answer, Index is the result of getReadableIndex, and LogTerm is the version of its membership.
 
 const (
 	// Every voter is queried once per readProbeInterval. In between, only the majority that answered first is.
@@ -55,7 +55,7 @@ func isReadQueryMessage(message *raftpb.Message) bool {
 }
 
 // RequestReadIndex asks for an index that covers every write committed before
-// the call. The answer may never come. context must be unique.
+// the call. The answer may never come, and its index may never commit once the term has ended. context must be unique.
 func (n *Node) RequestReadIndex(context []byte) {
 	n.reads.queries = slices.DeleteFunc(n.reads.queries, func(query *readQuery) bool { return !n.isReadQueryCurrent(query) })
 	unanswered := n.reads.queries
@@ -79,7 +79,7 @@ func (n *Node) getReadableIndex() cluster.LogIndex {
 	if n.state.Role != cluster.RoleLeader || n.state.CommitIndex < n.leadership.firstIndex {
 		return 0
 	}
-	return n.state.CommitIndex
+	return max(n.state.CommitIndex, n.offeredIndex)
 }
 
 func (n *Node) sendReadQuery(context []byte) (isSent bool) {

@@ -26,7 +26,7 @@ func (n *Node) newSender() *fanout.Sender {
 		SharesLink:      n.sites.SharesLink,
 		IsRemote:        n.sites.IsRemote,
 		IsConnected:     n.detector.IsConnected,
-		SupportsRelay:   n.supportsRelay,
+		SupportsRelay:   n.supportsVersion3,
 		OnRelayFailure: func(relayID, followerID ledger.NodeID) {
 			n.options.Logger.Info("relay passes no entries on; sending them directly", "relay_id", relayID, "follower_id", followerID)
 		},
@@ -111,13 +111,13 @@ func (n *Node) probePeers() {
 	isBusy := n.disk.lastPosition.Index >= n.probedIndex+minBusyEntryCount
 	n.probedIndex = n.disk.lastPosition.Index
 	for _, member := range n.membership.Nodes {
-		if isBusy && member.ID != n.options.NodeID && member.ID != n.state.LeaderID && n.supportsRelay(member.ID) {
+		if isBusy && member.ID != n.options.NodeID && member.ID != n.state.LeaderID && n.supportsVersion3(member.ID) {
 			n.options.Network.Send(member.ID, cluster.ControlStream, []byte{byte(cluster.LinkProbeMessage)})
 		}
 	}
 }
 
-func (n *Node) supportsRelay(id ledger.NodeID) bool {
+func (n *Node) supportsVersion3(id ledger.NodeID) bool {
 	return n.options.GetPeerBuild(id).MaxClusterVersion >= ledger.ClusterVersion3
 }
 

@@ -69,7 +69,7 @@ func (s *succession) chooseSuccessor() (successorID ledger.NodeID) {
 		} else if contact.report.Flags&detector.FlagDelayed != 0 {
 			score = delayedScore
 		}
-		if score > bestScore || score == bestScore && n.planner.IsBetter(id, successorID) {
+		if score > bestScore || score == bestScore && n.planner.IsBetterSuccessor(id, successorID) {
 			successorID, bestScore = id, score
 		}
 	}
@@ -83,7 +83,7 @@ func (s *succession) advanceTransfer() time.Time {
 		LastIndex: n.disk.lastPosition.Index, CommitIndex: n.state.CommitIndex, SyncedIndex: n.disk.writer.syncedPosition.Index, AppliedIndex: n.applied.index,
 		TransmissionTime: n.leadership.transmissionTime, ReplicatedAt: n.leadership.replication.replicatedAt,
 	}
-	if stall := cmp.Or(n.detector.CheckStall(&s.stalls, progress, n.requestProgress), s.saturation.CheckProgress(progress)); stall != detector.NotSlow {
+	if stall := cmp.Or(n.detector.CheckStall(&s.stalls, progress, n.requestProgress), s.saturation.CheckProgress(progress, n.getFirstHopID)); stall != detector.NotSlow {
 		s.replaceStalledLeader(stall)
 	} else if !n.state.Transferring {
 		s.startTransferIfNeeded(progress)

@@ -1,8 +1,11 @@
 package detector
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"hubbard.example/ledgerkv/ledger"
 )
 
 const (
@@ -40,7 +43,8 @@ func (d *Detector) NewSaturationMonitor() SaturationMonitor {
 }
 
 // CheckProgress runs in each round of the leader. After SaturatedLinks, the leader's messages ask its followers for an election.
-func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
+// getFirstHopID returns a follower's relay, or else that follower.
+func (m *SaturationMonitor) CheckProgress(progress Progress, getFirstHopID func(ledger.NodeID) ledger.NodeID) Slowness {
 	d, now := m.detector, m.detector.round.now
 	isResponsive := func(member *peer) bool { return d.IsResponsive(member.id) && member.flags&FlagDelayed == 0 }
 	// A follower that pauses between two samples also fills its link's queue, and a new leader would not help.
@@ -59,8 +63,9 @@ func (m *SaturationMonitor) CheckProgress(progress Progress) Slowness {
 			queuedRate = max(queuedRate, rate)
 		}
 	}
-	isLimited := progress.CommitIndex < progress.LastIndex &&
-		!d.isMajority(true, func(member *peer) bool { return isResponsive(member) && member.estimate.QueueDelay < minQueueDelay })
+	isLimited := progress.CommitIndex < progress.LastIndex && !d.isMajority(true, func(member *peer) bool {
+		return isResponsive(member) && cmp.Or(d.findPeer(getFirstHopID(member.id)), member).estimate.QueueDelay < minQueueDelay
+	})
 	if !isLimited {
 		m.peakBytesPerSecond *= math.Exp2(-float64(elapsed) / float64(throughputHalfLife))
 		m.mayShareCause = m.mayShareCause && highestRate < minLinkBytesPerSecond

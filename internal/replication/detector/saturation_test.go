@@ -37,7 +37,7 @@ func (l queuedLeader) getRequestTimes(t *testing.T) (requestTimes []time.Duratio
 			d.RecordMessage(3, 1, Report{Interval: 100 * time.Millisecond, Flags: l.flags})
 		}
 		d.CheckFollowers()
-		if monitor.CheckProgress(Progress{LastIndex: 2, CommitIndex: 1}) == SaturatedLinks {
+		if monitor.CheckProgress(Progress{LastIndex: 2, CommitIndex: 1}, func(id ledger.NodeID) ledger.NodeID { return id }) == SaturatedLinks {
 			requestTimes = append(requestTimes, elapsed)
 			require.Equal(t, maxLatencySample, d.GetCommitLatency(), "the commit latency for the election")
 		}

@@ -236,6 +236,11 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 		maxBytes = min(maxBytes, limitBytes)
 	}
 	link := s.options.GetLinkEstimate(follower.id)
+	if route.relay == nil && follower.failures != nil && link.GetBudgetBytes() == 0 {
+		// Each failure of a relay repeats the unacknowledged entries, and a full link would accumulate the copies.
+		follower.isPaced = true
+		return 0, 0
+	}
 	if link.MaxPendingBytes > 0 {
 		maxBytes = min(maxBytes, link.MaxPendingBytes)
 	}

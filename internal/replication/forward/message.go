@@ -186,10 +186,15 @@ type Reply struct {
 // hasSumsFlag is set in the code of a reply that ends with Sums. Only a node that sent an addition receives one.
 const hasSumsFlag = 0x80
 
+const estimatedReplyBytes = 24
+
 // EncodeReplies returns the message.
 func EncodeReplies(replies []Reply) []byte {
-	const estimatedReplyBytes = 24
-	buffer := append(make([]byte, 0, (len(replies)+1)*estimatedReplyBytes), byte(cluster.RepliesMessage))
+	return AppendReplies(append(make([]byte, 0, (len(replies)+1)*estimatedReplyBytes), byte(cluster.RepliesMessage)), replies)
+}
+
+// AppendReplies appends the input of DecodeReplies.
+func AppendReplies(buffer []byte, replies []Reply) []byte {
 	buffer = codec.AppendUvarint(buffer, len(replies))
 	for _, reply := range replies {
 		buffer = append(appendCorrelationID(buffer, reply.CorrelationID), byte(reply.Result.Code))

@@ -78,13 +78,15 @@ func (r *Replica) advanceForwarder() {
 	default:
 		r.sendToLeader(forward.EncodeCancellation(abandoned))
 	}
-	if r.now.Before(r.routing.heldUntil) && !r.consensus.HasSyncedTerm() {
-		r.wakeBy(r.routing.heldUntil)
-		return
-	}
 	budgetBytes := math.MaxInt
 	if r.forwarder.GetHeldCount() > 0 {
 		budgetBytes = r.getLinkBudget(r.getNextHop(r.routing.route.RelayID, leaderID))
+	}
+	if state := &r.routing; r.now.Before(state.heldUntil) && r.forwarder.HasUnsentRequests() {
+		if r.wakeBy(state.heldUntil); state.hasSentFirstRequest || !r.consensus.HasSyncedTerm() {
+			return
+		}
+		state.hasSentFirstRequest, budgetBytes = true, min(budgetBytes, 1)
 	}
 	if budgetBytes == 0 {
 		r.forwarder.DeferResends(r.now)

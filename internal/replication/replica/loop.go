@@ -32,6 +32,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 	for {
 		r.reportRequestProgress()
 		r.wakeAt = r.consensus.CheckTimers()
+		r.advanceCommitOffers()
 		r.handleStateChange()
 		r.advanceClock()
 		r.advanceRoute()
@@ -65,6 +66,9 @@ func (r *Replica) handleStateChange() {
 	r.observed = state
 	if state.Term != previous.Term || (state.Role == cluster.RoleLeader) != (previous.Role == cluster.RoleLeader) {
 		r.rollBack()
+	}
+	if state.Term != previous.Term {
+		r.reads.discardConfirmations()
 	}
 	if current := (leaderTerm{state.Term, state.LeaderID}); state.LeaderID != 0 && current != r.loggedLeader {
 		r.options.Logger.Info("leader changed", "leader_id", state.LeaderID, "term", state.Term)

@@ -54,6 +54,9 @@ func (r *Replica) DecodeMessage(peerID ledger.NodeID, message []byte) (stage.Eve
 	case cluster.RepliesMessage:
 		replies, err := forward.DecodeReplies(body)
 		return stage.NewEvent(func() { r.handleReplies(replies) }), err
+	case cluster.CommitOfferMessage:
+		held, err := decodeCommitOffer(peerID, body)
+		return stage.NewEvent(func() { r.holdCommitOffer(held) }), err
 	case cluster.CancelMessage:
 		submissions, err := forward.DecodeCancellation(body)
 		return stage.NewEvent(func() { r.sequencer.CancelSubmissions(peerID, submissions) }), err

@@ -154,6 +154,14 @@ func (q *readQueue) restartRounds() {
 	q.lastRoundAt = time.Time{}
 }
 
+// discardConfirmations follows a change of term. An index may have been that of an offered entry, which the next leader need not have.
+func (q *readQueue) discardConfirmations() {
+	for _, round := range q.rounds {
+		round.context, round.index = nil, 0
+	}
+	q.restartRounds()
+}
+
 func (q *readQueue) waitsForLeader() bool {
 	return len(q.arrived) > 0 || len(q.rounds) > 0 && q.rounds[len(q.rounds)-1].index == 0
 }

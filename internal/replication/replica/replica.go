@@ -132,6 +132,7 @@ type Replica struct {
 	// originIDs holds the keys of replies, in a reproducible order.
 	originIDs  []ledger.NodeID
 	replyCount uint64
+	heldOffers []heldOffer
 
 	// applied, checkpoint and verifier trail the Apply stage by its completion events.
 	verifier   *ledger.Verifier

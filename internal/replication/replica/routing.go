@@ -25,9 +25,10 @@ type routing struct {
 	isShedding      bool
 	// usedRoute is the one that the held requests were last sent on.
 	usedRoute detector.Route
-	// A new leader evaluates nothing before its first commit. On a narrow link, the held requests would delay
-	// the acknowledgement that it needs for that, so they wait for it, but at most until heldUntil.
-	heldUntil time.Time
+	// On a narrow link, the requests that an election has held would delay the acknowledgements of the new leader's first entries.
+	// So one of them follows the first acknowledgement, and the others wait for a reply, but at most until heldUntil.
+	heldUntil           time.Time
+	hasSentFirstRequest bool
 	// returnRelayIDs holds the relay of each entry node whose last requests came through one.
 	returnRelayIDs map[ledger.NodeID]ledger.NodeID
 }
@@ -46,7 +47,7 @@ func (r *Replica) advanceRoute() {
 	}
 	if route.LeaderID != 0 && route != state.usedRoute {
 		if route.Term != state.usedRoute.Term && r.detector.IsMajorityDistant() && route.LeaderID != r.nodeID {
-			state.heldUntil = r.now.Add(r.detector.GetLinkEstimate(route.LeaderID).RoundTrip / 2)
+			state.heldUntil, state.hasSentFirstRequest = r.now.Add(2*r.detector.GetLinkEstimate(route.LeaderID).RoundTrip), false
 		}
 		state.usedRoute = route
 		r.resubmitHeldRequests()
@@ -68,6 +69,7 @@ func (r *Replica) describeRefusal() string {
 
 func (r *Replica) handleReplies(replies []forward.Reply) {
 	r.detector.RecordWriteReply()
+	r.routing.heldUntil = time.Time{}
 	r.forwarder.HandleReplies(r.now, replies)
 }
 

@@ -42,6 +42,7 @@ func (r *Replica) advanceSequencer() {
 		r.requestResubmission()
 		return
 	}
+	r.sendCommitOffers()
 	r.advanceCheckpoints()
 	r.advanceMemberChanges()
 	r.requestFlushIfDue()

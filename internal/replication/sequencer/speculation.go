@@ -117,6 +117,7 @@ type pendingBatch struct {
 	index         cluster.LogIndex
 	lastVersion   ledger.Version
 	committed     bool
+	isOffered     bool
 	isEvicted     bool
 	sizeBytes     int
 	writes        entryList[speculativeWrite]

@@ -9,7 +9,8 @@ import (
 )
 
 // A write waits for the round trip from its entry node to the leader, and for that from the leader to a majority.
-// The leadership moves to the voter with the highest priority and, among those, the lowest mean of that wait.
+// A commit offer saves a remote entry node the second. The leadership moves to the voter with the highest priority and, among
+// those, the lowest mean of that wait. If offers make two voters equal, it moves to the clients, whose requests then cross no link.
 // journal/decisions/212-leader-placement.md has the figures.
 const (
 	// A sample lasts for sampleInterval. One with fewer than minSampleWriteCount writes does not show where the clients are.
@@ -49,15 +50,26 @@ type Planner struct {
 	// The remaining fields describe this node's present leadership.
 	sampleStartAt time.Time
 	writeCounts   map[ledger.NodeID]int
-	// waits holds the mean wait that each voter would give as leader, as of the last sample with enough writes.
-	waits    map[ledger.NodeID]waitRange
-	targetID ledger.NodeID
-	winCount int
+	// predictions describes each voter as leader, as of the last sample with enough writes. successorPredictions omits this node's vote.
+	predictions, successorPredictions map[ledger.NodeID]prediction
+	targetID                          ledger.NodeID
+	winCount                          int
 }
 
 // waitRange is a mean wait by the minimum round trips, and by the current ones. One voter is better than another only
 // if it is by both, so that neither the present leader's own queues nor an outdated minimum causes a transfer.
 type waitRange struct{ low, high time.Duration }
+
+func (w *waitRange) addShare(other waitRange, count, totalCount int) {
+	w.low += other.low * time.Duration(count) / time.Duration(totalCount)
+	w.high += other.high * time.Duration(count) / time.Duration(totalCount)
+}
+
+func (w waitRange) isClearlyBelow(other waitRange) bool {
+	return other.low-w.high >= max(other.low/gainDivisor, minGain)
+}
+
+type prediction struct{ wait, withoutOffers waitRange }
 
 type lossHistory struct {
 	count  int
@@ -66,7 +78,7 @@ type lossHistory struct {
 
 // NewPlanner returns the Planner of the node that owns sites.
 func NewPlanner(sites *Map) *Planner {
-	return &Planner{sites: sites, losses: map[ledger.NodeID]lossHistory{}, writeCounts: map[ledger.NodeID]int{}, waits: map[ledger.NodeID]waitRange{}}
+	return &Planner{sites: sites, losses: map[ledger.NodeID]lossHistory{}, writeCounts: map[ledger.NodeID]int{}}
 }
 
 // SetLeader must follow each change of the leader, in any role. It ignores 0.
@@ -77,7 +89,7 @@ func (p *Planner) SetLeader(leaderID ledger.NodeID, now time.Time) {
 	p.recordLoss(p.leaderID, now)
 	p.leaderID, p.sampleStartAt, p.targetID, p.winCount = leaderID, now, 0, 0
 	clear(p.writeCounts)
-	clear(p.waits)
+	p.predictions, p.successorPredictions = nil, nil
 }
 
 func (p *Planner) recordLoss(id ledger.NodeID, now time.Time) {
@@ -112,12 +124,12 @@ func (p *Planner) IsSampleDue(now time.Time) bool {
 // EndSample returns the voter to which this leader of term should transfer the leadership now, or 0.
 // voters omits the silent ones of all voterCount.
 func (p *Planner) EndSample(voters []Voter, voterCount int, term ledger.Term, now time.Time) ledger.NodeID {
-	hasWrites := p.updateWaits(voters, cluster.GetMajority(voterCount))
+	hasWrites := p.updatePredictions(voters, cluster.GetMajority(voterCount))
 	p.sampleStartAt = now
 	var bestID ledger.NodeID
 	for _, voter := range voters {
 		isAllowed := voter.MayLead && !p.isBackingOff(voter.ID, now) && (hasWrites || p.getPriority(voter.ID) > p.getPriority(p.leaderID))
-		if isAllowed && p.IsBetter(voter.ID, p.leaderID) && (bestID == 0 || p.IsBetter(voter.ID, bestID)) {
+		if isAllowed && p.isBetter(p.predictions, voter.ID, p.leaderID) && (bestID == 0 || p.isBetter(p.predictions, voter.ID, bestID)) {
 			bestID = voter.ID
 		}
 	}
@@ -136,8 +148,8 @@ func (p *Planner) RecordFailedTransfer(id ledger.NodeID, now time.Time) {
 	p.recordLoss(id, now)
 }
 
-// updateWaits reports whether the sample had enough writes. Otherwise they count towards the next one.
-func (p *Planner) updateWaits(voters []Voter, majority int) bool {
+// updatePredictions reports whether the sample had enough writes. Otherwise they count towards the next one.
+func (p *Planner) updatePredictions(voters []Voter, majority int) bool {
 	totalCount := 0
 	for _, count := range p.writeCounts {
 		totalCount += count
@@ -145,17 +157,22 @@ func (p *Planner) updateWaits(voters []Voter, majority int) bool {
 	if totalCount < minSampleWriteCount {
 		return false
 	}
-	clear(p.waits)
-	for _, voter := range voters {
-		if wait, isKnown := p.computeWait(voter.ID, voters, majority, totalCount); isKnown {
-			p.waits[voter.ID] = wait
+	predictWaits := func(voters []Voter) map[ledger.NodeID]prediction {
+		predictions := map[ledger.NodeID]prediction{}
+		for _, voter := range voters {
+			if predicted, isKnown := p.predictWait(voter.ID, voters, majority, totalCount); isKnown {
+				predictions[voter.ID] = predicted
+			}
 		}
+		return predictions
 	}
+	p.predictions = predictWaits(voters)
+	p.successorPredictions = predictWaits(slices.DeleteFunc(slices.Clone(voters), func(voter Voter) bool { return voter.ID == p.leaderID }))
 	clear(p.writeCounts)
 	return true
 }
 
-func (p *Planner) computeWait(leaderID ledger.NodeID, voters []Voter, majority, totalCount int) (wait waitRange, isKnown bool) {
+func (p *Planner) predictWait(leaderID ledger.NodeID, voters []Voter, majority, totalCount int) (result prediction, isKnown bool) {
 	var minimums, currents []time.Duration
 	for _, voter := range voters {
 		if roundTrip, isKnown := p.sites.getRoundTrip(leaderID, voter.ID); isKnown {
@@ -163,32 +180,44 @@ func (p *Planner) computeWait(leaderID ledger.NodeID, voters []Voter, majority, 
 		}
 	}
 	if len(minimums) < majority {
-		return waitRange{}, false
+		return prediction{}, false
 	}
 	slices.Sort(minimums)
 	slices.Sort(currents)
-	wait = waitRange{minimums[majority-1], currents[majority-1]}
+	commit := waitRange{minimums[majority-1], currents[majority-1]}
+	makesOffers := majority > 1 && minimums[majority-2] < cluster.MinRemoteRoundTrip && commit.low >= cluster.MinRemoteRoundTrip
 	for entryID, count := range p.writeCounts {
 		roundTrip, isKnown := p.sites.getRoundTrip(leaderID, entryID)
 		if !isKnown {
-			return waitRange{}, false
+			return prediction{}, false
 		}
-		wait.low += roundTrip.Minimum * time.Duration(count) / time.Duration(totalCount)
-		wait.high += roundTrip.Current * time.Duration(count) / time.Duration(totalCount)
+		forward := waitRange{roundTrip.Minimum, roundTrip.Current}
+		result.wait.addShare(forward, count, totalCount)
+		if !makesOffers || forward.low < cluster.MinRemoteRoundTrip {
+			result.wait.addShare(commit, count, totalCount)
+		}
+		result.withoutOffers.addShare(forward, count, totalCount)
+		result.withoutOffers.addShare(commit, count, totalCount)
 	}
-	return wait, true
+	return result, true
 }
 
 func (p *Planner) getPriority(id ledger.NodeID) uint8 {
 	return p.sites.GetReport(id).LeaderPriority
 }
 
-// IsBetter reports whether first is so much better a leader than second that it would justify a transfer.
-func (p *Planner) IsBetter(first, second ledger.NodeID) bool {
-	if firstPriority, secondPriority := p.getPriority(first), p.getPriority(second); firstPriority != secondPriority {
+// IsBetterSuccessor reports whether first would be a much better leader than second after the present one has failed.
+func (p *Planner) IsBetterSuccessor(first, second ledger.NodeID) bool {
+	return p.isBetter(p.successorPredictions, first, second)
+}
+
+// isBetter reports whether first is so much better a leader than second that it would justify a transfer.
+func (p *Planner) isBetter(predictions map[ledger.NodeID]prediction, firstID, secondID ledger.NodeID) bool {
+	if firstPriority, secondPriority := p.getPriority(firstID), p.getPriority(secondID); firstPriority != secondPriority {
 		return firstPriority > secondPriority
 	}
-	firstWait, hasFirst := p.waits[first]
-	secondWait, hasSecond := p.waits[second]
-	return hasFirst && hasSecond && secondWait.low-firstWait.high >= max(secondWait.low/gainDivisor, minGain)
+	first, hasFirst := predictions[firstID]
+	second, hasSecond := predictions[secondID]
+	return hasFirst && hasSecond && (first.wait.isClearlyBelow(second.wait) ||
+		first.withoutOffers.isClearlyBelow(second.withoutOffers) && first.wait.low < second.wait.low+minGain)
 }

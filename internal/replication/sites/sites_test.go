@@ -89,7 +89,10 @@ func TestPlannerMovesTheLeadershipOnlyForAClearGain(t *testing.T) {
 		laggingID, preferredID, expectedID ledger.NodeID
 	}{
 		{name: "clients in the leader's site", locations: "aabbc", writeCounts: [5]int{50, 50}},
-		{name: "clients everywhere", locations: "cbbaa", writeCounts: [5]int{20, 20, 20, 20, 20}},
+		{name: "clients everywhere", locations: "aabbc", writeCounts: [5]int{20, 20, 20, 20, 20}},
+		{name: "clients everywhere, and the leader alone in its site", locations: "cbbaa", writeCounts: [5]int{20, 20, 20, 20, 20}, expectedID: 2},
+		{name: "clients everywhere, and no site with two nodes", locations: "abcde", writeCounts: [5]int{20, 20, 20, 20, 20}},
+		{name: "most clients in the leader's site", locations: "cbbaa", writeCounts: [5]int{80, 5, 5, 5, 5}},
 		{name: "clients in another site", locations: "aabbc", writeCounts: [5]int{2: 50, 3: 50}, expectedID: 3},
 		{name: "the best voter lags", locations: "aabbc", writeCounts: [5]int{2: 50, 3: 50}, laggingID: 3, expectedID: 4},
 		{name: "a majority in one site", locations: "aabbb", writeCounts: [5]int{20, 20, 20, 20, 20}, expectedID: 3},
@@ -105,6 +108,16 @@ func TestPlannerMovesTheLeadershipOnlyForAClearGain(t *testing.T) {
 		require.Zero(t, findTarget(NewPlanner(m), test.writeCounts, test.laggingID, winningSampleCount-1), test.name)
 		require.Equal(t, test.expectedID, findTarget(NewPlanner(m), test.writeCounts, test.laggingID, 20), test.name)
 	}
+}
+
+func TestSuccessorIsJudgedWithoutTheLeadersVote(t *testing.T) {
+	planner := NewPlanner(newTestMap("aabbc", "", 10*time.Millisecond))
+	findTarget(planner, [5]int{20, 20, 20, 20, 20}, 0, 1)
+	require.True(t, planner.IsBetterSuccessor(3, 2), "clients everywhere")
+	require.False(t, planner.IsBetterSuccessor(2, 3))
+	findTarget(planner, [5]int{50, 50}, 0, 1)
+	require.True(t, planner.IsBetterSuccessor(2, 3), "clients in the leader's site")
+	require.False(t, planner.IsBetterSuccessor(3, 2))
 }
 
 func FuzzDecodeReport(f *testing.F) {

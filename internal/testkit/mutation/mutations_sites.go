@@ -24,6 +24,10 @@ func init() {
 			replaceText("storage/wal/maintenance.go", "} else if l.heldIndex != 0 {", "} else if false {")),
 		newSimulationMutation("sites/held-log-fills-the-disk", "TestRecentLogOutlastsItsRetentionWhileTheDiskHasSpace", "whether the node copied files",
 			replaceText("replication/replica/flush.go", "!r.options.HasSpaceForWAL(sizeBytes)", "false")),
+		newElectionUnitMutation("sites/release-drops-unflushed-entries", "./internal/storage/wal", "TestReleaseFreesOnlyTheHeldSegmentsThatTheStoreHas", "the first index of the closed log",
+			replaceText("storage/wal/held.go", " && l.segments[index].isSummarized", "")),
+		newSimulationMutation("sites/local-minimum-never-ends", "TestNodesWithoutLabelsNoticeThatTheirLinksHaveBecomeDistant", "is remote",
+			replaceText("model/linkmeter/round_trip.go", "f.minimum = expiringMinimum{}", "_ = f")),
 		newSimulationMutation("sites/placement-flaps", "TestIdleLeadershipReturnsToThePreferredNodeAndBacksOff", "the wait after the second loss",
 			replaceText("replication/sites/planner.go", "history.count > 1 &&", "false &&")),
 	)

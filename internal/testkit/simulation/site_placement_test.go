@@ -13,10 +13,17 @@ func TestLeadershipFollowsTheClients(t *testing.T) {
 	t.Parallel()
 	load := startSiteLoad(t, Config{}, 5)
 	load.entryNodes = load.Nodes[2:4]
-	before := load.runLoad(time.Second)
+	measureLinkBytes := func() (loadResult, float64) {
+		startBytes := load.getSentBytes(load.Nodes[2], load.Nodes[0]) + load.getSentBytes(load.Nodes[0], load.Nodes[2])
+		result := load.runLoad(time.Second)
+		return result, load.getSentBytes(load.Nodes[2], load.Nodes[0]) + load.getSentBytes(load.Nodes[0], load.Nodes[2]) - startBytes
+	}
+	_, bytesBefore := measureLinkBytes()
 	require.Less(t, load.runLoadUntil(placementTimeout, func() bool { return load.Nodes[2].IsLeader() || load.Nodes[3].IsLeader() }), placementTimeout, "the time until the clients' site leads")
 	load.runLoad(200 * time.Millisecond)
-	require.Less(t, load.runLoad(time.Second).getP99(), before.getP99()*3/4)
+	after, bytesAfter := measureLinkBytes()
+	require.Less(t, after.getP99(), siteRoundTrip*3/2)
+	require.Less(t, bytesAfter, bytesBefore*3/4, "the bytes between the two sites")
 	load.CheckInvariants()
 }
 

@@ -29,6 +29,22 @@ func TestEachEntryCrossesALinkOnce(t *testing.T) {
 	}
 }
 
+// Two copies of the log exceed the link, so its queue hides the new minimum round trip.
+func TestNodesWithoutLabelsNoticeThatTheirLinksHaveBecomeDistant(t *testing.T) {
+	t.Parallel()
+	load := startSiteLoad(t, Config{}, 1.4)
+	load.network.sites.RemoveConditions()
+	load.runLoad(3 * time.Second)
+	load.network.sites.ApplyConditions()
+	load.runLoad(5 * time.Second)
+	leader, relay := load.Nodes[0], load.Nodes[2]
+	for _, follower := range leader.GetStatus().Replication.Followers {
+		require.Equal(t, follower.ID > 2, follower.IsRemote, "whether node %d is remote", follower.ID)
+	}
+	require.Less(t, int(leader.GetStatus().Committed.Version)-int(relay.GetStatus().Committed.Version), int(10*siteRoundTrip/siteWriteInterval), "the lag of the second site")
+	load.CheckInvariants()
+}
+
 // Nodes 2 and 5 are down or the relay is, so each commit needs the follower behind the relay.
 func TestLeaderFallsBackWhenARelayFails(t *testing.T) {
 	for name, injectFault := range map[string]func(c *Cluster, relay, recipient *Node){

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,8 +14,6 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/testkit/sitenet"
 )
-
-var checksSiteLiveness = flag.Bool("site-liveness", false, "run TestSiteLiveness, of which a few seeds fail")
 
 func TestRandomSites(t *testing.T) {
 	checkSeeds(t, max(*seedCount/4, 1), RunSiteSeed)
@@ -38,8 +35,9 @@ func TestCommitWaitsForTheNearestMajorityOfSites(t *testing.T) {
 	c := NewCluster(t, Config{Sites: topology})
 	c.ElectLeader(c.Nodes[0])
 	c.WaitUntilReady()
-	for _, node := range c.Nodes {
-		floor, start := topology.GetWriteFloor(topology.GetSite(node.ID), 0), c.GetTime()
+	// Site a has two votes. The third is that of the entry node, or else that of node 5, which is nearest.
+	for index, floorMilliseconds := range []int{10, 10, 40, 40, 10} {
+		node, floor, start := c.Nodes[index], time.Duration(floorMilliseconds)*time.Millisecond, c.GetTime()
 		c.commitOnNodes([]*Node{node})
 		require.InDelta(t, floor+4*time.Millisecond, c.GetTime().Sub(start), float64(4*time.Millisecond), "the wait through %v", node)
 	}
@@ -82,9 +80,7 @@ func TestUnsentMessagesEndWithTheirSender(t *testing.T) {
 
 // TestSiteLiveness requires the targets of docs/performance.md#across-sites, at a lower rate and bandwidth.
 func TestSiteLiveness(t *testing.T) {
-	if !*checksSiteLiveness {
-		t.Skip("KNOWN_ISSUES.md lists these failures; -site-liveness runs the test")
-	}
+	skipSiteLoadIfShort(t)
 	checkSeeds(t, *seedCount, func(seed uint64, trace io.Writer) (SeedResult, error) {
 		return recoverSeedFailure(seed, func(reporter Reporter) SeedResult { return runSiteLivenessSeed(reporter, seed, trace) })
 	})

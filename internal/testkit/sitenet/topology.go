@@ -175,7 +175,7 @@ func (t *Topology) ListPaths() iter.Seq2[Site, Site] {
 	}
 }
 
-// GetWriteFloor returns the round trips of a write: from its terminal to the leader, and from there to the nearest majority.
+// GetWriteFloor returns the round trips of a write: from its terminal to the leader, and from there to the nearest majority. It ignores commit offers.
 func (t *Topology) GetWriteFloor(terminalSite, leaderSite Site) time.Duration {
 	var roundTrips []time.Duration
 	for _, site := range t.NodeSites {
