@@ -44,6 +44,17 @@ var invalidTransactions = map[string]string{
 	formatPut("k", `\ud800`):       "writes[0].value: has a UTF-16 surrogate",
 	formatPut("k", `\udc00\ud800`): "writes[0].value: has a UTF-16 surrogate",
 
+	formatPut("k", `\x`):                                   "writes[0].value: malformed JSON",
+	formatPut("k", `\u+123`):                               "writes[0].value: malformed JSON",
+	formatPut("k", "12345678\t12345678"):                   "writes[0].value: malformed JSON",
+	formatWrite(`"key":"k",`):                              "writes[0]: malformed JSON",
+	formatWrite(`"key" "k"`):                               "writes[0]: malformed JSON",
+	formatWrite(`"key":"k" "value":""`):                    "writes[0]: malformed JSON",
+	formatWrite(`"key":"k","delete":tru`):                  "writes[0].delete: malformed JSON",
+	formatWrite(`"key":"k","delete":true}{`):               "writes: malformed JSON",
+	formatRequestID(`"client_id":"c","request_number":01`): "request_number: malformed JSON",
+	formatRequestID(`"client_id":"c","request_number":1e`): "request_number: malformed JSON",
+
 	formatWrite(`"value":""`):                                          "writes[0].key: is required",
 	formatWrite(`"key":"k"`):                                           "writes[0]: has 0 of",
 	formatWrite(`"key":"k","delete":false`):                            "writes[0]: has 0 of",
@@ -77,6 +88,31 @@ func TestDecodeRejectsInvalidTransactions(t *testing.T) {
 		require.NotNil(t, failure, body)
 		require.Equal(t, service.CodeInvalidRequest, failure.Code, body)
 		require.True(t, strings.HasPrefix(failure.Message, expectedPrefix), "body %s: message %q, expected prefix %q", body, failure.Message, expectedPrefix)
+	}
+}
+
+// A proxy can truncate one attempt of a request that another attempt commits, so no truncation is a verdict on the content.
+func TestTruncatedTransactionIsASyntaxError(t *testing.T) {
+	const body = `{"client_id":"c","request_number":10,"conditions":[{"key":"é","exists":false}],"writes":[{"key":"\ud83d\ude00\n","value_base64":"QQ=="},{"key":"n","add":-12}]}`
+	_, failure := new(decoder).decodeValidTransaction([]byte(body))
+	require.Nil(t, failure)
+	for length := range len(body) {
+		_, failure := new(decoder).decodeTransaction([]byte(body[:length]))
+		require.Equal(t, service.PartSyntax, failure.GetPart(), "%s: %s", body[:length], failure.Message)
+	}
+}
+
+func TestEveryByteOfAStringIsInspected(t *testing.T) {
+	for offset := range 20 {
+		for value := range 256 {
+			input := []byte(strings.Repeat("a", 20))
+			input[offset] = byte(value)
+			expectedLength := len(input)
+			if value < ' ' || value == '"' || value == '\\' {
+				expectedLength = offset
+			}
+			require.Len(t, (&tokenizer{input: input}).readUnescapedBytes(), expectedLength, "byte %d at offset %d", value, offset)
+		}
 	}
 }
 

@@ -3,15 +3,8 @@ package httpapi
 import (
 	"bytes"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strconv"
-	"unicode"
-	"unicode/utf16"
-
-	"github.com/go-faster/jx"
 
 	"hubbard.example/ledgerkv/internal/server/service"
 )
@@ -21,13 +14,13 @@ var (
 	strictBase64  = base64.StdEncoding.Strict()
 )
 
-// scanner reads JSON strictly. To the syntax checks of jx it adds: no unknown or
-// repeated field, no null, no invalid UTF-8, no lone surrogate, no trailing data.
+// scanner reads JSON strictly. To the syntax checks of the tokenizer it adds: no unknown or
+// repeated field, no null, no invalid UTF-8, no trailing data.
 //
 // Its errors begin with ": ". Each enclosing object and array prepends its part
 // of the path, so that a valid document pays nothing for error locations.
 type scanner struct {
-	tokens jx.Decoder
+	tokens tokenizer
 	// arena holds the decoded strings, so none of them aliases the input.
 	arena []byte
 }
@@ -48,11 +41,11 @@ func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(
 	if cap(s.arena)-len(s.arena) < len(body) {
 		s.arena = make([]byte, 0, max(len(body), 2*cap(s.arena)))
 	}
-	s.tokens.ResetBytes(bytes.TrimPrefix(body, byteOrderMark))
-	defer s.tokens.ResetBytes(nil)
+	s.tokens = tokenizer{input: bytes.TrimPrefix(body, byteOrderMark)}
+	defer func() { s.tokens = tokenizer{} }()
 
 	_, failure := s.readObject(fieldNames, readField)
-	if failure == nil && !s.isAtEnd() {
+	if failure == nil && !s.tokens.isAtEnd() {
 		failure = service.NewError(service.CodeInvalidRequest, ": unexpected data after the JSON object").SetPart(service.PartSyntax)
 	}
 	if failure == nil {
@@ -65,23 +58,20 @@ func (s *scanner) readDocument(body []byte, fieldNames []string, readField func(
 	return failure.AddPrefix("body")
 }
 
-// isAtEnd reports whether only whitespace remains. Next cannot distinguish that
-// from a stray byte, and Skip cannot distinguish it from a truncated value.
-func (s *scanner) isAtEnd() bool {
-	return s.tokens.Next() == jx.Invalid && errors.Is(s.tokens.Skip(), io.EOF)
-}
-
 func (s *scanner) readObject(fieldNames []string, readField func(fieldIndex int) *service.Error) (fieldSet, *service.Error) {
-	if failure := s.checkType(jx.Object); failure != nil {
+	if failure := s.checkType(typeObject); failure != nil {
 		return 0, failure
 	}
-	iterator, err := s.tokens.ObjIter()
-	if err != nil {
-		return 0, newSyntaxError(err)
-	}
+	s.tokens.skipByte('{')
 	var fields fieldSet
-	for iterator.Next() {
-		name := iterator.Key()
+	for !s.tokens.skipByte('}') {
+		if fields != 0 && !s.tokens.skipByte(',') {
+			return 0, s.tokens.newSyntaxError(", or }")
+		}
+		name, failure := s.readFieldName()
+		if failure != nil {
+			return 0, failure
+		}
 		fieldIndex := findName(fieldNames, name)
 		if fieldIndex < 0 {
 			return 0, service.NewError(service.CodeInvalidRequest, ": unknown field %.40q, expected one of %v", name, fieldNames)
@@ -94,49 +84,63 @@ func (s *scanner) readObject(fieldNames []string, readField func(fieldIndex int)
 			return 0, failure.AddPrefix("." + fieldNames[fieldIndex])
 		}
 	}
-	return fields, newSyntaxError(iterator.Err())
+	return fields, nil
+}
+
+// readFieldName includes the colon. Its result is valid until the next read.
+func (s *scanner) readFieldName() ([]byte, *service.Error) {
+	if s.tokens.peekByte() != '"' {
+		return nil, s.tokens.newSyntaxError("the name of a field")
+	}
+	name, failure := s.tokens.readStringToken(s.arena[len(s.arena):])
+	if failure == nil && !s.tokens.skipByte(':') {
+		failure = s.tokens.newSyntaxError("a colon")
+	}
+	return name, failure
 }
 
 func (s *scanner) readArray(readElement func() *service.Error) *service.Error {
-	if failure := s.checkType(jx.Array); failure != nil {
+	if failure := s.checkType(typeArray); failure != nil {
 		return failure
 	}
-	iterator, err := s.tokens.ArrIter()
-	if err != nil {
-		return newSyntaxError(err)
-	}
-	for index := 0; iterator.Next(); index++ {
+	s.tokens.skipByte('[')
+	for index := 0; !s.tokens.skipByte(']'); index++ {
+		if s.tokens.isAtEnd() || index > 0 && !s.tokens.skipByte(',') {
+			return s.tokens.newSyntaxError(", or ]")
+		}
 		if failure := readElement(); failure != nil {
 			return failure.AddPrefix(fmt.Sprintf("[%d]", index))
 		}
 	}
-	return newSyntaxError(iterator.Err())
+	return nil
 }
 
 // readString returns a slice of the arena.
 func (s *scanner) readString() ([]byte, *service.Error) {
+	if failure := s.checkType(typeString); failure != nil {
+		return nil, failure
+	}
 	startOffset := len(s.arena)
-	text, isInArena, failure := s.readText()
+	// A text with escape sequences is already where the append copies it.
+	text, failure := s.tokens.readStringToken(s.arena[startOffset:])
 	if failure != nil {
 		return nil, failure
 	}
-	if !isInArena {
-		s.arena = append(s.arena, text...)
-	}
+	s.arena = append(s.arena, text...)
 	return slices.Clip(s.arena[startOffset:]), service.CheckUTF8(text)
 }
 
 // readBase64 returns a slice of the arena.
 func (s *scanner) readBase64() ([]byte, *service.Error) {
-	startOffset := len(s.arena)
-	text, isInArena, failure := s.readText()
+	if failure := s.checkType(typeString); failure != nil {
+		return nil, failure
+	}
+	text, failure := s.tokens.readStringToken(nil)
 	if failure != nil {
 		return nil, failure
 	}
-	if isInArena {
-		text = bytes.Clone(text) // The decoded bytes overwrite it.
-	}
-	arena, err := strictBase64.AppendDecode(s.arena[:startOffset], text)
+	startOffset := len(s.arena)
+	arena, err := strictBase64.AppendDecode(s.arena, text)
 	// The length differs if text has line breaks, which the decoder skips.
 	if err != nil || strictBase64.EncodedLen(len(arena)-startOffset) != len(text) {
 		return nil, service.NewError(service.CodeInvalidRequest, ": is not standard base64 with padding")
@@ -145,95 +149,31 @@ func (s *scanner) readBase64() ([]byte, *service.Error) {
 	return slices.Clip(arena[startOffset:]), nil
 }
 
-// readText returns the content of a string: a slice of the input or, if it had
-// escape sequences, the new end of the arena.
-func (s *scanner) readText() (text []byte, isInArena bool, failure *service.Error) {
-	literal, failure := s.readLiteral(jx.String)
-	if failure != nil {
-		return nil, false, failure
-	}
-	if bytes.IndexByte(literal, '\\') < 0 {
-		return literal[1 : len(literal)-1], false, nil
-	}
-	if hasLoneSurrogate(literal) {
-		return nil, false, service.NewError(service.CodeInvalidRequest, ": has a UTF-16 surrogate escape that is not part of a pair")
-	}
-	var unescaper jx.Decoder
-	unescaper.ResetBytes(literal)
-	startOffset := len(s.arena)
-	arena, err := unescaper.StrAppend(s.arena)
-	s.arena = arena
-	return arena[startOffset:], true, newSyntaxError(err)
-}
-
 // readIntegerText also accepts a string, for the JSON libraries that round large numbers.
 func (s *scanner) readIntegerText() ([]byte, *service.Error) {
-	if s.tokens.Next() == jx.String {
+	if s.tokens.peekType() == typeString {
 		return s.readString()
 	}
-	return s.readLiteral(jx.Number)
+	if failure := s.checkType(typeNumber); failure != nil {
+		return nil, failure
+	}
+	return s.tokens.readNumberToken()
 }
 
 func (s *scanner) readBool() (bool, *service.Error) {
-	literal, failure := s.readLiteral(jx.Bool)
-	return string(literal) == "true", failure
-}
-
-func (s *scanner) readLiteral(expectedType jx.Type) ([]byte, *service.Error) {
-	if failure := s.checkType(expectedType); failure != nil {
-		return nil, failure
+	if failure := s.checkType(typeBool); failure != nil {
+		return false, failure
 	}
-	literal, err := s.tokens.Raw()
-	return literal, newSyntaxError(err)
+	return s.tokens.readBoolToken()
 }
 
-func (s *scanner) checkType(expectedType jx.Type) *service.Error {
-	switch actualType := s.tokens.Next(); actualType {
+func (s *scanner) checkType(expectedType jsonType) *service.Error {
+	switch actualType := s.tokens.peekType(); actualType {
 	case expectedType:
 		return nil
-	case jx.Invalid:
+	case typeNone:
 		return service.NewError(service.CodeInvalidRequest, ": is empty or not JSON, expected a JSON %s", expectedType).SetPart(service.PartSyntax)
 	default:
 		return service.NewError(service.CodeInvalidRequest, ": JSON type is %s, expected %s", actualType, expectedType)
 	}
-}
-
-// newSyntaxError returns nil if err is nil.
-func newSyntaxError(err error) *service.Error {
-	if err == nil {
-		return nil
-	}
-	return service.NewError(service.CodeInvalidRequest, ": malformed JSON: %v", err).SetPart(service.PartSyntax)
-}
-
-// hasLoneSurrogate inspects a string literal of valid syntax. jx would replace
-// a lone surrogate with U+FFFD, which makes different keys equal.
-func hasLoneSurrogate(literal []byte) bool {
-	const escapeBytes = len(`\u0000`)
-	for {
-		offset := bytes.IndexByte(literal, '\\')
-		if offset < 0 {
-			return false
-		}
-		literal = literal[offset:]
-		codeUnit := parseUnicodeEscape(literal)
-		switch {
-		case !utf16.IsSurrogate(codeUnit):
-			literal = literal[len(`\n`):]
-		case utf16.DecodeRune(codeUnit, parseUnicodeEscape(literal[escapeBytes:])) == unicode.ReplacementChar:
-			return true
-		default:
-			literal = literal[2*escapeBytes:]
-		}
-	}
-}
-
-// parseUnicodeEscape returns the code unit of a leading \uXXXX, or else 0.
-func parseUnicodeEscape(text []byte) rune {
-	digits, found := bytes.CutPrefix(text, []byte(`\u`))
-	if !found {
-		return 0
-	}
-	codeUnit, _ := strconv.ParseUint(string(digits[:4]), 16, 16) // jx has checked the digits.
-	return rune(codeUnit)
 }
