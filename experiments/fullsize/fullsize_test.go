@@ -133,7 +133,7 @@ func TestProcedureSurvivesALeaderKillAndARebuild(t *testing.T) {
 			return err
 		})
 	}
-	requireSuccess(append([]string{"load", cluster, result, "--rate", "500", "--terminals", "40", "--read-rate", "50"}, windowFlags...)...)
+	requireSuccess(append([]string{"load", cluster, result, "--rate", "500", "--terminals", "40", "--read-rate", "50", "--heap-gib", "0"}, windowFlags...)...)
 	stopNodes()
 	require.NoError(t, supervisors.Wait())
 	require.Contains(t, strings.Join(events, ""), `"event":"kill"`)

@@ -20,9 +20,6 @@ import (
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
-// generatorGCPercent makes collections rare, since they delay the sends.
-const generatorGCPercent = 400
-
 // window is the measured time, which all hosts take from their own clocks.
 type window struct {
 	startSeconds int64
@@ -48,6 +45,7 @@ func newLoadCommand() *cobra.Command {
 	rate := flags.Int("rate", defaults.Rate, "handoffs per second")
 	terminalCount := flags.Int("terminals", defaults.TerminalCount, "connections for --rate")
 	readRate := flags.Int("read-rate", 2000, "linearizable gets per second, from a twentieth as many connections")
+	heapGiB := flags.Int64("heap-gib", 12, "fixed size of the heap, mapped in advance, since a virtual machine stalls on new pages; 0 lets it grow")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := readStatePlan(arguments[0])
 		if err != nil {
@@ -65,7 +63,11 @@ func newLoadCommand() *cobra.Command {
 		options.Rate, options.TerminalCount, options.ReadRate, options.ReadTerminalCount = *rate, *terminalCount, *readRate, *terminalCount/20+1
 		options.Duration, options.DrainTimeout, options.Seed = measured.duration, time.Minute, uint64(measured.startSeconds)
 		host.GrowDescriptorTable()
-		debug.SetGCPercent(generatorGCPercent)
+		if *heapGiB > 0 {
+			debug.SetGCPercent(-1)
+			debug.SetMemoryLimit(*heapGiB << 30)
+			host.MapHeap()
+		}
 		result, err := bench.RunPrebuilt(command.Context(), options, bench.Target{
 			Driver: driver, Description: "plain driver, prebuilt state", Progress: command.ErrOrStderr(),
 			GetUsage: bench.NewMetricsUsageSource(credentials), MetricsSource: credentials,

@@ -14,7 +14,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// absenceTimeout is the wait, once per Confirmer, for voters that do not answer. A copy often
+// absenceTimeout is the wait for voters that do not answer, once per Confirmer and after each pending hash. A copy often
 // begins right after a start, before this node is connected to them or their replicas are open.
 const absenceTimeout = 5 * time.Second
 
@@ -89,6 +89,8 @@ func (c *Confirmer) HasOnlyUnconfirmedMajority(ctx context.Context, isConnected,
 
 func (c *Confirmer) confirmStatement(ctx context.Context, request Request, statement ledger.StateStatement, sourceID ledger.NodeID, onPending func() error) error {
 	poller := confirmationPoller{Confirmer: c, request: request, sourceID: sourceID, copied: &statement}
+	// A voter that restarts resumes its hash. Without it, the receiver would have to compare another whole state.
+	var pendingAt time.Time
 	for {
 		counted := poller.pollPeers(ctx)
 		switch {
@@ -97,12 +99,13 @@ func (c *Confirmer) confirmStatement(ctx context.Context, request Request, state
 		case counted.hasMajority(statement):
 			return nil
 		case counted.hasPendingVote():
+			pendingAt = time.Now()
 			if err := onPending(); err != nil {
 				return err
 			}
 		case len(counted.listOtherStatements(statement)) > 0:
 			return fmt.Errorf("%w: the rows at log index %d have hash %.16s, which the voters contradict: %s", store.ErrDamaged, request.Index, statement.StateHash, counted)
-		case counted.hasAbsentVoter() && c.isAbsenceRecent():
+		case counted.hasAbsentVoter() && (c.isAbsenceRecent() || time.Since(pendingAt) < absenceTimeout):
 			timing.SleepContext(ctx, answerTimeout/10)
 		default:
 			return c.OnUnconfirmed(sourceID, counted.hasMissingWitness())

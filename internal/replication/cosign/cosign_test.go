@@ -20,12 +20,17 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // Each log index from 2 through lastIndex is a flush point.
 const lastIndex = 2 + maxRunningJobs
+
+// smallSteps makes a test's store count as large: its hash keeps links, and calls its Throttle for each row.
+var smallSteps = engine.Shape{RunsPerTier: 32, StepBytes: 512, BottomRatio: 1}
 
 type testNode struct {
 	*Service
@@ -60,21 +65,30 @@ func runWithCluster(t *testing.T, alteredID ledger.NodeID, test func(*testing.T,
 }
 
 func openStore(t *testing.T, genesis *ledger.Genesis, isAltered bool) *store.Store {
-	committed, err := store.Open(store.Options{FS: vfs.NewMem(), DataDirectory: "/data", Genesis: genesis, Deterministic: true})
+	return openStoreWithShape(t, genesis, isAltered, engine.DefaultShape)
+}
+
+func openStoreWithShape(t *testing.T, genesis *ledger.Genesis, isAltered bool, shape engine.Shape) *store.Store {
+	committed, err := store.Open(store.Options{FS: vfs.NewMem(), DataDirectory: "/data", Genesis: genesis, Deterministic: true, Shape: shape})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, committed.Close()) })
+	writeFlushes(t, committed, lastIndex, isAltered)
+	return committed
+}
+
+// writeFlushes makes each further log index through endIndex a flush point.
+func writeFlushes(t *testing.T, committed *store.Store, endIndex cluster.LogIndex, isAltered bool) {
 	refusal := transaction.Decision{Client: []byte("gate"), Number: 1}
 	if isAltered {
 		refusal.Outcome.ConditionIndex = 1
 	}
-	for index := cluster.LogIndex(2); index <= lastIndex; index++ {
+	for index := committed.GetDurableIndex() + 1; index <= endIndex; index++ {
 		flush, err := committed.ApplyEntry(cluster.LogPosition{Term: 2, Index: index}, &transaction.Batch{
 			BatchHeader: transaction.BatchHeader{Term: 2, FirstVersion: 2, Time: 1, RequestsFlush: true}, Decisions: []transaction.Decision{refusal},
 		})
 		require.NoError(t, err)
 		require.NoError(t, committed.WriteFlush(flush, ledger.Hash{1}))
 	}
-	return committed
 }
 
 func (c *testCluster) addNode(t *testing.T, signer *ledger.Signer, committed *store.Store) {
@@ -217,8 +231,9 @@ func TestCopiedFilesNeedAMajorityOrNoContradiction(t *testing.T) {
 	}
 }
 
-func TestRebuildRestartsTheSequentialJobOfAScrub(t *testing.T) {
+func TestRebuildRaisesTheRateOfTheJobOfAScrub(t *testing.T) {
 	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		c.restartNode(t, 1, openStoreWithShape(t, c.nodes[1].options.Store.GetGenesis(), false, smallSteps))
 		node, rebuild := c.nodes[1], Request{Index: 2, Priority: PriorityRebuild}
 		node.readDuration.Store(int64(answerTimeout * 3 / 2))
 		answer, err := node.AnswerRequest(t.Context(), Request{Index: 2, Priority: PriorityScrub})
@@ -226,7 +241,46 @@ func TestRebuildRestartsTheSequentialJobOfAScrub(t *testing.T) {
 		require.True(t, answer.IsPending)
 		node.readDuration.Store(0)
 		require.Equal(t, c.getStatement(t, 2, rebuild), c.getStatement(t, 1, rebuild))
-		require.EqualValues(t, 2, node.jobCount.Load(), "the number of passes")
+		require.EqualValues(t, 2, node.jobCount.Load(), "the number of throttles")
+	})
+}
+
+// restartNode replaces the Service of a node whose store is open.
+func (c *testCluster) restartNode(t *testing.T, id ledger.NodeID, committed *store.Store) {
+	c.nodes[id].Close()
+	c.addNode(t, c.nodes[id].options.Signer, committed)
+}
+
+func TestHashForARebuildSurvivesARestartAfterItsFlushPointHasExpired(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		committed := openStoreWithShape(t, c.nodes[1].options.Store.GetGenesis(), false, smallSteps)
+		rebuild := Request{Index: 2, Priority: PriorityRebuild}
+		c.restartNode(t, 1, committed)
+		c.nodes[1].readDuration.Store(int64(time.Hour))
+		answer, err := c.nodes[1].AnswerRequest(t.Context(), rebuild)
+		require.NoError(t, err)
+		require.True(t, answer.IsPending)
+		writeFlushes(t, committed, lastIndex+2*snapshot.BaseIntervalFlushes, false)
+		_, err = committed.OpenRetainedState(rebuild.Index)
+		require.ErrorIs(t, err, store.ErrNotRetained)
+
+		c.restartNode(t, 1, committed)
+		require.Equal(t, c.getStatement(t, 2, rebuild), c.getStatement(t, 1, rebuild))
+		time.Sleep(jobIdleTimeout + answerTimeout)
+		require.Empty(t, committed.ListResumableStates())
+	})
+}
+
+func TestConfirmationAwaitsEachRestartOfAHashingVoter(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		base := c.getStatement(t, 1, Request{Index: 2, Priority: PriorityRebuild})
+		c.nodes[4].isDown.Store(true)
+		c.nodes[2].readDuration.Store(int64(time.Minute))
+		for _, outageStart := range []time.Duration{2 * absenceTimeout, 6 * absenceTimeout} {
+			time.AfterFunc(outageStart, func() { c.nodes[2].isDown.Store(true) })
+			time.AfterFunc(outageStart+absenceTimeout/2, func() { c.nodes[2].isDown.Store(false) })
+		}
+		require.NoError(t, c.newConfirmer().ConfirmBase(t.Context(), base, 1, t.Context().Err))
 	})
 }
 

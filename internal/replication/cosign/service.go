@@ -4,7 +4,7 @@
 //
 // Invariants:
 //  1. A node signs only a hash that it computed from its own committed rows.
-//  2. Nothing is replicated, and only the position of an export's hash is stored. A commit never waits for a hash.
+//  2. Nothing is replicated, and only the position of each hash is stored. A commit never waits for a hash.
 //  3. At most maxRunningJobs states are read at a time, each at a limited rate
 //     and only while some node keeps asking for it.
 package cosign
@@ -254,11 +254,8 @@ func (s *Service) findJob(request Request) (*job, error) {
 }
 
 func (s *Service) startJobLocked(request Request) (*job, error) {
-	openState := s.options.Store.OpenRetainedState
-	if request.Priority == PriorityExport {
-		openState = s.options.Store.OpenResumableState
-	}
-	reader, err := openState(request.Index)
+	// The hash of a large state outlasts both the retention of its files and the time between two restarts.
+	reader, err := s.options.Store.OpenResumableState(request.Index)
 	if err != nil {
 		s.options.OnFailure(err)
 		return nil, err
@@ -269,7 +266,7 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 	s.jobs[request.Index] = started
 	s.workers.Go(func() {
 		s.runJob(ctx, started, request.Index, reader)
-		if <-ctx.Done(); s.ctx.Err() == nil && request.Priority == PriorityExport {
+		if <-ctx.Done(); s.ctx.Err() == nil {
 			_ = s.options.Store.RemoveResumableState(request.Index) // The next Service repeats a failed removal.
 		}
 		s.mutex.Lock()
@@ -280,30 +277,16 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 	return started, nil
 }
 
-var errJobPromoted = errors.New("a rebuild needs the job")
-
-// computeStatement starts again in parallel if a rebuild comes to depend on a pass that began at PriorityScrub.
+// computeStatement follows the priority of the job as it rises. One processor reaches about the highest rate that a job may have.
 func (s *Service) computeStatement(ctx context.Context, running *job, reader *store.StateReader) (ledger.StateStatement, error) {
 	var throttle pacing.Throttle
-	priority, firstPriority := PriorityNone, Priority(running.priority.Load())
-	compute := reader.ComputeStatement
-	if firstPriority == PriorityRebuild {
-		compute = reader.ComputeStatementInParallel
-	}
-	statement, err := compute(func(bytes int) error {
+	priority := PriorityNone
+	return reader.ComputeStatement(func(bytes int) error {
 		if requested := Priority(running.priority.Load()); requested != priority {
 			priority, throttle = requested, s.options.NewThrottle(ctx, requested)
 		}
-		err := running.waitForThrottle(throttle, bytes)
-		if err == nil && firstPriority == PriorityScrub && Priority(running.priority.Load()) == PriorityRebuild {
-			return errJobPromoted
-		}
-		return err
+		return running.waitForThrottle(throttle, bytes)
 	})
-	if errors.Is(err, errJobPromoted) {
-		return s.computeStatement(ctx, running, reader)
-	}
-	return statement, err
 }
 
 func (s *Service) runJob(ctx context.Context, running *job, index cluster.LogIndex, reader *store.StateReader) {

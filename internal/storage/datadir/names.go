@@ -32,7 +32,7 @@ const (
 	DeletionsDirectoryName = "deletions"
 	// ScrubbedStateDirectoryName holds hard links to the tables of the state that the scrub is reading.
 	ScrubbedStateDirectoryName = "scrub.tmp"
-	// HashedStatesDirectoryName holds hard links to the files of each state that is being hashed for an export.
+	// HashedStatesDirectoryName holds hard links to the files of each state that is being hashed for a comparison or an export.
 	HashedStatesDirectoryName = "hashes.tmp"
 	// PinsDirectoryName holds the leases of the peers that copy this node's snapshot files.
 	PinsDirectoryName = "leases.tmp"

@@ -17,7 +17,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// An export hashes one state for up to an hour. To continue after a restart, the node keeps a
+// An export or a rebuild has the voters hash one state for up to an hour. To continue after a restart, the node keeps a
 // directory per log index, with links to that state's base and deltas, and an unsynced cursor.
 const (
 	cursorFileName = "cursor"

@@ -17,6 +17,10 @@ func init() {
 		cosign, "TestOnlyAConnectedMajorityOfUnconfirmedCopiesLacksAWitness", "Not equal")
 	register("stalled-job-stays-pending", replaceText("replication/cosign/service.go", "stallDuration >= stallTimeout &&", "false && stallDuration >= stallTimeout &&"),
 		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "deadline exceeded")
+	register("hash-is-lost-at-a-restart", replaceText("replication/cosign/service.go", "Store.OpenResumableState(", "Store.OpenRetainedState("),
+		cosign, "TestHashForARebuildSurvivesARestartAfterItsFlushPointHasExpired", "not retained")
+	register("restarting-voter-is-awaited-once", replaceText("replication/cosign/confirm.go", "time.Since(pendingAt) < absenceTimeout", "time.Since(pendingAt) < 0"),
+		cosign, "TestConfirmationAwaitsEachRestartOfAHashingVoter", "a witness is missing")
 	register("throttled-job-counts-as-stalled", replaceText("replication/cosign/service.go", " || j.isThrottled.Load()", ""),
 		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "a voter that its Throttle delays counts")
 	register("slow-job-counts-as-stalled", replaceText("replication/cosign/service.go", "j.reader.PollProgress() || ", ""),
