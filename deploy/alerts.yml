@@ -44,6 +44,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The node cannot extend or read its deletion index, so tombstones accumulate or histories fail."}
+      - alert: LedgerkvRetentionBehind
+        expr: min by (cluster) (ledgerkv_retention_lag_seconds) > 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Keys under a retention policy are more than an hour overdue, so the state grows."}
       - alert: LedgerkvNodeLagging
         expr: ledgerkv_committed_version < on (cluster) group_left max by (cluster) (ledgerkv_committed_version offset 2m)
         for: 5m

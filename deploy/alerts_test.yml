@@ -36,6 +36,17 @@ tests:
             exp_annotations: {summary: "The node cannot extend or read its deletion index, so tombstones accumulate or histories fail."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_retention_lag_seconds{cluster="bad",instance="bad1"}', values: 4000x30}
+      - {series: 'ledgerkv_retention_lag_seconds{cluster="good",instance="good1"}', values: 4000x30}
+      - {series: 'ledgerkv_retention_lag_seconds{cluster="good",instance="good2"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvRetentionBehind
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "Keys under a retention policy are more than an hour overdue, so the state grows."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_clock_offset_seconds{cluster="bad",instance="bad1"}', values: -30x30}
       - {series: 'ledgerkv_record_time_lead_seconds{cluster="bad",instance="bad2"}', values: 86400x30}
       - {series: 'ledgerkv_clock_offset_seconds{cluster="good",instance="good1"}', values: 0.1x30}

@@ -22,10 +22,11 @@ func TestProductionProfileRunsEveryCheck(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) { checkProductionProfile(t, nodeCount, binaryPath) })
 	}
+	t.Run("retention", func(t *testing.T) { checkProductionProfile(t, 3, binaryPath, "--retention=1s", "--duration=5s") })
 	t.Run("previous release", func(t *testing.T) { checkProductionProfile(t, 3, getPreviousBinary(t)) })
 }
 
-func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string) {
+func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string, retentionFlags ...string) {
 	t.Helper()
 	var stderr bytes.Buffer
 	profileDirectory := t.TempDir()
@@ -36,7 +37,7 @@ func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string) {
 	if nodeBinary == binaryPath && nodeCount > 1 {
 		command.Args = append(command.Args, "--hold-rule", "--holds=1500")
 	}
-	command.Stderr = &stderr
+	command.Args, command.Stderr = append(command.Args, retentionFlags...), &stderr
 	output, err := command.Output()
 	var result bench.Result
 	require.NoError(t, json.Unmarshal(output, &result), "%s", &stderr)
@@ -45,7 +46,9 @@ func checkProductionProfile(t *testing.T, nodeCount int, nodeBinary string) {
 	require.Equal(t, []string{
 		"answers", "final state", "ledger records", "equal replicas", "audit", "principals", "watch events", "history pages", "receipts", "scans at one version",
 	}, result.Checks)
-	require.Equal(t, 1001, result.Production.LiveKeyCount)
+	if len(retentionFlags) == 0 {
+		require.Equal(t, 1001, result.Production.LiveKeyCount)
+	}
 
 	costs := result.Production.Costs
 	for step := range stage.StepCount {

@@ -48,6 +48,7 @@ func (f *benchFlags) addProfileFlags(flags *pflag.FlagSet) {
 	f.profileOnly.IntVar(&production.DocumentRate, "document-rate", 2, "writes of 1 MiB per second in the profile")
 	f.profileOnly.BoolVar(&production.HasHoldRule, "hold-rule", false, "enforce a rule that the container of each handoff has no hold")
 	f.profileOnly.IntVar(&production.HoldCount, "holds", 10_000, "holds on other containers, with --hold-rule")
+	f.profileOnly.DurationVar(&f.options.EventRetention, "retention", 0, "remove the events with a retention policy of this duration, in place of one delete per handoff")
 	f.profileOnly.StringVar(&production.CPUProfileDirectory, "cpu-profile", "", "save a CPU profile of each node, from the first 30s of the measurement, in `DIR`")
 	flags.AddFlagSet(f.profileOnly)
 }

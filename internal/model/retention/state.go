@@ -145,6 +145,20 @@ func (s *State) IsExpiring(write *ledger.Write, version ledger.Version) bool {
 	return s != nil && !write.Delete && s.findPolicy(write.Key, version) >= 0
 }
 
+// GetLag returns for how long at now the removal of some keys has been due. A backlog is due one duration after its policy was set.
+func (s *State) GetLag(now ledger.Timestamp) (lag time.Duration) {
+	for _, policy := range s.GetPolicies() {
+		dueTime := policy.getDueTime(0)
+		if policy.HasBacklog {
+			dueTime = addDuration(policy.SinceTime, policy.GetDuration())
+		}
+		if dueTime < now {
+			lag = max(lag, now.Subtract(dueTime))
+		}
+	}
+	return lag
+}
+
 // GetNextCutTime returns the earliest record time at which BuildCutWrite changes a cut, or Never.
 func (s *State) GetNextCutTime() ledger.Timestamp {
 	next := Never

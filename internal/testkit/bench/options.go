@@ -92,6 +92,8 @@ type Options struct {
 	Values       ValueSet     `json:"values"`
 	// DeletesEvents makes half of KeyCount events, of which each handoff deletes the oldest. Only the production profile sets it.
 	DeletesEvents bool `json:"deletes_events"`
+	// EventRetention, unless 0, replaces those deletes with a retention policy.
+	EventRetention time.Duration `json:"event_retention_ns"`
 	// EventKeyCount makes handoffs overwrite that many event keys, so that the
 	// state stays bounded. With 0, each handoff adds a key.
 	EventKeyCount int `json:"event_keys"`

@@ -41,6 +41,10 @@ func (p *production) checkRun(ctx context.Context, result *Result) error {
 		return err
 	}
 	result.TermCount, result.TermIncrease = p.load.countTerms()
+	// The final state must not change while it is read.
+	if err := p.setEventRetention(ctx, 0); err != nil {
+		return err
+	}
 	finalDigest, err := p.readFinalDigest(ctx)
 	if err != nil {
 		return err

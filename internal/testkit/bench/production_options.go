@@ -73,6 +73,7 @@ func ValidateProduction(options Options, production ProductionOptions) error {
 		CheckRange("scan-rate", production.ScanRate, 0, maxRate),
 		CheckRange("document-rate", production.DocumentRate, 0, maxDocumentRate),
 		CheckRange("holds", production.HoldCount, 0, maxHoldCount),
+		CheckRange("retention", options.EventRetention, 0, maxDuration),
 		CheckRange("cache-fraction", production.CacheFraction, 0, 1),
 		CheckRange("cache-per-key", production.CacheBytesPerKey, 0, maxValueBytes),
 		checkChoice("real-disk", production.RealDisk, RealDisks),

@@ -55,9 +55,12 @@ type ProductionResult struct {
 type Period struct {
 	StartSeconds float64     `json:"start_seconds"`
 	Latency      Percentiles `json:"latency"`
-	// DebtBytes and L0Sublevels are the highest of any node.
-	DebtBytes   uint64 `json:"compaction_debt_bytes"`
-	L0Sublevels int    `json:"l0_sublevels"`
+	// The other fields are the highest of any node.
+	KeyCount            uint64  `json:"keys"`
+	StoreBytes          uint64  `json:"store_bytes"`
+	RetentionLagSeconds float64 `json:"retention_lag_seconds"`
+	DebtBytes           uint64  `json:"compaction_debt_bytes"`
+	L0Sublevels         int     `json:"l0_sublevels"`
 }
 
 // ScanResult describes the continuous scan.
@@ -72,6 +75,8 @@ func (p *production) getPeriod(start time.Duration) Period {
 	period := Period{StartSeconds: start.Seconds(), Latency: p.result.writes.getLatencyBetween(start, start+periodDuration-1)}
 	for index := int(start / metricsInterval); index < min(int((start+periodDuration)/metricsInterval)+1, len(p.gauges)); index++ {
 		period.DebtBytes = max(period.DebtBytes, uint64(p.gauges[index][debtMetric]))
+		period.KeyCount, period.StoreBytes = max(period.KeyCount, uint64(p.gauges[index]["ledgerkv_keys"])), max(period.StoreBytes, uint64(p.gauges[index][storeSizeMetric]))
+		period.RetentionLagSeconds = max(period.RetentionLagSeconds, p.gauges[index][retentionLagMetric])
 		period.L0Sublevels = max(period.L0Sublevels, int(p.gauges[index][sublevelsMetric]))
 	}
 	return period
@@ -168,6 +173,9 @@ func (p Period) String() string {
 	text := fmt.Sprintf("%3.0f s: %s; %d L0 sublevels", p.StartSeconds, p.Latency, p.L0Sublevels)
 	if p.DebtBytes > 0 {
 		text += fmt.Sprintf(", debt %d MB", p.DebtBytes/1e6)
+	}
+	if text += fmt.Sprintf("; %d keys in %d MB", p.KeyCount, p.StoreBytes/1e6); p.RetentionLagSeconds > 0 {
+		text += fmt.Sprintf(", retention %.2f s behind", p.RetentionLagSeconds)
 	}
 	return text
 }

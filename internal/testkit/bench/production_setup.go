@@ -53,6 +53,10 @@ func (p *production) prepareCluster(ctx context.Context) error {
 			return err
 		}
 	}
+	// The loaded events are the policy's backlog.
+	if err := p.setEventRetention(ctx, load.options.EventRetention); err != nil {
+		return err
+	}
 	gauges := p.sampleNodes(ctx, newMetricsTracker(p.cluster.GetClientOptions()))
 	if load.options.Values == ValuesJSON {
 		// A store may compress these values, and then caches them compressed.
@@ -199,8 +203,9 @@ func (p *production) runUntilSettled(ctx context.Context) error {
 		debts = append(debts, debt)
 		// The debt of the load is stable too, until the first sweep has passed it.
 		isSettled = isDebtStable(debts) && gauges[sublevelsMetric] <= maxSettledSublevels && gauges["ledgerkv_archive_lag_seconds"] <= gauges["ledgerkv_archive_max_lag_seconds"]
+		isSettled = isSettled && p.hasRetentionSettled(settling.getElapsed(), gauges)
 		if settling.getElapsed() > p.SettleTimeout && !isSettled {
-			p.markInvalid("the compaction debt or the archive's lag had not settled after --settle-timeout %s", p.SettleTimeout)
+			p.markInvalid("the compaction debt, the archive's lag or the retention had not settled after --settle-timeout %s", p.SettleTimeout)
 			break
 		}
 	}

@@ -19,6 +19,8 @@ type recordStream struct {
 	// state holds one revision per key: that at version.
 	state   model
 	version ledger.Version
+	// expiring is in the order of the ledger.
+	expiring []expiringPut
 	// outcomeTimeout bounds the wait for the answer to a request that is in the ledger.
 	outcomeTimeout time.Duration
 
@@ -55,6 +57,9 @@ func (s *recordStream) addRecord(ctx context.Context, record *ledger.Record) err
 	writer, found, err := s.matcher.findWriter(record)
 	if found {
 		err = s.addTransaction(ctx, record, writer)
+	}
+	if err == nil {
+		err = s.applyRetention(record)
 	}
 	if err == nil {
 		s.version = record.ID.Version

@@ -37,7 +37,9 @@ func newWorkload(options Options, recorded *history, chooseContainer keyChooser)
 	case WorkloadHotKey:
 		return newPutWorkload(chooseContainer)
 	default:
-		return newHandoffWorkload(recorded, chooseContainer)
+		handoffs := newHandoffWorkload(recorded, chooseContainer)
+		handoffs.keepsEvents = options.EventRetention > 0
+		return handoffs
 	}
 }
 
@@ -107,6 +109,8 @@ type handoffWorkload struct {
 	shards          [containerShardCount]containerShard
 	// replacedEventCount is the number of events that handoffs have deleted or will delete.
 	replacedEventCount atomic.Uint32
+	// keepsEvents leaves those deletes to a retention policy.
+	keepsEvents bool
 }
 
 func newHandoffWorkload(recorded *history, chooseContainer keyChooser) *handoffWorkload {
@@ -176,7 +180,9 @@ func (w *handoffWorkload) replaceOldestEvent(next *request) {
 		offset = w.replacedEventCount.Add(1) - 1
 	}
 	next.addWrite(keyIndex(w.keys.initialCount)+keyIndex(offset), 0)
-	next.addWrite(w.keys.events.first+keyIndex(offset), deletedAmount)
+	if !w.keepsEvents {
+		next.addWrite(w.keys.events.first+keyIndex(offset), deletedAmount)
+	}
 }
 
 func (w *handoffWorkload) noteOutcome(finished *request, isCommitted bool) {
