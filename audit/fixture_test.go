@@ -34,6 +34,8 @@ type testLedger struct {
 	digest  ledger.StateDigest
 	// entries includes deleted keys, with a nil value.
 	entries map[string]Entry
+	// timeOffset is added to the time of each later record.
+	timeOffset ledger.Timestamp
 }
 
 func newTestLedger(t testing.TB, seed byte, chunkSizeBytes int64, snapshotInterval ledger.Version) *testLedger {
@@ -82,7 +84,7 @@ func (l *testLedger) getNextID() ledger.TransactionID {
 }
 
 func (l *testLedger) appendRecord(record ledger.Record) {
-	record.ID, record.Time = l.getNextID(), testStartTime+ledger.Timestamp(len(l.records))
+	record.ID, record.Time = l.getNextID(), testStartTime+l.timeOffset+ledger.Timestamp(len(l.records))
 	l.records = append(l.records, record)
 	l.digest.ApplyRecord(&record)
 	if l.genesis.IsSnapshotVersion(l.getNextID().Version) {

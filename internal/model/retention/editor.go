@@ -56,14 +56,9 @@ func (e *Editor) editBucket(key []byte, version ledger.Version) *bucket {
 // zero, the caller passes the real one to AddHash before the next cut. It returns the change of a write of ledger.CutsKey,
 // or fails if that write or Write.Expires differs from what the State gives.
 func (e *Editor) ApplyWrite(record *ledger.Record, write *ledger.Write, hash ledger.Hash) (*ledger.CutChange, error) {
-	// The common case is inlined.
 	if e.State == nil && !write.Expires && !transaction.IsSystemKey(write.Key) {
 		return nil, nil
 	}
-	return e.applyWrite(record, write, hash)
-}
-
-func (e *Editor) applyWrite(record *ledger.Record, write *ledger.Write, hash ledger.Hash) (*ledger.CutChange, error) {
 	switch expires := e.State.IsExpiring(write, record.ID.Version); {
 	case write.Expires != expires:
 		return nil, fmt.Errorf("write of key %.64q has expires=%t, expected %t", write.Key, write.Expires, expires)
@@ -91,7 +86,7 @@ func (e *Editor) AddHash(key []byte, version ledger.Version, hash ledger.Hash) {
 }
 
 func (p *Policy) addPut(record *ledger.Record, hash ledger.Hash) {
-	if count := len(p.buckets); count == 0 || record.Time >= addDuration(p.buckets[count-1].firstTime, p.GetBucketSpan()) {
+	if count := len(p.buckets); count == 0 || record.Time >= addDuration(p.buckets[count-1].firstTime, p.getBucketSpan()) {
 		if count == maxBucketCount {
 			p.mergeShortestBuckets()
 		}

@@ -68,17 +68,9 @@ func addDuration(instant ledger.Timestamp, duration time.Duration) ledger.Timest
 	return instant + min(ledger.Timestamp(duration.Microseconds()), Never-instant)
 }
 
-// GetBucketSpan returns the period of ledger time whose puts expire together.
-func (p *Policy) GetBucketSpan() time.Duration {
+// getBucketSpan returns the period of ledger time whose puts expire together.
+func (p *Policy) getBucketSpan() time.Duration {
 	return max(p.GetDuration()/bucketsPerDuration, minBucketSpan)
-}
-
-// CountKeys returns the number of live keys that were put after Since.
-func (p *Policy) CountKeys() (keyCount uint64) {
-	for index := range p.buckets {
-		keyCount += p.buckets[index].keyCount
-	}
-	return keyCount
 }
 
 // getDueTime returns when the bucket at index may expire.
@@ -197,7 +189,7 @@ func (s *State) BuildCutWrite(now ledger.Timestamp) ledger.Write {
 		}
 		// Under steady writes the next bucket is due before DropTime, so dropping needs no record of its own.
 		cut := &change.Cuts[index]
-		cut.Dropped, cut.Through, cut.DropTime = cut.Through, through, addDuration(now, min(2*policy.GetBucketSpan(), maxDropDelay))
+		cut.Dropped, cut.Through, cut.DropTime = cut.Through, through, addDuration(now, min(2*policy.getBucketSpan(), maxDropDelay))
 	}
 	return ledger.Write{Key: []byte(ledger.CutsKey), Value: change.Encode(), PreviousVersion: s.CutsVersion, Replaces: s.CutsVersion != 0, ReplacedHash: s.cutsHash}
 }

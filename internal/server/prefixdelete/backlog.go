@@ -20,7 +20,7 @@ import (
 // so no cut can remove them. The leader scans the prefix a few times, deletes the keys that are due, and clears HasBacklog once a pass leaves none.
 
 const (
-	pollInterval = 200 * time.Millisecond
+	pollInterval = 500 * time.Millisecond
 	retryDelay   = time.Second
 	// A key of the backlog is deleted at most the duration of its policy over passesPerDuration late, plus the time of one pass.
 	passesPerDuration = 8
@@ -74,7 +74,7 @@ func (w *BacklogWorker) Run(ctx context.Context) {
 		case hasProgress:
 			delay = 0
 		default:
-			delay = pollInterval
+			delay = timing.GetTickDelay(pollInterval)
 		}
 	}
 }

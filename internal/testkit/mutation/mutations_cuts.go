@@ -48,3 +48,19 @@ func init() {
 		})
 	}
 }
+
+// These mutations remove a check of a cut's record.
+func init() {
+	const replay = "TestReplayFindsAWrongCut"
+	for _, defect := range []struct{ name, packagePath, test, file, oldText, newText string }{
+		{"replica-trusts-cut", "./internal/model/retention", "TestRecordThatContradictsTheStateIsRefused", "model/retention/editor.go", "!e.State.isDueCut(record)", "false"},
+		{"replay-trusts-removed-digest", "./audit", replay, "../audit/cuts.go", "record.digest != record.statedDigest || record.count != record.statedCount", "false"},
+		{"replay-accepts-early-cut", "./audit", replay, "../audit/cuts.go", "; count > 0 && ", "; count < 0 && "},
+		{"replay-accepts-unindexed-put", "./audit", replay, "../audit/cuts.go", "!put.hasFlag(flagExpires)", "false"},
+	} {
+		registerMutations(mutation{
+			name: "cuts/" + defect.name, edits: []overlay.Replacement{replaceText(defect.file, defect.oldText, defect.newText)},
+			packagePath: defect.packagePath, test: defect.test, expectedFailure: "An error is expected but got nil",
+		})
+	}
+}
