@@ -41,20 +41,29 @@ func readLedgerID(file chunkFile) (string, error) {
 // chunks from version from on have none. That record starts the first chunk with the
 // last chunk's ledger ID. A damaged chunk can hide it; the caller's scan then fails.
 func (s Source) findRestoredGenesis(from ledger.Version) (genesis *ledger.Genesis, err error) {
-	files, err := s.listFiles(from)
 	var lastID string
-	for ; len(files) > 0; files = files[:len(files)-1] {
-		if lastID, _ = readLedgerID(files[len(files)-1]); lastID != "" {
+	for file, err := range s.iterateChunksBackward(lastPossibleVersion) {
+		if err != nil {
+			return nil, err
+		} else if lastID, _ = readLedgerID(file); lastID != "" {
 			break
 		}
 	}
 	if lastID == "" {
+		return nil, nil
+	}
+	hasLastID := func(file chunkFile) bool {
+		ledgerID, _ := readLedgerID(file)
+		return ledgerID == lastID
+	}
+	files, err := s.listFiles(Range{From: from, To: from})
+	if err == nil && len(files) > 0 && files[0].isArchived {
+		files, err = s.listBoundaryChunks(func(file chunkFile) (bool, error) { return hasLastID(file), nil })
+	}
+	if err != nil || len(files) == 0 {
 		return nil, err
 	}
-	first := files[sort.Search(len(files)-1, func(index int) bool {
-		ledgerID, _ := readLedgerID(files[index])
-		return ledgerID == lastID
-	})]
+	first := files[sort.Search(len(files)-1, func(index int) bool { return hasLastID(files[index]) })]
 	_, _ = scanChunk(first, &ledger.Genesis{LedgerID: lastID}, func(scan *chunkScan) error {
 		return scan.visitRecords(context.Background(), func(record *ledger.Record, _ []byte) error {
 			if record.Kind == ledger.KindGenesis && record.ID != ledger.GenesisID {

@@ -31,7 +31,11 @@ func (s Source) compareArchivedCopies(ctx context.Context, files []chunkFile) er
 	if s.Archive == nil || len(files) == 0 {
 		return nil
 	}
-	names, err := s.listArchivedNames(files[0].name.FirstVersion)
+	versions := Range{From: files[0].name.FirstVersion}
+	if last := files[len(files)-1]; !last.isLast {
+		versions.To = last.name.LastVersion
+	}
+	names, _, err := s.listArchivedNames(versions)
 	if err != nil {
 		return err
 	}

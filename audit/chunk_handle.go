@@ -52,7 +52,7 @@ func openMovedChunk(chunk chunkFile, missingErr error) (*chunkHandle, error) {
 	case chunk.name.IsSealed():
 		return openArchivedChunk(chunk)
 	default:
-		names, err := source.listArchivedNames(first)
+		names, _, err := source.listArchivedNames(Range{From: first, To: first})
 		if err != nil {
 			return nil, err
 		}

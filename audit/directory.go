@@ -34,30 +34,37 @@ func (f chunkFile) getStartLocation() Location {
 	return f.getLocation(0, f.name.FirstVersion)
 }
 
-// listChunks returns the chunks that can hold versions from through to, in order.
-// The first one starts at or before from. Zero selects the ledger's start or end.
-func listChunks(source Source, from, to ledger.Version) ([]chunkFile, error) {
-	from = max(from, ledger.GenesisID.Version)
-	files, err := source.listFiles(from)
+// listChunksFrom returns the chunks from the one that can hold versions.From, in order. It may omit
+// those after the first that starts after versions.To, which iterateChunks then lists.
+func listChunksFrom(source Source, versions Range) ([]chunkFile, error) {
+	versions.From = max(versions.From, ledger.GenesisID.Version)
+	files, err := source.listFiles(versions)
 	if err != nil {
 		return nil, err
 	}
 	if len(files) == 0 {
-		return nil, newCheckError(Location{File: source.String(), Version: from}, "directory has no chunk file, expected a node's ledger directory")
+		return nil, newCheckError(Location{File: source.String(), Version: versions.From}, "directory has no chunk file, expected a node's ledger directory")
 	}
-	start := findChunkIndex(files, from)
+	start := findChunkIndex(files, versions.From)
 	if start < 0 {
-		return nil, explainMissingStart(files[0], from)
+		return nil, explainMissingStart(files[0], versions.From)
+	}
+	return files[start:], nil
+}
+
+// listChunks returns the chunks that can hold versions from through to, in order.
+// The first one starts at or before from. Zero selects the ledger's start or end.
+func listChunks(source Source, from, to ledger.Version) ([]chunkFile, error) {
+	files, err := listChunksFrom(source, Range{From: from, To: to})
+	if err != nil || to == 0 {
+		return files, err
 	}
 	// The chunk after the range is listed only if it proves that part of the range is missing.
-	end := len(files)
-	if to != 0 {
-		end = max(findChunkIndex(files, to), start) + 1
-		if name := files[end-1].name; end < len(files) && name.IsSealed() && name.LastVersion < to {
-			end++
-		}
+	end := max(findChunkIndex(files, to), 0) + 1
+	if name := files[end-1].name; end < len(files) && name.IsSealed() && name.LastVersion < to {
+		end++
 	}
-	return files[start:end], nil
+	return files[:end], nil
 }
 
 // findChunkIndex returns the index of the last file that starts at or before version, or -1.

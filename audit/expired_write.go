@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -12,10 +13,12 @@ func (s Source) CheckPutExpired(ctx context.Context, record *ledger.Record, to l
 		return false, nil
 	}
 	// The caller has reported the coverage of the same records.
-	options := s.getSignatureOptions()
-	options.ReportCoverage, s.Signatures = nil, &options
-	cutRecord, err := s.findLastWriteAfter(ctx, []byte(ledger.CutsKey), record.ID.Version, to)
-	if err != nil || cutRecord == nil {
+	s, _ = s.deferCoverageReport()
+	search := writeSearch{source: s, key: []byte(ledger.CutsKey), to: to}
+	cutRecord, err := search.findRecord(ctx, record.ID.Version)
+	if errors.Is(err, ErrDeleteExpired) {
+		return false, nil // The snapshot has no cuts.
+	} else if err != nil || cutRecord == nil {
 		return false, err
 	}
 	change, err := ledger.DecodeCutChange(cutRecord.Writes[0].Value, cutRecord.ID.Version)

@@ -3,9 +3,13 @@ package audit
 import (
 	"context"
 	"errors"
+	"math"
 
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// lastPossibleVersion follows every record of a ledger.
+const lastPossibleVersion ledger.Version = math.MaxUint64
 
 // errRangeEnd stops a scan at the last requested version.
 var errRangeEnd = errors.New("end of the version range")

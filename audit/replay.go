@@ -23,6 +23,9 @@ type Entry struct {
 
 // ReplayOptions configures Replay.
 type ReplayOptions struct {
+	// From, if above 1, is the first version that must be checked. The replay starts from the newest of Source.Snapshots
+	// before it, whose keys it takes on the signature of a majority. It excludes State.
+	From ledger.Version
 	// To is the version of the state; zero selects the last signed version.
 	To ledger.Version
 	// TemporaryDirectory needs space for all replayed writes. It defaults to os.TempDir.
@@ -50,7 +53,7 @@ type ReplayProgress struct {
 
 // ReplayResult describes the replayed state.
 type ReplayResult struct {
-	// SavedVersion is that of ReplayOptions.State, or 0.
+	// SavedVersion is that of ReplayOptions.State or of the snapshot, or 0.
 	SavedVersion ledger.Version
 	LastID       ledger.TransactionID
 	KeyCount     uint64
@@ -71,6 +74,10 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	if options.SaveState != nil && s.getSignatureOptions().IncludeUnsigned {
 		return ReplayResult{}, errors.New("a saved state cannot include unsigned records")
 	}
+	startsAtSnapshot := options.From > ledger.GenesisID.Version
+	if startsAtSnapshot && options.State != nil {
+		return ReplayResult{}, errors.New("replay ledger: option From excludes option State")
+	}
 	var baseKeys *runReader
 	if options.State != nil {
 		if baseKeys, err = r.loadState(); err != nil {
@@ -83,6 +90,11 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
 	r.sorter = newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
+	if startsAtSnapshot {
+		if err := r.loadSnapshot(ctx); err != nil {
+			return ReplayResult{}, err
+		}
+	}
 	if err := r.sortRecords(ctx); err != nil {
 		return ReplayResult{}, err
 	}
@@ -98,7 +110,9 @@ type replayer struct {
 	source  Source
 	options ReplayOptions
 	sorter  *writeSorter
-	// base is zero without a saved state. point follows the records that were read.
+	// snapshot is nil unless the replay starts from one.
+	snapshot *baseSnapshot
+	// base is zero without a saved state or a snapshot. point follows the records that were read.
 	base, point      replayPoint
 	horizons         horizonList
 	cuts             cutHistory
@@ -114,15 +128,20 @@ func (r *replayer) loadState() (keys *runReader, err error) {
 	if to := r.options.To; to != 0 && to < r.base.LastID.Version {
 		return nil, fmt.Errorf("cannot replay to version %d: %s has version %d", to, savedStateName, r.base.LastID.Version)
 	}
-	r.point, r.probes.hasProbeLikeKey = r.base, r.base.HasProbeLikeKey
-	r.horizons.addChange(horizonChange{version: r.base.LastID.Version, horizon: r.base.Horizon})
-	r.cuts.startAt(r.base.retentionPoint, r.base.LastID.Version)
+	r.startAt(r.base)
 	signatures := r.source.getSignatureOptions()
 	if signatures.Checkpoint == nil {
 		signatures.Checkpoint = r.base.Checkpoint
 	}
 	r.source.Signatures = &signatures
 	return keys, nil
+}
+
+// startAt lets the replay continue from base.
+func (r *replayer) startAt(base replayPoint) {
+	r.base, r.point, r.probes.hasProbeLikeKey = base, base, base.HasProbeLikeKey
+	r.horizons.addChange(horizonChange{version: base.LastID.Version, horizon: base.Horizon})
+	r.cuts.startAt(base.retentionPoint, base.LastID.Version)
 }
 
 func (r *replayer) reportProgress(progress ReplayProgress) {

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -33,11 +32,12 @@ type recordJob struct {
 func (r *replayer) sortRecords(ctx context.Context) (err error) {
 	var coverage Coverage
 	selector := recordSelector{versions: Range{From: r.base.LastID.Version + 1, To: r.options.To}, start: ledger.Checkpoint{Version: r.base.LastID.Version, Root: r.base.Root}, needsEndRoot: r.options.SaveState != nil}
+	selector.needsEarlyRead = writesRules
 	rulesValue := r.base.Rules
 	err = runLimitedPipeline(ctx, r.sorter.workerCount, func(submit func(*recordJob) error) (err error) {
 		job := &recordJob{rulesValue: rulesValue}
 		coverage, err = r.source.readSignedBatches(ctx, selector, func(batch *recordBatch) (err error) {
-			job.batches, job.sizeBytes = append(job.batches, batch), job.sizeBytes+len(batch.frames)
+			job.batches, job.sizeBytes = append(job.batches, batch), job.sizeBytes+batch.sizeBytes
 			if rulesValue, err = findRulesValue(batch, rulesValue); err == nil && job.sizeBytes >= r.sorter.jobBytes {
 				err = submit(job)
 				job = &recordJob{rulesValue: rulesValue}
@@ -65,15 +65,26 @@ func (r *replayer) sortRecords(ctx context.Context) (err error) {
 		err = fmt.Errorf("%w: cannot replay to version %d: the checkpoints cover version %d", ErrUnsigned, to, coverage.SignedVersion)
 	case r.copiedParent != nil && r.transactionCount < r.copiedParent.KeyCount:
 		err = fmt.Errorf("%w: at version %d, the restore that created this ledger had copied %d of %d keys", ErrHistoryUnavailable, last, r.transactionCount, r.copiedParent.KeyCount)
-	case selector.needsEndRoot && (last == 0 || max(coverage.end.Version, r.base.LastID.Version) != last):
+	case selector.needsEndRoot && (r.point.Checkpoint == nil || max(coverage.end.Version, r.base.LastID.Version) != last):
 		err = fmt.Errorf("cannot save the state at version %d: no checkpoint covers it", last)
+	case r.snapshot != nil:
+		err = r.snapshot.confirmSigners(coverage)
 	}
 	return err
 }
 
-// findRulesValue returns the value of ledger.RulesKey after batch. Only a batch that has those bytes is decoded.
+func writesRules(record *ledger.Record) bool {
+	for index := range record.Writes {
+		if string(record.Writes[index].Key) == ledger.RulesKey {
+			return true
+		}
+	}
+	return false
+}
+
+// findRulesValue returns the value of ledger.RulesKey after batch. A batch that writes that key has its frames.
 func findRulesValue(batch *recordBatch, value []byte) ([]byte, error) {
-	if !bytes.Contains(batch.frames, []byte(ledger.RulesKey)) {
+	if batch.frames == nil {
 		return value, nil
 	}
 	err := batch.visitRecords(func(record *ledger.Record, _ Location) error {
@@ -101,8 +112,16 @@ func (j *recordJob) sortWrites(sorter *writeSorter) (err error) {
 		j.runs, content = append(j.runs, run), content[:0]
 		return err
 	}
+	var reader batchReader
+	defer reader.closeChunk()
+	var buffer []byte
 	for index, batch := range j.batches {
-		j.batches[index] = nil
+		if j.batches[index] = nil; batch.frames == nil {
+			if err := reader.readFrames(batch, buffer); err != nil {
+				return err
+			}
+			buffer = batch.frames
+		}
 		if err := batch.visitRecords(func(record *ledger.Record, location Location) (err error) {
 			if content, err = j.addRecord(content, record, location); err != nil {
 				return &CheckError{Location: location, Err: err}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -145,7 +146,7 @@ func scanChunk(file chunkFile, genesis *ledger.Genesis, read func(*chunkScan) er
 // scanChunksInParallel runs read on each file concurrently, and consume on each
 // result in ledger order. consume also receives the partial result of a failed
 // read, before that failure is returned.
-func scanChunksInParallel[Result any](ctx context.Context, files []chunkFile, genesis *ledger.Genesis,
+func scanChunksInParallel[Result any](ctx context.Context, files iter.Seq2[chunkFile, error], genesis *ledger.Genesis,
 	read func(context.Context, *chunkScan) (Result, error), consume func(*chunkScan, Result) error,
 ) error {
 	type outcome struct {
@@ -154,7 +155,18 @@ func scanChunksInParallel[Result any](ctx context.Context, files []chunkFile, ge
 		err    error
 	}
 	var sequence sequenceChecker
-	return runPipeline(ctx, submitAll(files),
+	return runPipeline(ctx,
+		func(submit func(chunkFile) error) error {
+			for file, err := range files {
+				if err == nil {
+					err = submit(file)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		},
 		func(ctx context.Context, file chunkFile) (completed outcome, _ error) {
 			completed.scan, completed.err = scanChunk(file, genesis, func(scan *chunkScan) (err error) {
 				completed.result, err = read(ctx, scan)

@@ -50,6 +50,8 @@ type Coverage struct {
 	// end is the root at the last released version, and keptCheckpoint covers it.
 	end            ledger.Checkpoint
 	keptCheckpoint []byte
+	// signers has the membership changes through the examined records. It is nil if no signature was checked.
+	signers *ledger.Verifier
 }
 
 // addEarlierRead extends c by the coverage of a read of the versions that precede those of c.
@@ -60,11 +62,25 @@ func (c *Coverage) addEarlierRead(earlier Coverage) {
 	}
 }
 
+func (o SignatureOptions) checksNoSignature() bool {
+	return o.IncludeUnsigned && o.Genesis == nil && o.Checkpoint == nil
+}
+
 func (s Source) getSignatureOptions() SignatureOptions {
 	if s.Signatures == nil {
 		return SignatureOptions{}
 	}
 	return *s.Signatures
+}
+
+// deferCoverageReport returns s without ReportCoverage, for an operation of several reads, and the function that reports their total.
+func (s Source) deferCoverageReport() (_ Source, reportCoverage func(Coverage)) {
+	options := s.getSignatureOptions()
+	if reportCoverage = options.ReportCoverage; reportCoverage == nil {
+		reportCoverage = func(Coverage) {}
+	}
+	options.ReportCoverage, s.Signatures = nil, &options
+	return s, reportCoverage
 }
 
 // FindSignedVersion returns the highest version, up to versions.To, that a verified
@@ -99,6 +115,7 @@ func (s Source) readSignedBatches(ctx context.Context, selector recordSelector, 
 		}
 	}
 	coverage := reader.coverage
+	coverage.signers = reader.signers
 	coverage.lastVersion, coverage.SignedVersion = min(coverage.lastVersion, examinedVersion), min(coverage.SignedVersion, examinedVersion)
 	if coverage.SignedVersion == 0 && coverage.UnsignedCount > 0 && !options.IncludeUnsigned {
 		return Coverage{}, fmt.Errorf("%w: no checkpoint follows versions %d to %d", ErrUnsigned, coverage.UnsignedVersions.From, coverage.UnsignedVersions.To)

@@ -49,7 +49,7 @@ type pendingChunk struct {
 // readChunks reads the selected range, the chunks that link it to the kept checkpoint, and then as many as its signature needs.
 func (r *signedReader) readChunks(ctx context.Context) error {
 	versions := r.selector.versions
-	files, err := listChunks(r.source, versions.From, 0)
+	files, err := listChunksFrom(r.source, versions)
 	if err != nil {
 		return err
 	}
@@ -58,8 +58,13 @@ func (r *signedReader) readChunks(ctx context.Context) error {
 	}
 	// Only the chunks in between prove that a header continues the tree of the kept checkpoint.
 	if r.kept.Version != 0 && r.kept.Version+1 < files[0].name.FirstVersion {
-		if files, err = listChunks(r.source, r.kept.Version+1, 0); err != nil {
+		if files, err = listChunksFrom(r.source, Range{From: r.kept.Version + 1, To: versions.To}); err != nil {
 			return fmt.Errorf("read on from the kept checkpoint of version %d: %w", r.kept.Version, err)
+		}
+	}
+	if last := files[len(files)-1]; !last.isLast && last.name.FirstVersion < r.kept.Version {
+		if files, err = listChunksFrom(r.source, Range{From: files[0].name.FirstVersion, To: r.kept.Version}); err != nil {
+			return err
 		}
 	}
 	if r.signers != nil {
@@ -69,14 +74,20 @@ func (r *signedReader) readChunks(ctx context.Context) error {
 		r.knowsAllSigners = r.knowsAllSigners || files[0].name.FirstVersion <= r.kept.Version+1
 	}
 	r.sequence, r.pending, r.lastFile, r.coverage.MatchesCheckpoint = sequenceChecker{}, nil, files[len(files)-1], false
-	count := len(files)
+	firstVersion, count := files[0].name.FirstVersion, len(files)
 	if versions.To != 0 {
 		count = max(findChunkIndex(files, max(versions.To, r.kept.Version))+1, 1)
 	}
 	for ; len(files) > 0 && err == nil; files, count = files[count:], 1 {
-		err = scanChunksInParallel(ctx, files[:count], r.genesis, r.newChunkScanner(), func(scan *chunkScan, chunk *pendingChunk) error {
+		err = scanChunksInParallel(ctx, iterateListedChunks(files[:count]), r.genesis, r.newChunkScanner(), func(scan *chunkScan, chunk *pendingChunk) error {
 			return r.addChunk(ctx, scan, chunk)
 		})
+		if err == nil && count == len(files) && !r.lastFile.isLast {
+			var later []chunkFile
+			if later, err = listLaterChunks(firstVersion, r.lastFile); err == nil {
+				files, r.lastFile = append(files, later...), later[len(later)-1]
+			}
+		}
 	}
 	if err == nil && r.kept.Version > r.coverage.lastVersion {
 		err = newTruncationError(r.sequence.previous, r.kept)
@@ -92,7 +103,7 @@ func (r *signedReader) readChunks(ctx context.Context) error {
 
 // loadTrust sets the genesis record, the kept checkpoint and the signers that these two name.
 func (r *signedReader) loadTrust(ctx context.Context, first chunkFile) (err error) {
-	if r.options.IncludeUnsigned && r.options.Genesis == nil && r.options.Checkpoint == nil {
+	if r.options.checksNoSignature() {
 		r.genesis, err = inferGenesis(first)
 		return err
 	}
@@ -117,6 +128,9 @@ func (r *signedReader) newChunkScanner() func(context.Context, *chunkScan) (*pen
 		return chunk, scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) (err error) {
 			if selector.selectsRecord(record) {
 				chunk.spans = appendFrameToSpans(chunk.spans, scan.frameLocation, frame)
+				if selector.needsEarlyRead != nil && selector.needsEarlyRead(record) {
+					chunk.spans[len(chunk.spans)-1].needsEarlyRead = true
+				}
 			}
 			coveredVersion := record.ID.Version
 			if checksSignatures {
@@ -150,7 +164,7 @@ func (r *signedReader) addChunk(ctx context.Context, scan *chunkScan, chunk *pen
 		if root, err := chunk.computeRoot(ctx, r.genesis, start.Version); err != nil {
 			return err
 		} else if root != start.Root {
-			return newCheckError(chunk.file.getLocation(0, start.Version), "root of version %d is %s, expected %s from %s, which is of another history", start.Version, root, start.Root, savedStateName)
+			return newCheckError(chunk.file.getLocation(0, start.Version), "root of version %d is %s, expected %s from the saved state or the snapshot, which is of another history", start.Version, root, start.Root)
 		}
 	}
 	for index := range chunk.trustRecords {
@@ -287,35 +301,31 @@ func (r *signedReader) releaseRecords(last ledger.Version) error {
 	if last <= r.releasedVersion {
 		return nil
 	}
-	err := r.readPendingBatches(last, r.submit)
+	err := r.readPendingBatches(last, r.selector.needsEarlyRead != nil, r.submit)
 	r.releasedVersion = last
 	r.pending = slices.DeleteFunc(r.pending, func(chunk *pendingChunk) bool { return chunk.end.Version < last })
 	return err
 }
 
-func (r *signedReader) readPendingBatches(last ledger.Version, visit func(*recordBatch) error) error {
+// readPendingBatches passes the batches through version last to visit. With defersReads, only those that need an early read have their frames.
+func (r *signedReader) readPendingBatches(last ledger.Version, defersReads bool, visit func(*recordBatch) error) error {
 	released := Range{From: r.releasedVersion + 1, To: last}
-	isReleased := func(span frameSpan) bool { return span.lastVersion >= released.From && span.start.Version <= last }
+	var reader batchReader
+	defer reader.closeChunk()
 	for _, chunk := range r.pending {
-		if !slices.ContainsFunc(chunk.spans, isReleased) {
-			continue
-		}
-		if _, err := scanChunk(chunk.file, r.genesis, func(scan *chunkScan) error {
-			for _, span := range chunk.spans {
-				if !isReleased(span) {
-					continue
-				}
-				batch, err := span.readBatch(scan.handle, r.selector, released)
-				if err == nil {
-					err = visit(batch)
-				}
-				if err != nil {
+		for _, span := range chunk.spans {
+			if span.lastVersion < released.From || span.start.Version > last {
+				continue
+			}
+			batch := span.newBatch(chunk.file, r.selector, released)
+			if !defersReads || span.needsEarlyRead {
+				if err := reader.readFrames(batch, nil); err != nil {
 					return err
 				}
 			}
-			return nil
-		}); err != nil {
-			return err
+			if err := visit(batch); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -325,7 +335,7 @@ func (r *signedReader) readPendingBatches(last ledger.Version, visit func(*recor
 func (r *signedReader) finishTail() error {
 	coverage := &r.coverage
 	coverage.UnsignedCount, coverage.UnsignedVersions = 0, Range{}
-	err := r.readPendingBatches(coverage.lastVersion, func(batch *recordBatch) error {
+	err := r.readPendingBatches(coverage.lastVersion, false, func(batch *recordBatch) error {
 		return batch.visitRecords(func(record *ledger.Record, _ Location) error {
 			if record.Kind == ledger.KindCheckpoint {
 				return nil

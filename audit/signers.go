@@ -119,7 +119,7 @@ func (s Source) readSigners(ctx context.Context, genesis *ledger.Genesis, last l
 	if err != nil {
 		return nil, err
 	}
-	err = scanChunksInParallel(ctx, files, genesis,
+	err = scanChunksInParallel(ctx, iterateListedChunks(files), genesis,
 		func(ctx context.Context, scan *chunkScan) (records []trustRecord, err error) {
 			err = scan.visitRecords(ctx, func(record *ledger.Record, frame []byte) (err error) {
 				records, err = appendTrustRecord(records, scan, record, frame)

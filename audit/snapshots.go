@@ -16,25 +16,25 @@ type Snapshot struct {
 // ReadSnapshots calls visit with each signed snapshot record in versions, in order. The
 // digests are the recorded ones; Verify and Replay recompute them.
 func (s Source) ReadSnapshots(ctx context.Context, versions Range, visit func(Snapshot) error) error {
-	return readRecordsOfKind(ctx, s, ledger.KindSnapshot, versions, func(record *ledger.Record) (Snapshot, error) {
+	_, err := readRecordsOfKind(ctx, s, ledger.KindSnapshot, recordSelector{versions: versions}, func(record *ledger.Record) (Snapshot, error) {
 		digest, err := parseStateDigest(record)
 		return Snapshot{ID: record.ID, StateDigest: digest}, err
 	}, visit)
+	return err
 }
 
 // readRecordsOfKind visits the signed records of kind in ledger order.
-func readRecordsOfKind[Value any](ctx context.Context, source Source, kind ledger.RecordKind, versions Range,
+func readRecordsOfKind[Value any](ctx context.Context, source Source, kind ledger.RecordKind, selector recordSelector,
 	parse func(*ledger.Record) (Value, error), visit func(Value) error,
-) error {
-	selector := recordSelector{versions: versions, matches: func(record *ledger.Record) bool { return record.Kind == kind }}
-	_, err := source.readSignedRecords(ctx, selector, func(record *ledger.Record, location Location) error {
+) (Coverage, error) {
+	selector.matches = func(record *ledger.Record) bool { return record.Kind == kind }
+	return source.readSignedRecords(ctx, selector, func(record *ledger.Record, location Location) error {
 		value, err := parse(record)
 		if err != nil {
 			return &CheckError{Location: location, Err: err}
 		}
 		return visit(value)
 	})
-	return err
 }
 
 func parseStateDigest(record *ledger.Record) (ledger.StateDigest, error) {

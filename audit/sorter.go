@@ -47,8 +47,7 @@ func (s *writeSorter) writeSortedRun(content []byte) (runFile, error) {
 	if err != nil {
 		return runFile{}, err
 	}
-	slices.SortFunc(writes, compareWrites)
-	return s.writeRun(func(output *runWriter) error { return addWrites(output, writes) })
+	return s.writeRun(func(output *runWriter) error { return addWrites(output, orderWrites(writes)) })
 }
 
 func addWrites(output *runWriter, writes []sortedWrite) error {
@@ -130,8 +129,7 @@ func (j *mergeJob) sortWrites() {
 		block = block[:countThrough(block, j.upper)]
 		j.blocks[index] = block[countThrough(block, j.lower):]
 	}
-	j.writes, j.blocks = slices.Concat(j.blocks...), nil
-	slices.SortFunc(j.writes, compareWrites)
+	j.writes, j.blocks = orderWrites(slices.Concat(j.blocks...)), nil
 }
 
 // mergeRuns divides the writes of runs and of base, which may be nil, into consecutive jobs. It passes them to process

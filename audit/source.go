@@ -26,8 +26,9 @@ var (
 type Source struct {
 	Directory string
 	Archive   Archive
-	// Signatures may be nil.
+	// Signatures and Snapshots may be nil.
 	Signatures *SignatureOptions
+	Snapshots  SnapshotReader
 }
 
 // Archive is an untrusted store of one ledger's sealed chunks. It is called concurrently.
@@ -47,6 +48,15 @@ type HandoverArchive interface {
 	ReadHandovers() ([]ledger.Handover, error)
 }
 
+// RangeArchive is an Archive that lists a part of its chunks with a logarithmic number of requests.
+type RangeArchive interface {
+	Archive
+	// ListChunkRange is ListChunks(versions.From), but may omit chunks after the first one that starts after versions.To. hasMore reports that it has.
+	ListChunkRange(versions Range) (names []ledger.ChunkName, hasMore bool, err error)
+	// FindNextChunk returns the first sealed chunk that starts at or after from, or the zero name.
+	FindNextChunk(from ledger.Version) (ledger.ChunkName, error)
+}
+
 // String returns the directory or, without one, the location of the archive.
 func (s Source) String() string {
 	if s.Directory == "" && s.Archive != nil {
@@ -55,18 +65,19 @@ func (s Source) String() string {
 	return s.Directory
 }
 
-// listFiles returns the local chunks, after the archived ones that precede them.
+// listFiles returns the local chunks, after the archived ones that precede them. It may omit chunks before that of
+// versions.From, and after that of versions.To; the last one then lacks isLast.
 // The directory is listed first, so that a chunk pruned in between is not missed.
-func (s Source) listFiles(from ledger.Version) (files []chunkFile, err error) {
+func (s Source) listFiles(versions Range) (files []chunkFile, err error) {
 	if s.Directory != "" || s.Archive == nil {
 		if files, err = readStableListing(s); err != nil || len(files) == 0 {
 			return nil, err
 		}
 	}
-	if s.Archive == nil || (len(files) > 0 && files[0].name.FirstVersion <= from) {
+	if s.Archive == nil || (len(files) > 0 && files[0].name.FirstVersion <= versions.From) {
 		return files, nil
 	}
-	names, err := s.listArchivedNames(from)
+	names, hasMore, err := s.listArchivedNames(versions)
 	if err != nil {
 		return nil, err
 	}
@@ -76,20 +87,27 @@ func (s Source) listFiles(from ledger.Version) (files []chunkFile, err error) {
 			archived = append(archived, chunkFile{source: s, name: name, isArchived: true})
 		}
 	}
+	if hasMore && len(archived) == len(names) {
+		return archived, nil
+	}
 	if files = slices.Concat(archived, files); len(files) > 0 {
 		files[len(files)-1].isLast = true
 	}
 	return files, nil
 }
 
-func (s Source) listArchivedNames(from ledger.Version) ([]ledger.ChunkName, error) {
-	names, err := s.Archive.ListChunks(from)
-	if failure, isCheckError := errors.AsType[*CheckError](err); isCheckError {
-		return nil, failure
-	} else if err != nil {
-		return nil, newArchiveError(err)
+func (s Source) listArchivedNames(versions Range) (names []ledger.ChunkName, hasMore bool, err error) {
+	if archive, listsRanges := s.Archive.(RangeArchive); listsRanges {
+		names, hasMore, err = archive.ListChunkRange(versions)
+	} else {
+		names, err = s.Archive.ListChunks(versions.From)
 	}
-	return names, s.checkArchivedOverlap(names, from)
+	if failure, isCheckError := errors.AsType[*CheckError](err); isCheckError {
+		return nil, false, failure
+	} else if err != nil {
+		return nil, false, newArchiveError(err)
+	}
+	return names, hasMore, s.checkArchivedOverlap(names, versions.From)
 }
 
 // newArchiveError hides cause, which may wrap io.EOF without the chunk being truncated.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"slices"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -25,6 +26,9 @@ type recordSelector struct {
 	start ledger.Checkpoint
 	// needsEndRoot requests the fields end and keptCheckpoint of the Coverage.
 	needsEndRoot bool
+	// needsEarlyRead, if set, selects the records whose batches are submitted with their frames.
+	// The receiver reads the frames of the other batches, which it can do on several cores and connections.
+	needsEarlyRead func(*ledger.Record) bool
 }
 
 func (s recordSelector) selectsRecord(record *ledger.Record) bool {
@@ -39,6 +43,8 @@ type frameSpan struct {
 	lastVersion ledger.Version
 	// hash covers the selected frames, so that a source cannot supply other bytes the second time.
 	hash hash.Hash
+	// needsEarlyRead is set if the selector's function of that name accepts one of the records.
+	needsEarlyRead bool
 }
 
 // appendFrameToSpans extends the last span, or starts one.
@@ -55,7 +61,10 @@ func appendFrameToSpans(spans []frameSpan, location Location, frame []byte) []fr
 
 // recordBatch is the content of a span.
 type recordBatch struct {
-	start        Location
+	file      chunkFile
+	start     Location
+	sizeBytes int
+	// frames is nil until readFrames.
 	frames       []byte
 	selector     recordSelector
 	expectedHash []byte
@@ -63,21 +72,56 @@ type recordBatch struct {
 	released Range
 }
 
-func (s *frameSpan) readBatch(handle *chunkHandle, selector recordSelector, released Range) (*recordBatch, error) {
-	batch := &recordBatch{start: s.start, frames: make([]byte, s.endOffset-s.start.Offset), selector: selector, expectedHash: s.hash.Sum(nil), released: released}
-	if _, err := io.ReadFull(handle.newReader(s.start.Offset), batch.frames); err != nil {
-		return nil, newCheckError(s.start, "read %d checked bytes again: %w", len(batch.frames), err)
+func (s *frameSpan) newBatch(file chunkFile, selector recordSelector, released Range) *recordBatch {
+	return &recordBatch{file: file, start: s.start, sizeBytes: int(s.endOffset - s.start.Offset), selector: selector, expectedHash: s.hash.Sum(nil), released: released}
+}
+
+// batchReader reads the frames of batches, and keeps the chunk of the last one open until closeChunk.
+type batchReader struct {
+	file   chunkFile
+	handle *chunkHandle
+}
+
+// readFrames sets batch.frames, to a part of buffer if that has the capacity.
+func (r *batchReader) readFrames(batch *recordBatch, buffer []byte) (err error) {
+	if r.handle == nil || r.file.name != batch.file.name {
+		r.closeChunk()
+		if r.handle, err = openChunk(batch.file); err != nil {
+			return err
+		}
+		r.file = batch.file
 	}
-	return batch, nil
+	batch.frames = slices.Grow(buffer[:0], batch.sizeBytes)[:batch.sizeBytes]
+	if _, err := io.ReadFull(r.handle.newReader(batch.start.Offset), batch.frames); err != nil {
+		return newCheckError(batch.start, "read %d checked bytes again: %w", batch.sizeBytes, err)
+	}
+	return nil
+}
+
+func (r *batchReader) closeChunk() {
+	if r.handle != nil {
+		r.handle.closeFile()
+		r.handle = nil
+	}
+}
+
+// hashSelectedFrames repeats the hash of the span. Without a filter, that covers all of its bytes.
+func (b *recordBatch) hashSelectedFrames() (_ []byte, err error) {
+	actual := sha256.New()
+	if b.selector.matches == nil {
+		actual.Write(b.frames)
+	} else {
+		err = b.visitSelectedFrames(func(_ *ledger.Record, frame []byte, _ Location) error {
+			actual.Write(frame)
+			return nil
+		})
+	}
+	return actual.Sum(nil), err
 }
 
 // visitRecords visits nothing unless the frames are those that were checked.
 func (b *recordBatch) visitRecords(visit func(*ledger.Record, Location) error) error {
-	actual := sha256.New()
-	if err := b.visitSelectedFrames(func(_ *ledger.Record, frame []byte, _ Location) error {
-		actual.Write(frame)
-		return nil
-	}); err != nil || !bytes.Equal(actual.Sum(nil), b.expectedHash) {
+	if actual, err := b.hashSelectedFrames(); err != nil || !bytes.Equal(actual, b.expectedHash) {
 		return &CheckError{Location: b.start, Err: errChunkChanged}
 	}
 	return b.visitSelectedFrames(func(record *ledger.Record, _ []byte, location Location) error {

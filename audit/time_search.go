@@ -71,24 +71,33 @@ func (s Source) findTimeBoundary(ctx context.Context, limit ledger.Timestamp) (b
 	if err != nil {
 		return boundary, err
 	}
-	options := s.getSignatureOptions()
-	options.ReportCoverage, s.Signatures = nil, &options
+	s, _ = s.deferCoverageReport()
 	// The index comes from unauthenticated bytes. Only the signed records on both sides of limit decide.
 	var versions Range
 	if index+1 < len(files) {
 		versions.To = files[index+1].name.FirstVersion
 	}
 	// The last chunks may hold no signed record.
-	for ; index >= 0 && boundary == (timeBoundary{}) && (err == nil || errors.Is(err, ErrUnsigned)); index-- {
-		versions.From = files[index].name.FirstVersion
+	var first chunkFile
+	isExhausted := true
+	for file, listErr := range s.iterateChunksBackward(files[index].name.FirstVersion) {
+		if listErr != nil {
+			return boundary, listErr
+		}
+		first, versions.From = file, file.name.FirstVersion
 		err = s.ReadRecords(ctx, versions, func(record *ledger.Record) error { return boundary.addRecord(record, limit) })
+		if isExhausted = boundary == (timeBoundary{}) && (err == nil || errors.Is(err, ErrUnsigned)); !isExhausted {
+			break
+		}
 	}
-	switch first := files[index+1]; {
+	switch {
 	case err != nil && !errors.Is(err, errSearchDone):
 		return boundary, err
 	case !boundary.lastID.IsZero() || versions.From == ledger.GenesisID.Version:
 		return boundary, nil
-	case index < 0:
+	case versions.From == 0:
+		return boundary, &CheckError{Location: files[index].getStartLocation(), Err: errChunkChanged}
+	case isExhausted || index == 0:
 		return boundary, explainMissingStart(first, versions.From-1)
 	default:
 		return boundary, &CheckError{Location: first.getStartLocation(), Err: errChunkChanged}
@@ -113,18 +122,23 @@ func (b *timeBoundary) addRecord(record *ledger.Record, limit ledger.Timestamp) 
 // locateChunkByTime returns a listing, and the index of its last chunk that starts at or
 // before limit, or else 0. It lists the archive only if the directory starts after limit.
 func (s Source) locateChunkByTime(ctx context.Context, limit ledger.Timestamp) (files []chunkFile, index int, err error) {
-	firstVersions := []ledger.Version{math.MaxUint64, ledger.GenesisID.Version}
-	if s.Directory == "" {
-		firstVersions = firstVersions[1:]
+	startsAfterLimit := func(file chunkFile) (bool, error) {
+		startTime, err := readFirstTime(ctx, file)
+		return startTime > limit, err
 	}
-	for _, from := range firstVersions {
-		if files, err = s.listFiles(from); err != nil {
+	for _, listsArchive := range []bool{false, true} {
+		if listsArchive {
+			files, err = s.listBoundaryChunks(startsAfterLimit)
+		} else if s.Directory != "" {
+			files, err = s.listFiles(Range{From: lastPossibleVersion})
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 		count := sort.Search(len(files), func(index int) bool {
-			startTime, readErr := readFirstTime(ctx, files[index])
+			isAfter, readErr := startsAfterLimit(files[index])
 			err = cmp.Or(err, readErr)
-			return startTime > limit
+			return isAfter
 		})
 		if count > 0 || err != nil {
 			return files, count - 1, err

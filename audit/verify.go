@@ -76,6 +76,17 @@ func (o *VerifyOptions) getResumeVersion(keptVersion ledger.Version) ledger.Vers
 	return max(o.Genesis.GetLastSnapshotVersion(version), o.Genesis.GetFirstAvailableVersion())
 }
 
+// getLastVersion returns the version that a checkpoint must cover before verification ends, or 0 for the end of the ledger.
+func (o *VerifyOptions) getLastVersion(allKept []keptCheckpoint) ledger.Version {
+	last := o.To
+	for _, kept := range allKept {
+		if last != 0 {
+			last = max(last, kept.Version)
+		}
+	}
+	return last
+}
+
 // VerifyResult describes the verified records, FirstVersion through LastID.
 type VerifyResult struct {
 	FirstVersion     ledger.Version       `json:"first_version"`
@@ -134,7 +145,7 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 		}
 		allKept, oldestVersion = append(allKept, other), min(oldestVersion, other.Version)
 	}
-	files, err := listChunks(s, options.getResumeVersion(oldestVersion), 0)
+	files, err := listChunksFrom(s, Range{From: options.getResumeVersion(oldestVersion), To: options.getLastVersion(allKept)})
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +162,7 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 	if options.From < genesis.GetFirstAvailableVersion() {
 		return nil, checkVersionAvailable(genesis, options.From)
 	}
-	if archived := s.readArchivedSigners(genesis, first); archived != nil && archived.GetMembership().Version > trust.GetMembership().Version {
+	if archived := s.readArchivedSigners(genesis, first); hasLaterMembership(archived, trust) {
 		trust = archived
 	}
 	result, err := s.verifyChunks(ctx, options, files, trust, allKept)
@@ -168,25 +179,23 @@ func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResul
 
 // verifyChunks takes the signers before the first of files.
 func (s Source) verifyChunks(ctx context.Context, options VerifyOptions, files []chunkFile, trust *ledger.Verifier, allKept []keptCheckpoint) (*VerifyResult, error) {
-	genesis, totalCount, last := options.Genesis, len(files), options.To
+	genesis, totalCount, last := options.Genesis, len(files), options.getLastVersion(allKept)
 	if last != 0 {
-		for _, kept := range allKept {
-			last = max(last, kept.Version)
-		}
 		totalCount = findChunkIndex(files, last) + 1
 	}
-	verifier := ledgerVerifier{roots: rootFinder{files: files, genesis: genesis}, result: VerifyResult{FirstVersion: files[0].name.FirstVersion, IncompleteTails: []Location{}}}
+	verifier := ledgerVerifier{roots: rootFinder{genesis: genesis}, result: VerifyResult{FirstVersion: files[0].name.FirstVersion, IncompleteTails: []Location{}}}
 	verifier.trust.Store(trust)
-	err := scanChunksInParallel(ctx, files, genesis,
+	err := scanChunksInParallel(ctx, iterateChunks(files), genesis,
 		func(ctx context.Context, scan *chunkScan) (*chunkVerifier, error) {
 			chunk := &chunkVerifier{scan: scan, trust: newTrustChecker(verifier.trust.Load())}
 			err := chunk.verifyRecords(ctx)
 			chunk.isComplete = err == nil
 			return chunk, err
 		},
-		func(_ *chunkScan, chunk *chunkVerifier) error {
+		func(scan *chunkScan, chunk *chunkVerifier) error {
+			verifier.roots.files = append(verifier.roots.files, scan.handle.chunkFile)
 			err := verifier.addChunk(ctx, chunk)
-			isCovered := last != 0 && verifier.lastCheckpoint.Version >= last && verifier.result.ChunkCount < len(files)
+			isCovered := last != 0 && verifier.lastCheckpoint.Version >= last && !scan.handle.isLast
 			if err == nil && options.ReportProgress != nil {
 				options.ReportProgress(verifier.result.ChunkCount, max(totalCount, verifier.result.ChunkCount))
 			}
@@ -196,10 +205,10 @@ func (s Source) verifyChunks(ctx context.Context, options VerifyOptions, files [
 			return err
 		})
 	if errors.Is(err, errRangeEnd) {
-		files, verifier.result.HasLaterChunks, err = files[:verifier.result.ChunkCount], true, nil
+		verifier.result.HasLaterChunks, err = true, nil
 	}
 	if err == nil {
-		err = s.compareArchivedCopies(ctx, files)
+		err = s.compareArchivedCopies(ctx, verifier.roots.files)
 	}
 	if err != nil {
 		return nil, err

@@ -7,10 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -88,4 +93,38 @@ func TestVerifyOfARangeBeforeARestore(t *testing.T) {
 
 func tryAudit(c *copyCluster, arguments ...string) ([]byte, error) {
 	return exec.CommandContext(c.ctx, binaryPath, append(append([]string{"audit"}, arguments...), "--archive", c.location, "--trust", c.TrustPath)...).Output()
+}
+
+// The snapshots hold live puts, expired puts and dropped ones of a prefix with a retention policy, whose keys are written again.
+func TestReplayFromEachSnapshotEqualsAFullOne(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, SnapshotInterval: 20})
+	connection := connectToCluster(t, c.GetClientOptions())
+	_, err := connection.PutRetention(ctx, client.RetentionChange{Prefix: "event/", Duration: time.Second, Confirm: "event/"})
+	require.NoError(t, err)
+	putKeys := func(prefix string) {
+		for index := range 50 {
+			_, err := connection.Put(ctx, fmt.Sprintf("%s%04d", prefix, index), []byte("value"))
+			require.NoError(t, err)
+		}
+	}
+	for range 3 {
+		putKeys("event/")
+		runCommand(ctx, t, listBackupArguments(c, location)...)
+		waitUntilEventsExpire(ctx, t, connection)
+		putKeys("kept/")
+		runCommand(ctx, t, listBackupArguments(c, location)...)
+	}
+	listArguments := func(arguments ...string) []string {
+		return slices.Concat([]string{"audit"}, arguments, []string{"--archive", location, "--trust", c.TrustPath})
+	}
+	expected, paths := runCommand(ctx, t, listArguments("replay")...), findPaths(t, location, "*", "snapshots", "*.json")
+	require.Greater(t, len(paths), 2)
+	for _, path := range paths {
+		version, err := strconv.Atoi(strings.TrimSuffix(filepath.Base(path), ".json"))
+		require.NoError(t, err)
+		require.Equal(t, expected, runCommand(ctx, t, listArguments("replay", "--from", fmt.Sprint(version+1))...), "from the snapshot of version %d", version)
+	}
+	runRefusedCommand(ctx, t, listArguments("get", "event/0001")...)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,30 @@ func TestRecoverNeverUsesASurvivorsAlteredStore(t *testing.T) {
 	forgeNodeFiles(t, c.target, id)
 	child, _ := startChildCluster(ctx, t, c.Cluster, 1, "recover", c.target.DataDirectory)
 	c.requireCommittedID(child.Nodes[0], id)
+}
+
+func TestAuditNeverUsesAnAlteredSnapshot(t *testing.T) {
+	t.Parallel()
+	ctx, c, id := startForgeableCluster(t, localcluster.Options{NodeCount: 3})
+	for _, removesStatement := range []bool{false, true} {
+		location := t.TempDir()
+		runCommand(ctx, t, listBackupArguments(c.Cluster, location)...)
+		listArguments := func(arguments ...string) []string {
+			return slices.Concat([]string{"audit"}, arguments, []string{"--archive", location, "--trust", c.TrustPath})
+		}
+		oldKey, _ := formatStorageItem(0)
+		replay, get := listArguments("replay", "--from", "1000000"), listArguments("get", oldKey)
+		expectedWrite := runCommand(ctx, t, append(get, "--ignore-snapshots")...)
+		require.Equal(t, runCommand(ctx, t, listArguments("replay")...), runCommand(ctx, t, replay...))
+		require.Equal(t, expectedWrite, runCommand(ctx, t, get...))
+
+		if forgeBackup(t, location, id, removesStatement); removesStatement {
+			require.Contains(t, runFailingCommand(ctx, t, 1, replay...), "no signed snapshot")
+			require.Equal(t, expectedWrite, runCommand(ctx, t, get...))
+			continue
+		}
+		for _, arguments := range [][]string{replay, get, listArguments("members")} {
+			require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "the voters signed")
+		}
+	}
 }

@@ -200,8 +200,12 @@ func TestHistoryBeyondTheLocalRetentionIsInTheNewArchive(t *testing.T) {
 	// The first two restores share the archive of their parent, and the third copies it.
 	for _, next := range []config.ArchiveOptions{archive, archive, newArchive(), {}} {
 		expected := extendCustody(ctx, t, cluster)
+		// A node that stops between the upload of a chunk and its attestation leaves the comparison incomplete.
+		_, err := newClient(t, cluster.GetEndpoints()...).GetReceipt(ctx, expected[0].TransactionID)
+		require.NoError(t, err)
 		waitUntil(ctx, t, "the chunks are archived", func() bool {
-			return getStatus(ctx, t, cluster.Nodes[0]).Archive.ArchivedVersion >= expected[5].TransactionID.Version
+			open, _ := ledger.ParseChunkName(filepath.Base(slices.Max(findPaths(t, cluster.Nodes[0].GetLedgerDirectory(), "*"))))
+			return getStatus(ctx, t, cluster.Nodes[0]).Archive.ArchivedVersion >= max(expected[5].TransactionID.Version, min(open.FirstVersion-1, expected[0].TransactionID.Version))
 		})
 		require.Empty(t, getStatus(ctx, t, cluster.Nodes[0]).Archive.Alarms)
 		require.NoError(t, cluster.Stop(ctx))

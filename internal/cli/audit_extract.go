@@ -53,7 +53,7 @@ node's files. The command checks no signature: verify the directory afterwards.`
 			if err := selection.resolveChunkRange(command.Context(), audit.Source{Archive: source}, audit.SignatureOptions{}); err != nil {
 				return explainAuditError(err)
 			}
-			names, err := source.ListChunks(versions.From)
+			names, _, err := source.ListChunkRange(versions)
 			if err != nil {
 				return err
 			}

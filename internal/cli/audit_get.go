@@ -20,6 +20,7 @@ A key that had no value then exits with status 1, after printing its delete or i
 		Example: "  ledgerkv audit get data/ledger container/MSCU1234566 --as-of 2027-01-15T09:30:00+01:00 --trust trust.json",
 	}
 	flags := addSignedSourceFlags(command)
+	flags.addIgnoreSnapshotsFlag(command)
 	command.Args = cobra.MatchAll(cobra.RangeArgs(1, 2), func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 && flags.archive.location == "" {
 			return errors.New("expected LEDGER_DIR and KEY, or KEY and --archive")

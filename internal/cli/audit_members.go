@@ -33,6 +33,7 @@ func newAuditMembersCommand() *cobra.Command {
 		},
 	}
 	flags = addSignedSourceFlags(command)
+	flags.addIgnoreSnapshotsFlag(command)
 	selection = addRangeFlags(command, &versions)
 	command.Flags().BoolVar(&outputJSON, "json", false, "print JSON Lines, with the keys and addresses")
 	return command

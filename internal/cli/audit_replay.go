@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,22 +24,25 @@ type auditReplayFlags struct {
 func newAuditReplayCommand() *cobra.Command {
 	var flags auditReplayFlags
 	var sourceFlags *signedSourceFlags
-	var to *timeFlag
+	var versions audit.Range
+	var selection *rangeFlags
 	command := &cobra.Command{
 		Use:   "replay [LEDGER_DIR]",
 		Short: "Rebuild the state at a version and print it in key order as JSON Lines",
 		Example: `  ledgerkv audit replay data/ledger --to 50000 > state.jsonl
+  ledgerkv audit replay --archive s3://ledgers/ports --trust trust.json --from 2027-01-15T00:00:00Z --save-state port.state --quiet
   ledgerkv audit replay --archive s3://ledgers/ports --trust trust.json --from-state port.state --save-state port.state --quiet`,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if command.Flags().Changed("to") && flags.options.To == 0 && to.instant.IsZero() {
-				return newUsageError("--to is 0, expected at least 1")
+			if command.Flags().Changed("from") && sourceFlags.archive.location == "" {
+				return newUsageError("--from needs --archive, which holds the snapshots")
 			} else if flags.saveStatePath != "" && sourceFlags.includeUnsigned {
 				return newUsageError("--save-state excludes --include-unsigned")
 			}
 			return sourceFlags.readSource(command, arguments, "records", func(source audit.Source) error {
-				if err := to.resolveVersion(command.Context(), source.FindLastVersion, &flags.options.To); err != nil {
+				if err := selection.resolveTimes(command.Context(), source); err != nil {
 					return err
 				}
+				flags.options.From, flags.options.To = versions.From, versions.To
 				if flags.saveStatePath == "" {
 					return flags.replaySource(command, source)
 				}
@@ -50,12 +54,14 @@ func newAuditReplayCommand() *cobra.Command {
 		},
 	}
 	sourceFlags = addSignedSourceFlags(command)
-	addVersionFlag(command, &flags.options.To, "to", "`version` of the state (default: the last signed one)")
-	to = acceptTime(command, "to")
+	selection = addRangeFlags(command, &versions)
+	command.Flag("to").Usage = strings.Replace(command.Flag("to").Usage, "last `version`", "`version` of the state", 1)
+	command.Flag("from").Usage += "; the replay starts from the newest signed snapshot before it"
 	command.Flags().StringVar(&flags.statePath, "from-state", "", "continue from the state in this `file`, and read only the later records")
 	command.Flags().StringVar(&flags.saveStatePath, "save-state", "", "write the state to this `file` after success")
 	command.Flags().BoolVar(&flags.isQuiet, "quiet", false, "print no keys")
 	command.Flags().StringVar(&flags.options.TemporaryDirectory, "temp-dir", "", "`directory` for the sorted writes (default: $TMPDIR)")
+	command.MarkFlagsMutuallyExclusive("from", "from-state")
 	return command
 }
 
@@ -94,7 +100,9 @@ func (f *auditReplayFlags) replaySource(command *cobra.Command, source audit.Sou
 	if err := cmp.Or(err, output.Flush()); err != nil {
 		return err
 	}
-	if result.SavedVersion != 0 {
+	if result.SavedVersion != 0 && f.statePath == "" {
+		fmt.Fprintf(stderr, "started from the snapshot of version %d, which a majority has signed\n", result.SavedVersion)
+	} else if result.SavedVersion != 0 {
 		fmt.Fprintf(stderr, "continued from the saved state at version %d\n", result.SavedVersion)
 	}
 	fmt.Fprintf(stderr, "state at %s: %d keys, digest %s\n", result.LastID, result.KeyCount, result.StateDigest)

@@ -15,10 +15,11 @@ const auditTailTimeout = 2 * time.Second
 
 // signedSourceFlags are the flags of a command that prints the records of one ledger.
 type signedSourceFlags struct {
-	archive         *archiveFlags
-	trustPath       string
-	checkpointPath  string
-	includeUnsigned bool
+	archive          *archiveFlags
+	trustPath        string
+	checkpointPath   string
+	includeUnsigned  bool
+	ignoresSnapshots bool
 }
 
 func addSignedSourceFlags(command *cobra.Command) *signedSourceFlags {
@@ -28,6 +29,11 @@ func addSignedSourceFlags(command *cobra.Command) *signedSourceFlags {
 	command.Flags().StringVar(&f.checkpointPath, "checkpoint", "", "`file` with a kept checkpoint, for its root and its membership changes")
 	command.Flags().BoolVar(&f.includeUnsigned, "include-unsigned", false, "also use the records that no signature covers; without --trust and --checkpoint, check no signature")
 	return f
+}
+
+// addIgnoreSnapshotsFlag is for a command that uses a snapshot by default.
+func (f *signedSourceFlags) addIgnoreSnapshotsFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.ignoresSnapshots, "ignore-snapshots", false, "read the records back to version 1 instead of a signed snapshot in --archive")
 }
 
 // readSource runs read, and then states on standard error what the signatures covered. recordNoun is plural.
@@ -46,7 +52,9 @@ func (f *signedSourceFlags) readSource(command *cobra.Command, arguments []strin
 	}
 	source, err := f.archive.openSource(command.Context(), arguments, options.Genesis)
 	if err == nil {
-		source.Signatures = options
+		if source.Signatures = options; !f.ignoresSnapshots {
+			source.Snapshots, _ = source.Archive.(audit.SnapshotReader)
+		}
 		err = read(source)
 	}
 	if err == nil {

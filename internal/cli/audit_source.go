@@ -136,6 +136,12 @@ func explainAuditError(err error) error {
 	if errors.Is(err, audit.ErrHistoryUnavailable) {
 		return fmt.Errorf("%w; select later versions, or audit the parent's files", err)
 	}
+	if errors.Is(err, audit.ErrDeleteExpired) {
+		return fmt.Errorf("%w; --ignore-snapshots searches the earlier records for its delete", err)
+	}
+	if errors.Is(err, audit.ErrNoSnapshot) {
+		return fmt.Errorf("%w; name a later --from, or omit it to replay from version 1", err)
+	}
 	if errors.Is(err, audit.ErrPruned) {
 		return newUsageError("%w: add --archive LOCATION", err)
 	}

@@ -136,6 +136,9 @@ func printNewLedger(stdout io.Writer, target restore.Target, created *restore.Ne
 	for _, warning := range created.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}
+	if created.UncheckedVersion != 0 {
+		fmt.Fprintf(stdout, "The chunks through version %d stay in the archive, and were not checked. The new nodes check them in the background, and raise an alarm for a defect.\n", created.UncheckedVersion)
+	}
 	for _, change := range created.LaterPrincipals {
 		fmt.Fprintf(stdout, "Principal %q was changed later, by %s: %s.\n", change.Name, change.TransactionID, describePrincipalChange(change))
 	}
@@ -193,6 +196,10 @@ LOCATION is authenticated against the old trust.json, and is only read.`,
 			return err
 		}
 		if options.Bucket, err = openLocation(arguments[0], *flags.credentialsPath); err != nil {
+			return err
+		}
+		options.Location = arguments[0]
+		if err := resolveArchiveLocation(&options.Location); err != nil {
 			return err
 		}
 		result, err := restore.Run(command.Context(), options)

@@ -15,10 +15,12 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// checkedChunkCount shared chunks are checked if the archive is the only source of the old ones.
+const checkedChunkCount = 256
 
 // historyCopier carries a parent's chunks into a new ledger. The nodes receive all of
 // them or, if the new cluster has an archive, its local retention; the archive receives the rest,
@@ -38,6 +40,10 @@ type historyCopier struct {
 	localStart []byte
 	// sharedSource is the parent's part of archiveBucket.
 	sharedSource chunkSource
+	// hasOnlyArchive is set if no other location than archiveBucket can have the old chunks.
+	hasOnlyArchive bool
+	// uncheckedVersion ends the chunks that findSharedEnd has left to the new nodes, or is 0.
+	uncheckedVersion ledger.Version
 }
 
 // newHistoryCopier also looks for each ancestor's chunks under that ancestor's ID. archiveConfig may be nil.
@@ -49,7 +55,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 	c.directoryCount = len(c.sources)
 	// A location is listed again only for a chunk that its first listing does not supply.
 	for _, stored := range parent.Locations {
-		c.sources = append(c.sources, chunkSource{func() (*ledgercopy.Reader, error) { return &stored.Reader, nil }})
+		c.sources = append(c.sources, newListedChunkSource(ctx, stored))
 	}
 	buckets := slices.Concat(parent.buckets, t.HistoryBuckets)
 	if archiveConfig != nil {
@@ -58,6 +64,14 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 			buckets = append(buckets, c.archiveBucket)
 		}
 		c.localBytes = archiveConfig.LocalRetentionBytes
+		locations := slices.Clone(t.HistoryLocations)
+		if len(parent.buckets) > 0 {
+			locations = append(locations, parent.sourceLocation)
+		}
+		c.hasOnlyArchive = len(t.HistoryLocations) == len(t.HistoryBuckets) && !slices.ContainsFunc(locations, func(location string) bool {
+			parsed, err := objectstore.ParseLocation(location)
+			return err != nil || parsed != archiveConfig.Location
+		})
 	}
 	for _, bucket := range buckets {
 		for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {
@@ -77,7 +91,8 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 		return nil, err
 	}
 	var writtenBytes int64
-	findSharedEnd := sync.OnceValues(func() (ledger.Version, error) { return c.findSharedEnd(ctx, link) })
+	var localFirst ledger.Version
+	findSharedEnd := sync.OnceValues(func() (ledger.Version, error) { return c.findSharedEnd(ctx, link, localFirst) })
 	reader := &historyReader{genesis: c.genesis, sources: c.sources, end: end}
 	return reader.visitChunks(ctx, func(chunk *sealedChunk) (hasMore bool, err error) {
 		name, header := chunk.getName(), bytes.Clone(chunk.getEncodedHeader())
@@ -92,6 +107,7 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 		if err != nil || c.skipsRest || writtenBytes < c.localBytes || name.FirstVersion <= link.Genesis.GetFirstAvailableVersion() {
 			return !c.skipsRest, err
 		}
+		localFirst = cmp.Or(localFirst, name.FirstVersion)
 		if sharedEnd, err := findSharedEnd(); err != nil || sharedEnd < name.FirstVersion-1 {
 			return true, err
 		}
@@ -99,9 +115,9 @@ func (c *historyCopier) copyLocalChunks(ctx context.Context, directory string, e
 	})
 }
 
-// findSharedEnd returns the version through which the new archive is also the whole archive of the parent, or 0.
+// findSharedEnd returns the version before localFirst through which the new archive is also the whole archive of the parent, or 0.
 // Shared chunks start where the parent's do, so nothing is shared if a source has earlier ones.
-func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent) (ledger.Version, error) {
+func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent, localFirst ledger.Version) (ledger.Version, error) {
 	parent := link.Genesis
 	if isExtensible, err := c.canExtendHistory(ctx, parent); err != nil || isExtensible {
 		return 0, err
@@ -112,20 +128,51 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent) 
 	if err != nil {
 		return 0, err
 	}
-	last, err := stored.FindAttestedEnd(ctx, parent.GetFirstAvailableVersion())
-	if err != nil {
-		return 0, err
-	}
 	// As in pruning, a node's copy is given up only for archived bytes that were read.
 	firstLocal := ledger.Version(math.MaxUint64)
 	for _, source := range c.sources[:c.directoryCount] {
-		listed, err := source.list()
+		listed, err := source.listFrom(0)
 		if err != nil {
 			return 0, err
 		}
 		firstLocal = min(firstLocal, cmp.Or(listed.FindNextStart(0), firstLocal))
 	}
-	return stored.FindVerifiableEnd(ctx, verifier, parent.GetFirstAvailableVersion(), firstLocal, min(last, link.TransactionID.Version))
+	checkFrom := func(first ledger.Version) (ledger.Version, error) {
+		last, err := stored.FindAttestedEnd(ctx, first, localFirst-1)
+		if err != nil {
+			return 0, err
+		}
+		return stored.FindVerifiableEnd(ctx, verifier, first, firstLocal, last)
+	}
+	first, err := c.findFirstChecked(ctx, stored, link, min(localFirst, firstLocal))
+	if err != nil {
+		return 0, err
+	} else if first > parent.GetFirstAvailableVersion() {
+		if last, err := checkFrom(first); err != nil || last >= first {
+			c.uncheckedVersion = first - 1
+			return last, err
+		}
+	}
+	return checkFrom(parent.GetFirstAvailableVersion())
+}
+
+// findFirstChecked returns the start of the first shared chunk that must be checked, or 0 for all of them.
+//
+// A defect among the older ones cannot be repaired from another source, so a check could only give up the records before it.
+// The new nodes find it in their inspection and scrub, as the old ones would have, and authenticate each chunk that they read.
+func (c *historyCopier) findFirstChecked(ctx context.Context, stored *archive.Archive, link *ledger.Parent, limit ledger.Version) (ledger.Version, error) {
+	if !c.hasOnlyArchive {
+		return 0, nil
+	}
+	// Members that joined after the kept version may have attested any chunk, and the new ledger does not know their keys.
+	if chain, err := stored.ReadHandovers(ctx); err != nil || len(chain) > len(link.Chain) {
+		return 0, archive.IgnoreDamage(err)
+	}
+	// An archive that lacks its first chunk was never the whole history.
+	if oldest, err := stored.FindNextChunk(ctx, 0); err != nil || oldest.FirstVersion != link.Genesis.GetFirstAvailableVersion() {
+		return 0, err
+	}
+	return stored.FindEarlierStart(ctx, limit, checkedChunkCount)
 }
 
 // shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last

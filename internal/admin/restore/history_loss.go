@@ -15,6 +15,9 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*ledgerco
 	}
 	isSkipped := false
 	for _, stored := range locations {
+		if err := stored.ListFrom(ctx, 0); err != nil {
+			return true, err
+		}
 		isArchive, err := stored.Archive.IsWrittenByNodes(ctx)
 		if err != nil || stored.HasStoredChunkBefore(first) || isArchive && stored.FindStart(first) != 0 {
 			return true, err
@@ -23,7 +26,7 @@ func (c *historyCopier) isHistoryLost(ctx context.Context, locations []*ledgerco
 		isSkipped = isSkipped || first <= stored.CompleteFromVersion || stored.HasSnapshotInChunk(first) || stored.MayHaveExpiredSnapshotInChunk(first)
 	}
 	for index := 0; index < len(c.sources) && !isSkipped; index++ {
-		if listed, err := c.sources[index].list(); err != nil || listed.FindStart(first-1) != 0 {
+		if listed, err := c.sources[index].listFrom(first - 1); err != nil || listed.FindStart(first-1) != 0 {
 			return true, err
 		}
 	}

@@ -12,25 +12,43 @@ import (
 
 // chunkSource is an untrusted set of one ledger's chunks.
 type chunkSource struct {
-	// A source is contacted only once a chunk is sought in it.
-	list func() (*ledgercopy.Reader, error)
+	// listFrom returns at least the chunks from that of version on. A source is contacted only once a chunk is sought in it.
+	listFrom func(version ledger.Version) (*ledgercopy.Reader, error)
 }
 
 func newArchivedChunkSource(ctx context.Context, source *archive.Archive, genesis *ledger.Genesis) chunkSource {
 	stored := &ledgercopy.Listing{Reader: ledgercopy.Reader{Genesis: genesis}, Archive: source}
-	return chunkSource{sync.OnceValues(func() (*ledgercopy.Reader, error) { return &stored.Reader, stored.ListChunks(ctx) })}
+	listEnd, listed := sync.OnceValue(func() error { return stored.ListLastChunks(ctx) }), newListedChunkSource(ctx, stored)
+	return chunkSource{func(version ledger.Version) (*ledgercopy.Reader, error) {
+		if err := listEnd(); err != nil {
+			return nil, err
+		}
+		return listed.listFrom(version)
+	}}
+}
+
+// newListedChunkSource extends stored. It is safe for concurrent use.
+func newListedChunkSource(ctx context.Context, stored *ledgercopy.Listing) chunkSource {
+	var mutex sync.Mutex
+	return chunkSource{func(version ledger.Version) (*ledgercopy.Reader, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		err := stored.ListFrom(ctx, version)
+		return new(stored.Reader), err
+	}}
 }
 
 func newDirectoryChunkSource(directory string, genesis *ledger.Genesis) chunkSource {
-	return chunkSource{sync.OnceValues(func() (*ledgercopy.Reader, error) {
+	listAll := sync.OnceValues(func() (*ledgercopy.Reader, error) {
 		copies, err := ledgercopy.ListFileCopies(directory)
 		return &ledgercopy.Reader{Genesis: genesis, Copies: copies}, err
-	})}
+	})
+	return chunkSource{func(ledger.Version) (*ledgercopy.Reader, error) { return listAll() }}
 }
 
 // findChunk returns the chunk that can hold version.
 func (s chunkSource) findChunk(version ledger.Version) (ledger.ChunkName, error) {
-	listed, err := s.list()
+	listed, err := s.listFrom(version)
 	if err != nil {
 		return ledger.ChunkName{}, err
 	}
@@ -63,8 +81,10 @@ func (s chunkSource) readSealedChunk(ctx context.Context, genesis *ledger.Genesi
 	if err != nil {
 		return nil, err
 	}
-	// findChunk has returned the error of the listing.
-	listed, _ := s.list()
+	listed, err := s.listFrom(last)
+	if err != nil {
+		return nil, err
+	}
 	header, err := listed.FindHeader(ctx, name.FirstVersion)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func TestHistoryReaderAcceptsOnlyAuthenticChunks(t *testing.T) {
 		copies[index] = ledgercopy.NewStoredCopy(name, name.LastVersion, "replaced", func() (*io.SectionReader, error) {
 			return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), err
 		})
-		return chunkSource{func() (*ledgercopy.Reader, error) {
+		return chunkSource{func(ledger.Version) (*ledgercopy.Reader, error) {
 			return &ledgercopy.Reader{Genesis: genesis, Copies: copies}, listErr
 		}}
 	}
@@ -98,7 +98,7 @@ func TestMissingHistoryLocationIsNoLostChunk(t *testing.T) {
 	_, err := unmounted.ListSnapshots(t.Context())
 	reader := &historyReader{
 		genesis: location.Genesis, end: ledger.Checkpoint{Version: chunk.Name.LastVersion, Root: location.ComputeRoot(chunk.Name.LastVersion)},
-		sources: []chunkSource{{func() (*ledgercopy.Reader, error) { return nil, err }}},
+		sources: []chunkSource{{func(ledger.Version) (*ledgercopy.Reader, error) { return nil, err }}},
 	}
 	_, err = reader.readPreviousChunk(t.Context())
 	require.ErrorIs(t, err, fs.ErrNotExist)

@@ -23,6 +23,8 @@ type Options struct {
 	Target
 	// Bucket holds a backup or an archive. It is not trusted.
 	Bucket objectstore.Bucket
+	// Location is the directory or URL of Bucket, or is empty.
+	Location string
 	// Genesis is the trust.json of the ledger to restore.
 	Genesis *ledger.Genesis
 	// Version is the last record to keep. Zero selects the newest that is allowed.
@@ -56,12 +58,9 @@ var (
 // Run creates a cluster with the state of a backup or an archive at one
 // version: the newest usable snapshot, and the records after it.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
-	stored, err := ledgercopy.List(ctx, options.Bucket, options.Genesis)
+	stored, err := ledgercopy.ListEnd(ctx, options.Bucket, options.Genesis)
 	if err == nil && len(stored.Copies) == 0 {
 		err = errors.Join(fmt.Errorf("the location holds no record of ledger %s", options.Genesis.LedgerID), stored.TailDamage)
-	}
-	if err == nil {
-		err = stored.CheckOneHistory(cmp.Or(options.Version, math.MaxUint64))
 	}
 	if err != nil {
 		return nil, err
@@ -115,8 +114,14 @@ func restoreNewestState(ctx context.Context, options Options, stored *ledgercopy
 	versions = slices.DeleteFunc(versions, func(version ledger.Version) bool { return options.Version != 0 && version > options.Version })
 	created, err := options.CreateLedger(ctx, options.Genesis, func(parent *ParentState, directory string) error {
 		parent.buckets, parent.Locations = []objectstore.Bucket{options.Bucket}, []*ledgercopy.Listing{stored}
+		parent.sourceLocation = options.Location
 		hasUnusableSnapshot := false
 		for _, version := range slices.Backward(slices.Concat([]ledger.Version{0}, versions)) {
+			if err := stored.ListFrom(ctx, min(version, cmp.Or(parent.Kept.Version, version))); err != nil {
+				return err
+			} else if err := stored.CheckOneHistory(cmp.Or(options.Version, math.MaxUint64)); err != nil {
+				return err
+			}
 			attempt := &replay{Options: options, source: stored.Archive, stored: stored, parent: parent, directory: GetStateDirectory(directory)}
 			attempt.result.SnapshotVersion, attempt.records.Verifier, result = version, verifier, &attempt.result
 			attempt.completedVerifier, attempt.hasUnusableSnapshot = completedVerifier, hasUnusableSnapshot

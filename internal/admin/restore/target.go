@@ -73,6 +73,8 @@ type NewLedger struct {
 	Statement succession.SignedStatement `json:"statement,omitempty"`
 	// LaterPrincipals lists the principals that the discarded transactions change.
 	LaterPrincipals []continuation.PrincipalChange `json:"later_principal_changes"`
+	// UncheckedVersion ends the shared chunks that only the new nodes will check, or is 0.
+	UncheckedVersion ledger.Version `json:"unchecked_version,omitempty"`
 	// Warnings need the operator's attention.
 	Warnings []string `json:"warnings"`
 }
@@ -93,6 +95,8 @@ type ParentState struct {
 	// LedgerDirectories, buckets and then archiveBucket are searched for the ledger's chunks.
 	LedgerDirectories []string
 	buckets           []objectstore.Bucket
+	// sourceLocation names the source of a restore, or is empty.
+	sourceLocation string
 	// Locations are the listings of the backups and archives from which the state was built.
 	Locations []*ledgercopy.Listing
 	Warnings  []string
@@ -168,6 +172,7 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 		parent.AddWarning("the new ledger lacks the records before version %d for good (%v); if another backup or archive has them, repeat the command with --history LOCATION",
 			result.Parent.FirstVersion, loss)
 	}
+	result.UncheckedVersion = min(history.uncheckedVersion, result.Parent.SharedVersion)
 	if result.Parent.KeepsClientIDs, result.Warnings = t.KeepClientIDs, parent.Warnings; t.DryRun {
 		return result, nil
 	}

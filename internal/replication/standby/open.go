@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
@@ -154,7 +155,7 @@ func (f *Follower) selectBase(ctx context.Context, source *archive.Archive) (arc
 func (f *Follower) copyBaseChunk(ctx context.Context, source *archive.Archive, statement ledger.StateStatement) (err error) {
 	archived, version := archiveaudit.NewSource(ctx, source, ""), statement.ID.Version
 	archived.Genesis = f.genesis
-	names, err := archived.ListChunks(version)
+	names, _, err := archived.ListChunkRange(audit.Range{From: version, To: version})
 	if err != nil {
 		return err
 	}

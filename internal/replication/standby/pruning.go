@@ -43,11 +43,11 @@ func (f *Follower) advanceSharedVersion(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last, err := f.options.Archive.FindAttestedEnd(ctx, first)
+	last, err := f.options.Archive.FindAttestedEnd(ctx, first, lastSealed)
 	if err != nil || last < first {
 		return err
 	}
-	if last, err = f.options.Archive.FindVerifiableEnd(ctx, verifier, first, math.MaxUint64, min(last, lastSealed)); err != nil {
+	if last, err = f.options.Archive.FindVerifiableEnd(ctx, verifier, first, math.MaxUint64, last); err != nil {
 		return err
 	}
 	// After a damaged attestation, last lies inside its chunk.

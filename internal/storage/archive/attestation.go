@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"path"
 	"strconv"
 	"strings"
@@ -18,6 +19,8 @@ const (
 	AttestationDirectory = "attestations"
 	// lookupObjectCount attestations are considered for one lookup.
 	lookupObjectCount = 16
+	// firstAttestationPageCount covers about as many chunks as the first page of IterateChunks.
+	firstAttestationPageCount = 5 * probeChunkCount
 )
 
 // AttestationKey names one node's attestation of the chunk that ends at lastVersion.
@@ -59,6 +62,11 @@ func (a *Archive) ReadAttestation(ctx context.Context, verifier *ledger.Verifier
 		return nil, fmt.Errorf("%w: object %q: %w", ErrDamaged, name, err)
 	}
 	return attestation, nil
+}
+
+// IterateAttestations yields the objects among the attestations of the chunks that end at or after version. An error is the last element.
+func (a *Archive) IterateAttestations(ctx context.Context, version ledger.Version) iter.Seq2[objectstore.Object, error] {
+	return objectstore.IterateGrowingPages(ctx, a.Bucket, a.GetObjectName(AttestationDirectory), a.GetAttestationStem(version), firstAttestationPageCount)
 }
 
 // FindAttestation returns the first valid attestation of a chunk that ends at or after version, or nil.

@@ -185,7 +185,7 @@ func (a *Archive) iterateRangedChunks(ctx context.Context, from ledger.Version) 
 
 func (a *Archive) iterateChunkObjects(ctx context.Context, directory, startAfter string) iter.Seq2[StoredChunk, error] {
 	return func(yield func(StoredChunk, error) bool) {
-		for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(directory), startAfter) {
+		for object, err := range objectstore.IterateGrowingPages(ctx, a.Bucket, a.GetObjectName(directory), startAfter, probeChunkCount+1) {
 			stored := StoredChunk{Name: a.parseChunkObjectName(object.Name), ObjectName: object.Name, SizeBytes: object.SizeBytes, ModifiedAt: object.ModifiedAt, Revision: object.Revision}
 			if !yield(stored, err) {
 				return
@@ -200,31 +200,4 @@ func (a *Archive) parseChunkObjectName(objectName string) ledger.ChunkName {
 		return name
 	}
 	return ledger.ChunkName{}
-}
-
-// FindLastChunk returns the last chunk that starts before version limit, or the zero
-// StoredChunk. The number of listings is logarithmic in its distance from version hint.
-func (a *Archive) FindLastChunk(ctx context.Context, hint, limit ledger.Version) (last StoredChunk, err error) {
-	const probeChunkCount = 500
-	for low, high, from := ledger.Version(0), limit, min(hint, limit-1); low < high; from = low + min((high-low)/2, low) {
-		count := 0
-		for stored, err := range a.IterateChunks(ctx, from) {
-			if err != nil {
-				return StoredChunk{}, err
-			}
-			if stored.Name.FirstVersion >= high || count == probeChunkCount {
-				break
-			}
-			last, count = stored, count+1
-		}
-		switch count {
-		case 0:
-			high = from
-		case probeChunkCount:
-			low = last.Name.FirstVersion + 1
-		default:
-			return last, nil
-		}
-	}
-	return last, nil
 }

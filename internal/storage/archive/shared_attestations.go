@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -32,7 +31,7 @@ func (a *Archive) FindVerifiableEnd(ctx context.Context, verifier *ledger.Verifi
 		return last
 	}
 	var previous AttestationKey
-	for object, err := range objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(AttestationDirectory), a.GetAttestationStem(first)) {
+	for object, err := range a.IterateAttestations(ctx, first) {
 		if err != nil {
 			return 0, cmp.Or(group.Wait(), err)
 		}

@@ -107,10 +107,10 @@ func (b *sharedBucket) listSharedObjects(ctx context.Context, directory, startAf
 	return shared, nil
 }
 
-// FindAttestedEnd returns the last version through which the listed chunks follow version first-1 without a gap, and each has
+// FindAttestedEnd returns the last version, at most limit, through which the listed chunks follow version first-1 without a gap, and each has
 // an attestation. A node finds a chunk by that, and a cluster may have stopped between an upload and its attestations.
-func (a *Archive) FindAttestedEnd(ctx context.Context, first ledger.Version) (ledger.Version, error) {
-	readAttestation, stop := iter.Pull2(objectstore.IterateObjects(ctx, a.Bucket, a.GetObjectName(AttestationDirectory), a.GetAttestationStem(first)))
+func (a *Archive) FindAttestedEnd(ctx context.Context, first, limit ledger.Version) (ledger.Version, error) {
+	readAttestation, stop := iter.Pull2(a.IterateAttestations(ctx, first))
 	defer stop()
 	last, attested := first-1, first-1
 	for stored, err := range a.IterateChunks(ctx, first) {
@@ -124,7 +124,9 @@ func (a *Archive) FindAttestedEnd(ctx context.Context, first ledger.Version) (le
 		if err != nil || stored.Name.FirstVersion != last+1 || attested != stored.Name.LastVersion {
 			return last, err
 		}
-		last = attested
+		if last = attested; last >= limit {
+			return limit, nil
+		}
 	}
 	return last, nil
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -26,6 +28,8 @@ const (
 	SnapshotFileDirectory = "snapshot-files"
 	snapshotSuffix        = ".json"
 	directoryMode         = 0o750
+	// downloadConcurrency files are downloaded and hashed at a time.
+	downloadConcurrency = 16
 )
 
 // Snapshot describes the files that store.RestoreSignedSnapshot needs for one
@@ -119,19 +123,25 @@ func (s Snapshot) validateFiles() error {
 // DownloadSnapshot writes the verified files of stored to directory, from which
 // store.RestoreSignedSnapshot restores. After an error the caller removes directory.
 func (a *Archive) DownloadSnapshot(ctx context.Context, stored Snapshot, fileSystem vfs.FS, directory string, throttle pacing.Throttle) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(downloadConcurrency)
+	throttle = throttle.SerializeCalls()
 	for _, listed := range stored.Files {
 		filePath := fileSystem.PathJoin(directory, listed.Name)
-		if err := RetryRequest(ctx, func() error { return a.downloadFile(ctx, listed, fileSystem, filePath, throttle) }); err != nil {
-			return fmt.Errorf("download %s: %w", listed.Name, err)
+		if err := durable.CreateDirectoryIfMissing(fileSystem, fileSystem.PathDir(filePath), directoryMode); err != nil || groupContext.Err() != nil {
+			return cmp.Or(group.Wait(), err, ctx.Err())
 		}
+		group.Go(func() error {
+			if err := RetryRequest(groupContext, func() error { return a.downloadFile(groupContext, listed, fileSystem, filePath, throttle) }); err != nil {
+				return fmt.Errorf("download %s: %w", listed.Name, err)
+			}
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 func (a *Archive) downloadFile(ctx context.Context, listed SnapshotFile, fileSystem vfs.FS, filePath string, throttle pacing.Throttle) error {
-	if err := durable.CreateDirectoryIfMissing(fileSystem, fileSystem.PathDir(filePath), directoryMode); err != nil {
-		return err
-	}
 	file, err := fileSystem.Create(filePath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

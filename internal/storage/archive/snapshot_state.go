@@ -34,7 +34,7 @@ func (a *Archive) VerifySnapshotState(ctx context.Context, stored Snapshot, gene
 }
 
 func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, throttle pacing.Throttle) (statement ledger.StateStatement, _ error) {
-	err := a.readSnapshotState(ctx, stored, genesis, func(reader *store.StateReader) (err error) {
+	err := a.ReadSnapshotState(ctx, stored, genesis, func(reader *store.StateReader) (err error) {
 		statement, err = reader.ComputeStatement(func(bytes int) error {
 			if throttle == nil {
 				return ctx.Err()
@@ -50,9 +50,9 @@ func (a *Archive) hashSnapshot(ctx context.Context, stored Snapshot, genesis *le
 	return statement, err
 }
 
-// readSnapshotState lets read take the rows of stored from the bucket as a restore would, without
+// ReadSnapshotState lets read take the rows of stored from the bucket as a restore would, without
 // local files. It fails with ErrDamaged if the files do not form that snapshot.
-func (a *Archive) readSnapshotState(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, read func(*store.StateReader) error) error {
+func (a *Archive) ReadSnapshotState(ctx context.Context, stored Snapshot, genesis *ledger.Genesis, read func(*store.StateReader) error) error {
 	mounted, err := a.mountSnapshot(ctx, stored)
 	var reader *store.StateReader
 	if err == nil {

@@ -13,7 +13,6 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -48,7 +47,7 @@ func (s *Source) CompareAttestations(genesis *ledger.Genesis, from ledger.Versio
 		return nil, err
 	}
 	// Listed last, this holds every chunk that was compared, also while nodes add more.
-	names, err := s.ListChunks(from)
+	names, _, err := s.ListChunkRange(audit.Range{From: from, To: s.LastComparedVersion})
 	if failure, isCheckError := errors.AsType[*audit.CheckError](err); isCheckError {
 		return nil, failure
 	} else if err != nil {
@@ -105,7 +104,7 @@ func (c *attestationComparison) compareChunks(from ledger.Version) error {
 		keys = nil
 		group.Go(func() error { return c.compareChunk(ctx, submitted) })
 	}
-	for object, err := range objectstore.IterateObjects(ctx, c.archive.Bucket, c.archive.GetObjectName(archive.AttestationDirectory), c.archive.GetAttestationStem(from)) {
+	for object, err := range c.archive.IterateAttestations(ctx, from) {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}

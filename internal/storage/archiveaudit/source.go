@@ -1,5 +1,5 @@
 // Package archiveaudit presents an archive or a backup to package audit, and compares it with the nodes' attestations.
-// It only reads, and its callers authenticate the records.
+// It only reads. It authenticates the snapshots, and its callers authenticate the records.
 package archiveaudit
 
 import (
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -21,8 +22,8 @@ import (
 )
 
 const (
-	// maxChunkVersions exceeds the record count of the largest chunk.
-	maxChunkVersions = 1 << 27
+	// laterChunkCount chunks are listed after a range, since one of them nearly always has its signature.
+	laterChunkCount = 8
 	// auditConcurrency chunks are compared with their attestations at a time.
 	auditConcurrency = 8
 )
@@ -44,6 +45,8 @@ type Source struct {
 	// assemblyMutex is held while assembled is extended.
 	assemblyMutex sync.Mutex
 	assembled     atomic.Pointer[assembledTail]
+	// lastListedStart starts the last sealed chunk that a listing has shown. A search for the end begins there.
+	lastListedStart atomic.Uint64
 }
 
 // NewSource returns the chunks of source for package audit. location names the bucket in messages.
@@ -62,44 +65,28 @@ func (s *Source) GetLocation() string {
 }
 
 // ListChunks implements audit.Archive. The last chunk may be open. Without RejectsForeignFiles, so may one before a gap.
-func (s *Source) ListChunks(from ledger.Version) (names []ledger.ChunkName, err error) {
-	requestedVersion := from
-	from = max(from, maxChunkVersions) - maxChunkVersions
+func (s *Source) ListChunks(from ledger.Version) ([]ledger.ChunkName, error) {
+	names, _, err := s.ListChunkRange(audit.Range{From: from})
+	return names, err
+}
+
+// ListChunkRange implements audit.RangeArchive.
+func (s *Source) ListChunkRange(versions audit.Range) (names []ledger.ChunkName, hasMore bool, err error) {
 	// Listed first, a tail never follows a chunk that the second listing lacks.
 	run, err := s.archive.ReadLastRun(s.ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	tails, err := s.archive.ListTails(s.ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var foreignName string
-	err = archive.RetryRequest(s.ctx, func() error {
-		for stored, err := range s.archive.IterateChunkDirectory(s.ctx, from) {
-			if err != nil {
-				return err
-			}
-			if stored.Name.IsSealed() {
-				names, from = append(names, stored.Name), stored.Name.FirstVersion+1
-			} else if s.RejectsForeignFiles && !ledger.IsFileManagerMetadata(path.Base(stored.ObjectName)) {
-				foreignName = stored.ObjectName
-				break
-			}
-		}
-		return nil
-	})
-	if foreignName != "" {
-		return nil, &audit.CheckError{
-			Location: audit.Location{File: s.location + "/" + foreignName},
-			Err:      errors.New("foreign file: the ledger directory of an archive holds only <first>-<last>.chunk files"),
-		}
+	if names, hasMore, err = s.listSealedChunks(versions); err != nil || hasMore {
+		return names, hasMore, err
 	}
-	if err == nil {
-		names, err = s.appendAssembledChunks(names, requestedVersion)
-	}
+	names, err = s.appendAssembledChunks(names, versions.From)
 	if damage := s.GetTailDamage(); damage != nil && s.RejectsForeignFiles {
-		return nil, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.GetObjectName(archive.IncrementDirectory)}, Err: damage}
+		return nil, false, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.GetObjectName(archive.IncrementDirectory)}, Err: damage}
 	}
 	if err == nil && s.RejectsForeignFiles {
 		err = s.checkRunReached(run, names, tails)
@@ -109,7 +96,64 @@ func (s *Source) ListChunks(from ledger.Version) (names []ledger.ChunkName, err 
 			names = append(names, newest.Name)
 		}
 	}
-	return names, err
+	return names, false, err
+}
+
+// listSealedChunks lists from the last chunk that starts through versions.From, and ends laterChunkCount chunks after versions.To.
+func (s *Source) listSealedChunks(versions audit.Range) (names []ledger.ChunkName, hasMore bool, err error) {
+	var from ledger.Version
+	if versions.From > ledger.GenesisID.Version {
+		hint, limit := versions.From, versions.From+1
+		if versions.From == math.MaxUint64 {
+			hint, limit = ledger.Version(s.lastListedStart.Load()), versions.From
+		}
+		if err := archive.RetryRequest(s.ctx, func() error {
+			first, err := s.archive.FindLastChunk(s.ctx, hint, limit)
+			from = first.Name.FirstVersion
+			return err
+		}); err != nil {
+			return nil, false, err
+		}
+	}
+	var foreignName string
+	err = archive.RetryRequest(s.ctx, func() error {
+		for stored, err := range s.archive.IterateChunkDirectory(s.ctx, from) {
+			switch {
+			case err != nil:
+				return err
+			case !stored.Name.IsSealed():
+				if s.RejectsForeignFiles && !ledger.IsFileManagerMetadata(path.Base(stored.ObjectName)) {
+					foreignName = stored.ObjectName
+					return nil
+				}
+			case versions.To != 0 && len(names) >= laterChunkCount && names[len(names)-laterChunkCount].FirstVersion > versions.To:
+				hasMore = true
+				return nil
+			default:
+				names, from = append(names, stored.Name), stored.Name.FirstVersion+1
+			}
+		}
+		return nil
+	})
+	if foreignName != "" {
+		return nil, false, &audit.CheckError{
+			Location: audit.Location{File: s.location + "/" + foreignName},
+			Err:      errors.New("foreign file: the ledger directory of an archive holds only <first>-<last>.chunk files"),
+		}
+	}
+	if len(names) > 0 && !hasMore {
+		s.lastListedStart.Store(uint64(names[len(names)-1].FirstVersion))
+	}
+	return names, hasMore, err
+}
+
+// FindNextChunk implements audit.RangeArchive.
+func (s *Source) FindNextChunk(from ledger.Version) (name ledger.ChunkName, err error) {
+	err = archive.RetryRequest(s.ctx, func() error {
+		name, err = s.archive.FindNextChunk(s.ctx, from)
+		return err
+	})
+	return name, err
 }
 
 // checkRunReached fails if the last completed backup reached further than the listed chunks and tails.

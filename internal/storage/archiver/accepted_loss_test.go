@@ -228,7 +228,7 @@ func TestReaderResumesAtTheIncrementsAfterASkippedChunk(t *testing.T) {
 				require.ErrorIs(t, err, archive.ErrDamaged, "an audit ignores the gap")
 				names, err := chunks.ListChunks(open.FirstVersion)
 				require.NoError(t, err)
-				require.Equal(t, []ledger.ChunkName{open}, names[archivedCount:])
+				require.Equal(t, []ledger.ChunkName{open}, names[min(archivedCount, 1):])
 
 				for _, stored := range slices.Backward(c.listIncrements()) {
 					c.flipByte(c.getObjectPath(node.archive.GetIncrementName(stored)), 90)

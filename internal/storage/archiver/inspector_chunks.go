@@ -131,7 +131,7 @@ type attestationCursor struct {
 }
 
 func newAttestationCursor(ctx context.Context, archived *archive.Archive, from ledger.Version) *attestationCursor {
-	getNext, stop := iter.Pull2(objectstore.IterateObjects(ctx, archived.Bucket, archived.GetObjectName(archive.AttestationDirectory), archived.GetAttestationStem(from)))
+	getNext, stop := iter.Pull2(archived.IterateAttestations(ctx, from))
 	return &attestationCursor{archive: archived, getNext: getNext, stop: stop}
 }
 

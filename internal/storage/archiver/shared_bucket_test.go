@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"math"
 	"os"
 	"testing"
 
@@ -16,7 +17,7 @@ func TestChunksWithoutAttestationsAreAnArchiveButAreNotShared(t *testing.T) {
 	node := c.nodes[0]
 	requireAttestedEnd := func(expected ledger.Version) {
 		t.Helper()
-		actual, err := node.archive.FindAttestedEnd(t.Context(), 1)
+		actual, err := node.archive.FindAttestedEnd(t.Context(), 1, math.MaxUint64)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

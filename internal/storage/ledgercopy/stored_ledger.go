@@ -32,10 +32,27 @@ type Listing struct {
 	IsBackup bool
 	// TailDamage is why the last increments of an archive are unreadable, or nil.
 	TailDamage error
+
+	// Copies lacks the sealed chunks that start before firstListedVersion.
+	firstListedVersion ledger.Version
+	chunks             *archiveaudit.Source
 }
 
-// List lists in the reverse order of a backup's writes, so a concurrent backup never looks like a loss.
+// earlierChunkCount chunks are listed before a required one. They can supply its header, and spare the next requests a listing.
+const earlierChunkCount = 64
+
+// List is ListEnd with every chunk.
 func List(ctx context.Context, bucket objectstore.Bucket, genesis *ledger.Genesis) (*Listing, error) {
+	s, err := ListEnd(ctx, bucket, genesis)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.ListFrom(ctx, 0)
+}
+
+// ListEnd lists the snapshots and the last chunks, and ListFrom adds earlier ones.
+// It lists in the reverse order of a backup's writes, so a concurrent backup never looks like a loss.
+func ListEnd(ctx context.Context, bucket objectstore.Bucket, genesis *ledger.Genesis) (*Listing, error) {
 	s := &Listing{Reader: Reader{Genesis: genesis}, Archive: archive.NewWithAncestors(archive.ConfirmUnreadable(bucket), genesis)}
 	run, err := s.Archive.ReadLastRun(ctx)
 	if s.CompletedVersion, s.CompleteFromVersion, s.FullHistoryVersion = run.LastVersion, run.FirstVersion, run.FullHistoryVersion; err != nil {
@@ -44,7 +61,7 @@ func List(ctx context.Context, bucket objectstore.Bucket, genesis *ledger.Genesi
 	if s.SnapshotVersions, err = s.Archive.ListSnapshots(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.ListChunks(ctx); err != nil {
+	if err := s.ListLastChunks(ctx); err != nil {
 		return nil, err
 	}
 	return s, s.loadNewestTail()
@@ -70,14 +87,15 @@ func (s *Listing) loadNewestTail() error {
 	return nil
 }
 
-func (s *Listing) ListChunks(ctx context.Context) error {
+// ListLastChunks lists the open chunk and a sealed one before it.
+func (s *Listing) ListLastChunks(ctx context.Context) error {
 	chunks := archiveaudit.NewSource(ctx, s.Archive, "")
 	chunks.Genesis = s.Genesis
 	tails, err := s.Archive.ListTails(ctx)
 	if s.IsBackup = len(tails) > 0; err != nil {
 		return err
 	}
-	names, err := chunks.ListChunks(0)
+	names, err := chunks.ListChunks(math.MaxUint64)
 	if s.TailDamage = chunks.GetTailDamage(); err != nil {
 		return err
 	}
@@ -88,8 +106,38 @@ func (s *Listing) ListChunks(ctx context.Context) error {
 	for _, tail := range slices.Backward(tails) {
 		copies = append(copies, NewTailCopy(ctx, s.Archive, tail))
 	}
+	if s.chunks = chunks; len(names) > 0 && names[0].IsSealed() {
+		s.firstListedVersion = names[0].FirstVersion
+	}
 	s.AddCopies(copies...)
 	return nil
+}
+
+// ListFrom extends the listing to the chunk of version and some before it. It replaces s.Copies, so copies of s.Reader stay valid.
+func (s *Listing) ListFrom(ctx context.Context, version ledger.Version) error {
+	if s.firstListedVersion == 0 || s.FindStart(version) >= s.firstListedVersion && s.CountThrough(version)-s.CountThrough(s.firstListedVersion) >= earlierChunkCount/2 {
+		return nil
+	}
+	return archive.RetryRequest(ctx, func() error {
+		from, err := s.Archive.FindEarlierStart(ctx, min(version, s.firstListedVersion), earlierChunkCount)
+		if err != nil {
+			return err
+		}
+		var earlier []Chunk
+		for stored, err := range s.Archive.IterateChunks(ctx, from) {
+			if err != nil {
+				return err
+			} else if stored.Name.FirstVersion >= s.firstListedVersion {
+				break
+			}
+			earlier = append(earlier, NewChunkCopy(s.chunks, stored.Name))
+		}
+		// A sealed chunk is preferred to a tail of the same start.
+		later := s.Copies
+		s.Copies, s.firstListedVersion = earlier, from
+		s.AddCopies(later...)
+		return nil
+	})
 }
 
 func (s *Listing) HasSnapshotInChunk(first ledger.Version) bool {
@@ -137,6 +185,9 @@ func (s *Listing) CheckOneHistory(last ledger.Version) error {
 // It stops at the first chunk that the keys known so far did not sign.
 func (s *Listing) RebuildVerifier(ctx context.Context) (*ledger.Verifier, error) {
 	verifier, err := ledger.NewVerifier(s.Genesis)
+	if err == nil {
+		err = s.ListFrom(ctx, 0)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -124,9 +124,16 @@ func ReadSmallObject(ctx context.Context, bucket Bucket, name string, maxBytes i
 
 // IterateObjects is ListObjects without a limit. An error is the last element.
 func IterateObjects(ctx context.Context, bucket Bucket, directory, startAfter string) iter.Seq2[Object, error] {
+	return IterateGrowingPages(ctx, bucket, directory, startAfter, listPageObjects)
+}
+
+// IterateGrowingPages is IterateObjects for a caller that may stop early. Its first request lists
+// firstPageCount objects, and each later one pageGrowthFactor times as many, up to listPageObjects.
+func IterateGrowingPages(ctx context.Context, bucket Bucket, directory, startAfter string, firstPageCount int) iter.Seq2[Object, error] {
+	const pageGrowthFactor = 4
 	return func(yield func(Object, error) bool) {
-		for position := startAfter; ; {
-			page, err := bucket.ListObjects(ctx, directory, position, listPageObjects)
+		for position, pageCount := startAfter, firstPageCount; ; pageCount = min(pageGrowthFactor*pageCount, listPageObjects) {
+			page, err := bucket.ListObjects(ctx, directory, position, pageCount)
 			if err != nil {
 				yield(Object{}, err)
 				return
@@ -136,7 +143,7 @@ func IterateObjects(ctx context.Context, bucket Bucket, directory, startAfter st
 					return
 				}
 			}
-			if len(page) < listPageObjects {
+			if len(page) < pageCount {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
@@ -51,6 +52,8 @@ func restoreRows(options Options, snapshotsDirectory string, version ledger.Vers
 				return errors.Join(err, fmt.Errorf("restore version %d: %s must not exist", version, options.getPath(name)))
 			}
 		}
+		// Nothing else runs until the store exists.
+		options.WorkerCount = cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0))
 		reader, err := OpenSnapshot(options, snapshotsDirectory, version)
 		if err != nil {
 			return err
@@ -72,9 +75,18 @@ func (s *Store) copyRows(reader *StateReader, verify stateVerifier) error {
 	base := snapshot.Point{Index: point.Log.Index, Version: point.LastID.Version}
 	cadence := s.options.getParameters(point.ClusterVersion).baseCadence
 	point.previousIndex, point.retention = 0, snapshot.Retention{FlushOrdinal: cadence.IntervalFlushes, NewestBase: base, OldestBase: base}
-	// Tombstones arrive among the live rows, but sort after them.
-	rows, tombstones := &tableSeries{store: s, name: "rows"}, &tableSeries{store: s, name: "tombstones"}
-	statement, mismatch, err := CutDigestMismatch(reader.hashState(nil, nil, func(row statehash.Row) error {
+	boundaries, err := reader.findPartBoundaries(uint64(restoredTableSteps * s.options.Shape.StepBytes))
+	if err != nil {
+		return err
+	}
+	// Each range has tables of its own. Tombstones arrive among the live rows, but sort after those of all ranges.
+	partCount := len(boundaries) + 1
+	series := make([]*tableSeries, 2*partCount)
+	for index := range series {
+		series[index] = &tableSeries{store: s, name: fmt.Sprintf("rows-%d", index)}
+	}
+	statement, mismatch, err := CutDigestMismatch(reader.hashState(boundaries, nil, func(partIndex int, row statehash.Row) error {
+		rows, tombstones := series[partIndex], series[partCount+partIndex]
 		switch {
 		case row.Kind == statehash.KindActiveClient:
 			return rows.addRow(keyspacePages, requesttable.AppendPageKey(nil, row.Key, point.retention.FlushOrdinal), row.Value)
@@ -90,11 +102,15 @@ func (s *Store) copyRows(reader *StateReader, verify stateVerifier) error {
 			return tombstones.addRow(keyspaceTombstones, row.Key, row.Value[1:])
 		}
 	}))
-	if err = errors.Join(err, rows.finishTable(), tombstones.finishTable()); err == nil {
+	var paths []string
+	for _, tables := range series {
+		err, paths = errors.Join(err, tables.finishTable()), append(paths, tables.paths...)
+	}
+	if err == nil {
 		err = verify(statement, mismatch)
 	}
 	if err == nil {
-		err = s.database.Ingest(append(rows.paths, tombstones.paths...)...)
+		err = s.database.Ingest(paths...)
 	}
 	if err != nil {
 		return err

@@ -85,6 +85,25 @@ func (r *StateReader) ComputeStatementInParallel(throttle pacing.Throttle) (ledg
 	return r.hashState(boundaries, throttle.SerializeCalls(), nil)
 }
 
+// GetPosition returns the position of the flush point, which the state hash covers.
+func (r *StateReader) GetPosition() Position {
+	return r.point.Position
+}
+
+// VisitKeys is ComputeStatement, and passes the last write of each key to visit in order. A delete has no value.
+func (r *StateReader) VisitKeys(visit func(key, value []byte, id ledger.TransactionID, isDelete bool) error) (ledger.StateStatement, error) {
+	return r.hashState(nil, nil, func(_ int, row statehash.Row) error {
+		if row.Kind != statehash.KindKey {
+			return nil
+		}
+		entry, err := liverows.DecodeEntry(row.Value[1:])
+		if err != nil {
+			return engine.MarkDamage(err)
+		}
+		return visit(row.Key, entry.Value, entry.ID, row.Value[0] != 0)
+	})
+}
+
 // findPartBoundaries returns live keys that start a segment, and divide the state into ranges of about minBytes or more.
 func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, err error) {
 	estimates, err := r.view.PartitionKeyspace(liverows.Keyspace, minBytes)
@@ -112,8 +131,8 @@ func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, 
 }
 
 // hashState is ComputeStatement with one task per range between boundaries. It passes
-// each hashed row to observe, unless that is nil.
-func (r *StateReader) hashState(boundaries [][]byte, throttle pacing.Throttle, observe func(statehash.Row) error) (ledger.StateStatement, error) {
+// each hashed row to observe, unless that is nil, with the index of its range.
+func (r *StateReader) hashState(boundaries [][]byte, throttle pacing.Throttle, observe func(partIndex int, row statehash.Row) error) (ledger.StateStatement, error) {
 	boundaries = slices.Concat([][]byte{nil}, boundaries, [][]byte{nil})
 	sums := make([]Position, len(boundaries)-1)
 	var parts []statehash.Part
@@ -127,7 +146,7 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle pacing.Throttle, o
 				if err := engine.MarkDamage(addRow(row)); err != nil || observe == nil {
 					return err
 				}
-				return observe(row)
+				return observe(index, row)
 			})
 		})
 	}

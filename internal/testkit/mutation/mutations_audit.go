@@ -13,7 +13,7 @@ func init() {
 		})
 	}
 	register("releases-unsigned-tail", "audit", "signed_reader.go", "releasable := r.coverage.SignedVersion", "releasable := chunk.end.Version", "TestNoReaderReturnsAnAlteredRecord", "forge")
-	register("trusts-second-read", "audit", "spans.go", "!bytes.Equal(actual.Sum(nil), b.expectedHash)", "bytes.Equal(nil, b.expectedHash)", "TestArchiveCannotChangeAChunkBetweenReads", "forge")
+	register("trusts-second-read", "audit", "spans.go", "!bytes.Equal(actual, b.expectedHash)", "bytes.Equal(actual, nil)", "TestArchiveCannotChangeAChunkBetweenReads", "forge")
 	register("root-from-second-read", "audit", "roots.go", "if tree != expected {", "if false {", "TestArchiveCannotChangeAChunkBetweenReads", "forge")
 	register("covers-unexamined-records", "audit", "signatures.go", "examinedVersion := reader.coverage.lastVersion", "examinedVersion := ^ledger.Version(0)", "TestCoverageEndsAtTheLastExaminedRecord", "Not equal")
 	register("skips-earlier-kept-checkpoint", "audit", "signed_reader.go", "r.kept.Version+1 < files[0].name.FirstVersion {", "false {", "TestKeptCheckpointBeforeTheFirstChunkFails", "An error is expected")
