@@ -38,3 +38,13 @@ Node 5, which is alone in its site, at 30,000 handoffs a second on an idle 32-co
 
 A leader that is alone in its site makes no offers, so the planner now models them. By waits alone, a site without terminals would equal the site that has them all. The earlier model breaks that tie, which keeps the requests off the links.
 The successor is judged without the leader's own vote. Otherwise the leader named its site peer, which was then alone, and a second election followed.
+
+## The wait between batches
+
+Across sites the pipeline of three batches is always full, so each batch waited the whole 2 ms, and then took 1.3 ms on the link. The same runs give each limit's own effect, for the terminals at the leader's site:
+
+| Limit | p99 of a request | p99 of a wait | Bytes per commit on a link | Node CPU per handoff, µs |
+|---|---|---|---|---|
+| 2 ms | 21.1, 21.6, 21.9 | 35.8, 36.1, 36.1 | 386 | 226 to 232 |
+| 1 ms | 20.1, 20.4, 19.7 | 32.4, 32.4, 32.3 | 393 | 240 to 245 |
+| 0.5 ms, chosen | 19.1, 19.5, 20.0 | 30.7, 30.7, 31.2 | 420 | 242 to 251 |

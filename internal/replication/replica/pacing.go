@@ -24,6 +24,7 @@ func (r *Replica) updatePacing() {
 	r.detector.SetPacingInterval(time.Duration(r.options.GetCrowding() * float64(interval)))
 	interval = r.detector.GetPacingInterval()
 	r.sequencer.SetPacingInterval(interval)
+	r.sequencer.SetMajorityDistant(r.detector.IsMajorityDistant())
 	r.forwarder.PacingInterval = interval / forwardsPerInterval
 	if configured := min(r.options.BatchInterval/2, maxConfiguredForwardInterval); configured > r.forwarder.PacingInterval {
 		r.forwarder.PacingInterval, r.forwarder.ExtraPacedRequests = configured, extraConfiguredPacedRequests

@@ -55,6 +55,8 @@ const (
 	// trip is not paid twice.
 	pipelineDepth = 3
 	maxBatchDelay = 2 * time.Millisecond
+	// Across sites the pipeline is always full, so every batch waits that long. It also occupies the link in proportion to its size.
+	distantBatchDelay = 500 * time.Microsecond
 	// A batch costs the cluster as much CPU time as about ten requests. So once batches have
 	// minPacedRequests, the next also waits for its predecessor's commit, within maxBatchDelay.
 	minPacedRequests = 6
@@ -154,8 +156,9 @@ type Sequencer struct {
 	// largeValueSlots is a semaphore for the Prefetch stage.
 	largeValueSlots chan struct{}
 
-	pacingInterval time.Duration
-	linkBudget     transaction.Cost
+	pacingInterval    time.Duration
+	linkBudget        transaction.Cost
+	isMajorityDistant bool
 	// hasConcurrentRequests is set if the last batch had several requests, or if another was ready before its commit.
 	hasConcurrentRequests bool
 }
@@ -280,7 +283,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		if state.advanceCost >= s.getAdvanceLimit() {
 			return now, nil
 		}
-		dueAt, readyCount := state.lastProposedAt.Add(maxBatchDelay), state.countUnpacedRequests()
+		dueAt, readyCount := state.lastProposedAt.Add(s.getMaxBatchDelay()), state.countUnpacedRequests()
 		if state.isPipelineFull() && readyCount < MaxBatchRecords && now.Before(dueAt) {
 			return dueAt, nil
 		}
@@ -307,6 +310,18 @@ func (s *Sequencer) SetLinkBudget(sizeBytes int) {
 
 func (s *Sequencer) getAdvanceLimit() transaction.Cost {
 	return cmp.Or(s.linkBudget, maxAdvanceCost)
+}
+
+// SetMajorityDistant tells whether each commit needs a link between sites.
+func (s *Sequencer) SetMajorityDistant(isDistant bool) {
+	s.isMajorityDistant = isDistant
+}
+
+func (s *Sequencer) getMaxBatchDelay() time.Duration {
+	if s.isMajorityDistant {
+		return distantBatchDelay
+	}
+	return maxBatchDelay
 }
 
 // SetPacingInterval sets the minimum time between small batches while requests are concurrent.
