@@ -59,7 +59,7 @@ func (c *Client) finishDraining(a *attempt, graceEndTime time.Time) {
 	c.balancer.swapDraining(a.endpoint, false)
 }
 
-// maintainStandby keeps a connection open to the endpoint of the next hedge.
+// maintainStandby keeps a connection open to the endpoint of the next hedge, and starts the other probes.
 // Calls drive it, so an idle or short-lived client opens none.
 func (c *Client) maintainStandby(now time.Time) {
 	dueTime := c.nextStandbyCheck.Load()
@@ -70,13 +70,10 @@ func (c *Client) maintainStandby(now time.Time) {
 	if !c.nextStandbyCheck.CompareAndSwap(dueTime, &nextDueTime) || dueTime == nil || c.options.MinHedgeDelay < 0 {
 		return
 	}
-	standby := c.balancer.selectStandby(now)
-	if standby == nil || c.pool.hasConnection(standby, now.Add(-maxStandbyIdleTime)) || c.balancer.swapDraining(standby, true) {
-		return
+	if _, standby := c.balancer.selectFirstAndStandby(now); standby != nil && !c.pool.hasConnection(standby, now.Add(-maxStandbyIdleTime)) {
+		c.probeEndpoint(standby)
 	}
-	go func() {
-		probe := attempt{endpoint: standby, startTime: time.Now()}
-		c.runAttempt(c.lifetime, &probe, &request{target: probePath, ledgerID: c.getLedgerID()})
-		c.finishDraining(&probe, probe.startTime.Add(c.options.AttemptTimeout))
-	}()
+	for _, target := range c.balancer.listDueProbes(now) {
+		c.probeEndpoint(target)
+	}
 }

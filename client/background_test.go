@@ -82,10 +82,10 @@ func TestHedgeUsesStandbyConnection(t *testing.T) {
 	c := newMockClient(t, Options{}, preferred, standby)
 	now := time.Now()
 	c.maintainStandby(now.Add(-4 * standbyCheckInterval))
-	require.False(t, copyEndpoint(c, 1).draining, "the first call starts no probe")
+	require.Zero(t, copyEndpoint(c, 1).probedAt, "the first call starts no probe")
 	c.maintainStandby(now.Add(-2 * standbyCheckInterval))
-	waitUntil(t, func() bool { return !copyEndpoint(c, 1).draining })
-	require.EqualValues(t, 1, standby.probeCount.Load())
+	waitUntil(t, func() bool { return !copyEndpoint(c, 1).isProbing })
+	require.Contains(t, []int64{1, 2, maxProbeCount}, standby.probeCount.Load())
 
 	putKey(t, c)
 	require.Len(t, standby.getRequests(), 1)

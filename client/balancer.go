@@ -47,6 +47,12 @@ type endpoint struct {
 	penalizedUntil time.Time
 	// draining is set while an attempt that no call awaits is in flight.
 	draining bool
+	// isSilent is set from an attempt without a response until a probe has one, so that no call waits to test the endpoint.
+	isSilent, isProbing bool
+	probedAt            time.Time
+	// roundTrip is 0 until a probe has measured it.
+	roundTrip time.Duration
+	distance  distance
 }
 
 func parseEndpoint(text string) (*endpoint, error) {
@@ -121,7 +127,8 @@ type balancer struct {
 	// endpoints is replaced, and never modified.
 	endpoints []*endpoint
 	// preferred, unless nil, stays first.
-	preferred *endpoint
+	preferred    *endpoint
+	nextSurveyAt time.Time
 }
 
 func newBalancer(urls []string, preferredURL string) (*balancer, error) {
@@ -202,30 +209,31 @@ func (b *balancer) acquireEndpoint(now time.Time, usage callUsage) *endpoint {
 	return selected
 }
 
-// selectStandby returns the endpoint of a new call's hedge, or nil if there is only one.
-func (b *balancer) selectStandby(now time.Time) *endpoint {
+// selectFirstAndStandby returns the endpoints of a new call and of its hedge. The second is nil if there is only one.
+func (b *balancer) selectFirstAndStandby(now time.Time) (first, standby *endpoint) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.selectEndpointLocked(now, callUsage{b.selectEndpointLocked(now, nil): {inFlight: true}})
+	first = b.selectEndpointLocked(now, nil)
+	return first, b.selectEndpointLocked(now, callUsage{first: {inFlight: true}})
 }
 
 // selectEndpointLocked selects an endpoint on which the call has no attempt in
 // flight, or nil if there is none. usage is nil for a first
 // attempt. The criteria are, in order: fewest attempts by this call, not
-// draining, earliest end of a penalty, fewest attempts in flight, and this
-// client's order.
+// draining or silent, earliest end of a penalty, distance, fewest attempts in
+// flight, and this client's order.
 func (b *balancer) selectEndpointLocked(now time.Time, usage callUsage) *endpoint {
 	var best *endpoint
-	var bestRank [4]int64
+	var bestRank [5]int64
 	for _, candidate := range b.endpoints {
-		rank := [4]int64{3: int64(candidate.attemptCount)}
+		rank := [5]int64{3: int64(candidate.distance), 4: int64(candidate.attemptCount)}
 		if usage != nil {
 			if usage[candidate].inFlight {
 				continue
 			}
 			rank[0] = int64(usage[candidate].attemptCount)
 		}
-		if candidate.draining {
+		if candidate.draining || candidate.isSilent {
 			rank[1] = 1
 		}
 		if now.Before(candidate.penalizedUntil) {
@@ -251,6 +259,12 @@ func (b *balancer) releaseEndpoint(target *endpoint) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	target.attemptCount--
+}
+
+func (b *balancer) markSilent(target *endpoint) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	target.isSilent = true
 }
 
 // penalizeEndpoint makes target a last choice for an interval.

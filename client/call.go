@@ -285,7 +285,9 @@ func (h *hedgedCall) registerAttempt(a *attempt) {
 	h.inFlight = append(h.inFlight, a)
 	h.retryDue, h.lastStartTime = false, a.startTime
 	delay := h.hedgeDelay
-	if len(h.inFlight) > 1 {
+	if len(h.inFlight) > 1 && h.client.balancer.hasFartherEndpoint(a.endpoint) {
+		delay *= siteFailoverMultiplier
+	} else if len(h.inFlight) > 1 {
 		delay *= failoverMultiplier
 	}
 	h.timer.Reset(max(delay-time.Since(a.startTime), minHedgeWait))
@@ -309,6 +311,9 @@ func (c *Client) recordFailure(source *endpoint, failure *Error) {
 		return
 	}
 	c.balancer.penalizeEndpoint(source, time.Now())
+	if errors.Is(failure, errNoResponse) && c.options.MinHedgeDelay >= 0 {
+		c.balancer.markSilent(source)
+	}
 	if source.discovery != nil {
 		c.discovery.recordFailure(source)
 		c.startLookup(source, failure)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
 const (
@@ -29,6 +31,7 @@ type mockNode struct {
 	connectionCount atomic.Int64 // open
 	acceptCount     atomic.Int64
 	probeCount      atomic.Int64
+	probeDelay      atomic.Int64
 
 	mutex    sync.Mutex
 	handler  http.HandlerFunc
@@ -57,6 +60,7 @@ func startMockNode(t *testing.T, handler http.HandlerFunc) *mockNode {
 func (n *mockNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.RequestURI == probePath {
 		n.probeCount.Add(1)
+		timing.SleepContext(request.Context(), time.Duration(n.probeDelay.Load()))
 		return
 	}
 	body, err := io.ReadAll(request.Body)

@@ -101,6 +101,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The node uses more than 80% of its file descriptors."}
+      - alert: LedgerkvNoConnectionReserve
+        expr: >-
+          sum by (cluster) (ledgerkv_admission_used{resource="connections"})
+          > sum by (cluster) (ledgerkv_admission_limit{resource="connections"}) - max by (cluster) (ledgerkv_admission_limit{resource="connections"})
+          and count by (cluster) (ledgerkv_admission_limit{resource="connections"}) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "If one node fails, the others cannot hold its client connections. Raise the open-file limit or memory_budget."}
       - alert: LedgerkvArchiveAlarm
         expr: ledgerkv_archive_alarms > 0
         labels: {severity: critical}

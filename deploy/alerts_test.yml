@@ -231,6 +231,28 @@ tests:
             exp_annotations: {summary: "The node uses more than 80% of its file descriptors."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="bad",instance="bad1",resource="connections"}', values: 700x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="bad",instance="bad1",resource="connections"}', values: 1000x30}
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="bad",instance="bad2",resource="connections"}', values: 700x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="bad",instance="bad2",resource="connections"}', values: 1000x30}
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="bad",instance="bad3",resource="connections"}', values: 700x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="bad",instance="bad3",resource="connections"}', values: 1000x30}
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="good",instance="good1",resource="connections"}', values: 600x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="good",instance="good1",resource="connections"}', values: 1000x30}
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="good",instance="good2",resource="connections"}', values: 600x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="good",instance="good2",resource="connections"}', values: 1000x30}
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="good",instance="good3",resource="connections"}', values: 600x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="good",instance="good3",resource="connections"}', values: 1000x30}
+      - {series: 'ledgerkv_admission_used{job="ledgerkv",cluster="single",instance="single1",resource="connections"}', values: 600x30}
+      - {series: 'ledgerkv_admission_limit{job="ledgerkv",cluster="single",instance="single1",resource="connections"}', values: 1000x30}
+    alert_rule_test:
+      - alertname: LedgerkvNoConnectionReserve
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, severity: warning}
+            exp_annotations: {summary: "If one node fails, the others cannot hold its client connections. Raise the open-file limit or memory_budget."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_archive_alarms{job="ledgerkv",cluster="bad",instance="bad1"}', values: 1x30}
       - {series: 'ledgerkv_archive_alarms{job="ledgerkv",cluster="good",instance="good1"}', values: 0x30}
     alert_rule_test:

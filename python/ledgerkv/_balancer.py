@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ipaddress
+import math
 import random
 import re
 import ssl
@@ -10,6 +11,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Collection, Sequence
+from enum import IntEnum
 
 from ._http import Connection
 from ._signal_safety import CleanupLock
@@ -19,12 +21,25 @@ MAX_PENALTY_SECONDS = 16.0
 # Every idle connection closes after this time, except the newest to each of RETAINED_ENDPOINT_COUNT endpoints.
 SPARE_IDLE_SECONDS = 0.5
 RETAINED_ENDPOINT_COUNT = 3
+# An endpoint with a shorter round trip is in the client's site.
+NEAR_ROUND_TRIP_SECONDS = 0.002
+# Besides the two endpoints in use, one is measured per interval, and none again within the lifetime.
+SURVEY_INTERVAL_SECONDS = 5.0
+MEASUREMENT_LIFETIME_SECONDS = 600.0
 
 _URL_PATTERN = re.compile(r"(https?)://(?:((?:[\w-]{1,63}\.)*[\w-]{1,63}\.?)|\[([0-9a-f:.]+)\])(?::([0-9]{1,5}))?/?", re.ASCII)
 
 
 def compute_backoff(initial_seconds: float, max_seconds: float, retry_count: int) -> float:
     return min(initial_seconds * (1 << min(retry_count, 16)), max_seconds) * random.uniform(0.5, 1)
+
+
+class Distance(IntEnum):
+    """NEAR includes the preferred endpoint and the unmeasured ones. NEAREST is within twice the shortest round trip, for a client in a site without nodes."""
+
+    NEAR = 0
+    NEAREST = 1
+    FAR = 2
 
 
 class Endpoint:
@@ -58,6 +73,12 @@ class Endpoint:
         self.failure_count = 0
         self.penalized_until = 0.0
         self.is_draining = False
+        # It is set from an attempt without a response until a probe has one, so that no call waits to test the endpoint.
+        self.is_silent = False
+        self.is_probing = False
+        self.probe_time = -math.inf
+        self.round_trip_seconds = 0.0
+        self.distance = Distance.NEAR
 
     def record_failed_address(self, address: tuple[str, int] | None) -> None:
         """Ignores an earlier connection to an address that the dials have already left."""
@@ -86,15 +107,57 @@ class Balancer:
         self._lock = CleanupLock()
         self._idle: list[tuple[Endpoint, Connection, float]] = []  # most recently used last
         self._is_closed = False
+        self._next_survey_time: float | None = None
         self._spare_timer: threading.Timer | None = None
 
     def select_endpoint(self, attempt_counts: Counter[Endpoint], excluded: Collection[Endpoint] = ()) -> Endpoint | None:
-        """Prefers, in order: fewest attempts by this call, not draining, earliest end of a penalty, fewest attempts in flight."""
+        """Prefers, in order: fewest attempts by this call, not draining or silent, earliest end of a penalty, distance, fewest attempts in flight."""
         now = time.monotonic()
         candidates = [endpoint for endpoint in self.endpoints if endpoint not in excluded]
         if not candidates:
             return None
-        return min(candidates, key=lambda endpoint: (attempt_counts.get(endpoint, 0), endpoint.is_draining, max(endpoint.penalized_until, now), endpoint.attempt_count))
+        return min(candidates, key=lambda endpoint: (
+            attempt_counts.get(endpoint, 0), endpoint.is_draining or endpoint.is_silent, max(endpoint.penalized_until, now), endpoint.distance, endpoint.attempt_count,
+        ))
+
+    def select_first_and_standby(self) -> tuple[Endpoint | None, Endpoint | None]:
+        """Returns the endpoints of a new call and of its hedge."""
+        first = self.select_endpoint(Counter())
+        return first, self.select_endpoint(Counter(), [first] if first else [])
+
+    def record_round_trip(self, endpoint: Endpoint, round_trip_seconds: float) -> None:
+        """Takes the result of a probe, and ranks all endpoints anew."""
+        with self._lock.hold_lock():
+            endpoint.round_trip_seconds, endpoint.is_silent = round_trip_seconds, False
+            min_seconds = min(other.round_trip_seconds or round_trip_seconds for other in self.endpoints)
+            for other in self.endpoints:
+                if other.round_trip_seconds < NEAR_ROUND_TRIP_SECONDS or other is self._preferred:
+                    other.distance = Distance.NEAR
+                else:
+                    other.distance = Distance.NEAREST if other.round_trip_seconds <= 2 * min_seconds else Distance.FAR
+
+    def has_farther_endpoint(self, endpoint: Endpoint) -> bool:
+        return endpoint.distance != Distance.FAR and any(other.distance == Distance.FAR for other in self.endpoints)
+
+    def list_due_probes(self, now: float) -> list[Endpoint]:
+        """Returns the silent endpoints whose penalty has ended, and those whose measurement is due."""
+        first, targets = self.select_endpoint(Counter()), []
+        survey_time = self._next_survey_time or now + SURVEY_INTERVAL_SECONDS
+        for endpoint in [endpoint for endpoint in self.endpoints if now >= endpoint.penalized_until]:
+            is_outdated = endpoint is not self._preferred and now - endpoint.probe_time >= MEASUREMENT_LIFETIME_SECONDS and len(self.endpoints) > 1
+            if endpoint.is_silent or is_outdated and endpoint is first:
+                targets.append(endpoint)
+            elif is_outdated and now >= survey_time:
+                targets.append(endpoint)
+                survey_time = now + SURVEY_INTERVAL_SECONDS
+        self._next_survey_time = survey_time
+        return targets
+
+    def start_probing(self, endpoint: Endpoint) -> bool:
+        """Reports False if a probe of endpoint is in progress."""
+        with self._lock.hold_lock():
+            was_probing, endpoint.is_probing, endpoint.probe_time = endpoint.is_probing, True, time.monotonic()
+            return not was_probing
 
     def count_attempts(self, endpoint: Endpoint, change: int) -> None:
         with self._lock.hold_lock():

@@ -18,6 +18,8 @@ from ._transport import Request, Transport
 MAX_CONCURRENT_ATTEMPTS = 3
 # After this many hedge delays the nodes in use are presumed dead, and another attempt needs no budget.
 FAILOVER_MULTIPLIER = 20
+# It applies instead if both attempts went to a site that may have failed as a whole.
+SITE_FAILOVER_MULTIPLIER = 3
 # An attempt that completes this many hedge delays after the winner penalizes its endpoint.
 GRACE_MULTIPLIER = 2
 MIN_BACKOFF_SECONDS = 0.01
@@ -249,7 +251,8 @@ class Call:
         self._next_attempt_time = now + self._hedge_delay
         if self._is_retry_due or is_presumed_dead or self._transport.hedging.try_acquire_hedge():
             if self._in_flight:
-                self._next_attempt_time = now + FAILOVER_MULTIPLIER * self._hedge_delay
+                multiplier = SITE_FAILOVER_MULTIPLIER if self._transport.balancer.has_farther_endpoint(endpoint) else FAILOVER_MULTIPLIER
+                self._next_attempt_time = now + multiplier * self._hedge_delay
             self._is_retry_due, self._last_start_time = False, now
             self._attempt_counts[endpoint] += 1
             self._in_flight.append(Attempt(self._transport, endpoint, self._request))

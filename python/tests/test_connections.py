@@ -7,11 +7,12 @@ from unittest import mock
 
 from ledgerkv import Client, Credentials, LedgerError
 from ledgerkv._attempt import Attempt, advance_attempts
+from ledgerkv._background import _finish_draining, _probe_endpoint
 from ledgerkv._balancer import Balancer
 from ledgerkv._call import Call
 from ledgerkv._hedging import LatencyClass
 from ledgerkv._http import Connection
-from ledgerkv._transport import Request, Transport
+from ledgerkv._transport import PROBE_REQUEST, Request, Transport
 from ledgerkv._watch import SILENCE_TIMEOUT_SECONDS
 
 TEST_TIMEOUT_SECONDS = 60
@@ -54,6 +55,29 @@ class ConnectionTest(unittest.TestCase):
         attempt.wait, attempt.has_timed_out, attempt.failure = None, True, LedgerError("unavailable", "no response")
         with mock.patch("ledgerkv._call.advance_attempts", lambda *_: time.sleep(0.01)), mock.patch("ledgerkv._call.Attempt", side_effect=AssertionError("another copy")):
             self.assertRaisesRegex(LedgerError, "timeout", call.execute_request)
+
+    def test_calls_use_the_nearest_endpoints_that_work(self) -> None:
+        for round_trips, expected_indexes in (((0.0003, 0.0001, 0.0002), (0, 1, 2)), ((0.01, 0.0002, 0.01, 0.0002), (1, 3, 0, 2)), ((0.03, 0.011, 0.01), (1, 2, 0))):
+            balancer = Balancer([f"http://node-{index}.invalid" for index in range(len(round_trips))], None)
+            for endpoint, round_trip_seconds in zip(balancer.endpoints, round_trips):
+                balancer.record_round_trip(endpoint, round_trip_seconds)
+            for index in expected_indexes:
+                self.assertIs(balancer.select_first_and_standby()[0], balancer.endpoints[index], round_trips)
+                balancer.penalize_endpoint(balancer.endpoints[index])
+
+    def test_only_a_probe_ends_the_avoidance_of_a_silent_node(self) -> None:
+        listener = self.create_listener()
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        transport = Transport(Credentials([url, "http://other.invalid"]), url, 0.1, 0.01, False)
+        balancer, silent = transport.balancer, transport.balancer.endpoints[0]
+        _finish_draining(transport, Attempt(transport, silent, PROBE_REQUEST), 0)
+        silent.penalized_until = 0
+        self.assertIsNot(balancer.select_first_and_standby()[0], silent)
+        self.assertIn(silent, balancer.list_due_probes(time.monotonic()))
+
+        with mock.patch("ledgerkv._background.Attempt", return_value=mock.Mock(wait=None, failure=None, start_time=time.monotonic())):
+            _probe_endpoint(transport, silent)
+        self.assertIs(balancer.select_first_and_standby()[0], silent)
 
     def test_spare_connections_close_without_another_call(self) -> None:
         address = self.create_listener().getsockname()
