@@ -1,4 +1,4 @@
-# A deferred copy stops at a chunk that is damaged on every node (open)
+# A deferred copy stops at a chunk that is damaged on every node
 
 Case: `chunk_damaged_on_all_nodes_stops_deferred_copy`. A model developer found it while fixing [the same stop at a missing chunk](lost_chunk_stops_deferred_copy.md).
 
@@ -9,4 +9,4 @@ Case: `chunk_damaged_on_all_nodes_stops_deferred_copy`. A model developer found 
 **Why it is not skipped too.** The intact blocks and the index of a damaged file still serve and authenticate records. The node reads them from its peers only while the chunk is deferred,
 so after a skip it would answer 503 for records that it serves now. No other fix was tried.
 
-**What is left to try.** Install a peer's damaged file as it is, or read the versions of a missing file from the peers.
+**Fix.** The copy installs a peer's damaged file as it is. [The design](../decisions/300-lost-chunks.md) has the rules.

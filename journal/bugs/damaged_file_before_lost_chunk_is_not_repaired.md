@@ -1,4 +1,4 @@
-# A damaged file before a lost chunk stays unrepaired (open)
+# A damaged file before a lost chunk stays unrepaired
 
 Case: `damaged_file_before_lost_chunk_is_not_repaired`. A model developer reproduced it from a lead.
 
@@ -6,4 +6,4 @@ Case: `damaged_file_before_lost_chunk_is_not_repaired`. A model developer reprod
 
 **Cause, by reading.** A peer sends a chunk for a repair only if it authenticates the whole file, and that needs the lost chunk.
 
-**Why it is open.** No fix was attempted. It would overwrite a file that has authentic records with a copy that no node can authenticate. The alarm stays, and the peers keep their files.
+**Fix.** The repair accepts a well-formed file that agrees with every record that the node can still authenticate, and keeps the original. [The design](../decisions/300-lost-chunks.md) has the rules.

@@ -1,4 +1,4 @@
-# A cluster that has lost its newest sealed chunk on every node does not become ready (open)
+# A cluster that has lost its newest sealed chunk on every node does not become ready
 
 Case: `lost_newest_chunk_stops_cluster`. The README listed it as a limit, and a model developer wrote the script. The loss of synced data on all nodes is outside the fault model.
 
@@ -11,4 +11,6 @@ Case: `lost_newest_chunk_stops_cluster`. The README listed it as a limit, and a 
 **Attempt.** On stopped nodes, the open chunk was moved back and an empty file took the lost one's name, which is what a fix of the first cause would achieve.
 The nodes then failed with `compute the tree root at version 950`, the second cause. The control of the case passes because both points follow the lost chunk.
 
-**Why it is open.** Opening without those roots would drop the check that ties a store to its ledger, and a node cannot tell a loss on all nodes from peers that are still starting.
+**Fix.** The replica takes the open chunk back if it has the root of the store's flush point, and `ledger.gap` keeps it there. [The design](../decisions/300-lost-chunks.md) has the rules.
+
+**Limit.** The second cause remains if [the flush point itself needs the lost chunk](flush_point_in_lost_chunk_stops_cluster.md) on every node.

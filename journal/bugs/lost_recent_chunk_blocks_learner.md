@@ -1,4 +1,4 @@
-# A recent chunk that every node has lost blocks a new node (open)
+# A recent chunk that every node has lost blocks a new node
 
 Case: `lost_recent_chunk_blocks_learner`. A model tester found it. Release 0.2.0-dev has it too. The loss is outside the fault model.
 
@@ -6,4 +6,4 @@ Case: `lost_recent_chunk_blocks_learner`. A model tester found it. Release 0.2.0
 
 **Cause, by reading.** The learner installs the base of the snapshot files before it reaches that chunk. A node whose store has a root skips nothing, because that root may need the skipped chunk.
 
-**Why it is open.** No fix was attempted. The bug costs only availability, and the first version of the skipping [lost data](transient_read_error_makes_replacement_skip_chunks.md).
+**Fix.** A node with a store may leave a gap too, and the root of the peer's newest flush point replaces each root that needs the lost chunk. [The design](../decisions/300-lost-chunks.md) has the rules.

@@ -1,4 +1,4 @@
-# Two copies beside a lost chunk wait for each other (open)
+# Two copies beside a lost chunk wait for each other
 
 Case: `two_copies_beside_lost_chunk_deadlock`. A model tester found it.
 
@@ -6,4 +6,4 @@ Case: `two_copies_beside_lost_chunk_deadlock`. A model tester found it.
 
 **Cause.** A copy skips a chunk only on every member's statement, and a node answers 503 during its own copy.
 
-**Why it is open.** A 503 is no proof that a node lacks a chunk. A fix needs a closed replica that answers for its files, which was judged too risky for a fault outside the model, and not attempted. The log now gives the reason for the wait.
+**Fix.** A node without an open replica states from the names of its files which versions it lacks. The statement of a member that is being replaced does not count. [The design](../decisions/300-lost-chunks.md) has the rules.

@@ -6,4 +6,4 @@ Case: `unreadable_segment_beside_damaged_delta_stops_writes`. It was known as a 
 
 **Cause.** A node drops such a segment only after it has verified its snapshot files, since the segment may otherwise be the only source for the lagging peer. It closes its replica and waits for a peer instead.
 
-**Fix.** None was attempted, because the case was written just before the release.
+**Why it is open.** The lagging peer would have to copy the open store as a base of its own. [The design](../decisions/300-lost-chunks.md) says why that was not built.

@@ -96,9 +96,9 @@ func (s *session) deferArchivedChunks(ctx context.Context) error {
 	return s.chunks.DeferChunksBefore(&start, isArchived)
 }
 
-func (s *session) fetchChunkHeader(ctx context.Context, open func(context.Context) (io.ReadCloser, error)) (ledger.ChunkHeader, error) {
+func (r *receiver) fetchChunkHeader(ctx context.Context, open func(context.Context) (io.ReadCloser, error)) (ledger.ChunkHeader, error) {
 	start, ledgerID, err := receiveChunkHeader(ctx, open)
-	if err == nil && ledgerID != s.Store.Genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID {
+	if err == nil && ledgerID != r.Store.Genesis.GetGenesisAt(start.GetFirstVersion()).LedgerID {
 		err = fmt.Errorf("%w: ledger ID is %s", ledger.ErrForeignLedger, ledgerID)
 	}
 	return start, attributeInvalidData(err)

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 const (
 	recentStartPath = "/catchup/v1/recent-start"
 	chunkRangePath  = "/catchup/v1/chunk-range"
+	prunedRootPath  = "/catchup/v1/pruned-root"
 	leafHashesPath  = "/catchup/v1/leaf-hashes"
 )
 
@@ -24,6 +26,8 @@ const (
 type deferringPeer interface {
 	// OpenRecentStart streams the header of the first chunk that a rebuilt replica needs in order to open.
 	OpenRecentStart(ctx context.Context) (io.ReadCloser, error)
+	// OpenChunkHeader streams the unauthenticated header of the local chunk that starts at first.
+	OpenChunkHeader(ctx context.Context, first ledger.Version) (io.ReadCloser, error)
 	// OpenChunkRange streams a rangeHeader, and up to sizeBytes from offset in the sealed chunk that holds version.
 	OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error)
 }
@@ -204,6 +208,23 @@ func (p *PeerChunks) FindLeafHashes(name ledger.ChunkName) []ledger.Hash {
 		}
 	}
 	p.firstIndex.CompareAndSwap(index, index+1)
+	return nil
+}
+
+// HasPeerPrunedRoot implements chunkstore.PeerRootSource.
+func (p *PeerChunks) HasPeerPrunedRoot(root ledger.Hash) bool {
+	return slices.ContainsFunc(p.listPeers(), func(peer Peer) bool {
+		client, isClient := peer.(Client)
+		return isClient && drainStream(client.openStream(p.ctx, fmt.Sprintf("%s?name=%x", prunedRootPath, root[:]))) == nil
+	})
+}
+
+// confirmPrunedRoot fails unless this node has pruned a chunk that ended with the root in hexadecimal digits.
+func (s *Source) confirmPrunedRoot(digits string) error {
+	root, err := hex.DecodeString(digits)
+	if err != nil || len(root) != len(ledger.Hash{}) || !s.chunks.HasPrunedRoot(ledger.Hash(root)) {
+		return fmt.Errorf("no pruned chunk ended with root %.64q", digits)
+	}
 	return nil
 }
 

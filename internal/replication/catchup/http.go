@@ -92,8 +92,16 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 		addRoute(recentStartPath, nil, func(ctx context.Context, _ []uint64, _ string) (io.ReadCloser, error) {
 			return deferring.OpenRecentStart(ctx)
 		})
+		addRoute(chunkHeaderPath, []string{"first"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
+			return deferring.OpenChunkHeader(ctx, ledger.Version(numbers[0]))
+		})
 		addRoute(chunkRangePath, []string{"version", "offset", "size"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
 			return deferring.OpenChunkRange(ctx, ledger.Version(numbers[0]), int64(numbers[1]), int64(numbers[2]))
+		})
+	}
+	if local, isLocal := source.(*Source); isLocal {
+		addRoute(prunedRootPath, nil, func(_ context.Context, _ []uint64, digits string) (io.ReadCloser, error) {
+			return newMemoryStream(nil), local.confirmPrunedRoot(digits)
 		})
 	}
 	if hashing, isHashing := source.(hashingPeer); isHashing {

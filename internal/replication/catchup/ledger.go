@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,7 +64,10 @@ func (s *session) checkRoot(ctx context.Context, version ledger.Version, expecte
 	// The first repair may leave the start of a missing range.
 	for range 2 {
 		if damage, isDamaged := errors.AsType[*chunkstore.DamageError](err); isDamaged {
-			if err := s.repairChunk(ctx, damage); err != nil {
+			if err := s.repairChunk(ctx, damage); errors.Is(err, ErrNoSource) && !s.HasArchive && version < s.newestDelta.Version {
+				// The root needs a lost chunk. The peer's newest root covers the same records, and the store does not stay before it.
+				return s.extendLedger(ctx, s.newestDelta.Version, s.newestDelta.Root)
+			} else if err != nil {
 				return err
 			}
 			root, err = s.chunks.GetRootHash(version)
@@ -126,15 +130,21 @@ func (s *session) fetchFrames(ctx context.Context, peer Peer, first, last ledger
 // may be in use. It returns ErrNoSource if no source has an authentic copy.
 func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunkstore.DamageError, sources ChunkSources, throttle pacing.Throttle) error {
 	damaged, _ := ledger.ParseChunkName(damage.FileName)
+	// lostErr is that of the first chunk without a source.
+	var lostErr error
 	for first := damaged.FirstVersion; first <= damaged.LastVersion; {
 		first = max(first, chunks.GetFirstLocalVersion())
 		if name, isSealed := chunks.FindSealedChunk(first); !isSealed || name.FirstVersion != first || first > damaged.LastVersion {
 			// The chunk was pruned, or reopening the ledger removed it from the end.
-			return nil
+			return lostErr
 		}
 		err := verifyOrReplaceChunk(ctx, chunks, first, sources, throttle)
 		if first < chunks.GetFirstLocalVersion() {
 			continue
+		}
+		if errors.Is(err, ErrNoSource) && sources.Archive == nil {
+			lostErr = cmp.Or(lostErr, fmt.Errorf("replace the chunk that starts at version %d: %w", first, err))
+			err = splitMissingRun(ctx, chunks, first, sources, throttle)
 		}
 		if err != nil {
 			return fmt.Errorf("replace the chunk that starts at version %d: %w", first, err)
@@ -143,7 +153,7 @@ func RepairChunk(ctx context.Context, chunks *chunkstore.Store, damage *chunksto
 		name, _ := chunks.FindSealedChunk(first)
 		first = max(first, name.LastVersion+1)
 	}
-	return nil
+	return lostErr
 }
 
 func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
@@ -170,6 +180,16 @@ func verifyOrReplaceChunk(ctx context.Context, chunks *chunkstore.Store, first l
 }
 
 func replaceChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
+	err := replaceWithVerifiedChunk(ctx, chunks, first, sources, throttle)
+	if errors.Is(err, ErrNoSource) && sources.Archive == nil {
+		if copyErr := replaceWithWellFormedChunk(ctx, chunks, first, sources.Peers, throttle); !errors.Is(copyErr, ErrNoSource) {
+			return copyErr
+		}
+	}
+	return err
+}
+
+func replaceWithVerifiedChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
 	return sources.trySources(ctx, first, func(source ChunkSource) error {
 		if source == sources.Archive {
 			// A failed rename closes the replica for a replacement of the directory, which requires a peer.

@@ -6,43 +6,77 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// canSkipLostChunks reports whether a copy of frames has failed at the end of a ledger that may get a gap.
-// The store must be new: the root at its flush point could need a skipped chunk, and the replica would then not open.
-func (r *receiver) canSkipLostChunks() bool {
-	if r.HasArchive || r.unservedVersion == 0 || r.committed == nil {
-		return false
+// Without an archive, a ledger is copied as authenticated frames. Where no peer can send those, the node takes each chunk's
+// best file as it is, or leaves a gap. It then has the peers' alarm, and its replica repairs the chunk if a copy appears.
+
+const chunkHeaderPath = "/catchup/v1/chunk-header"
+
+// OpenChunkHeader implements deferringPeer.
+func (s *Source) OpenChunkHeader(_ context.Context, first ledger.Version) (io.ReadCloser, error) {
+	header, err := s.chunks.ReadUnauthenticatedHeader(first)
+	if err != nil {
+		return nil, err
 	}
-	_, _, hasRoot := r.committed.GetDurableRoot()
-	return !hasRoot
+	return newMemoryStream(s.chunks.EncodeChunkHeader(&header)), nil
 }
 
-// copyNextHeldChunk appends the first sealed chunk after the local ones that a peer has. The chunks
-// before it stay missing, as they are on the peers, and the replica repairs them if a copy appears.
-func (r *receiver) copyNextHeldChunk(ctx context.Context) error {
+// OpenChunkHeader implements deferringPeer.
+func (c Client) OpenChunkHeader(ctx context.Context, first ledger.Version) (io.ReadCloser, error) {
+	return c.openStream(ctx, fmt.Sprintf("%s?first=%d", chunkHeaderPath, first))
+}
+
+// passUnservedChunk moves the end of the ledger past the chunk whose frames no peer has sent.
+func (r *receiver) passUnservedChunk(ctx context.Context) error {
 	if err := r.chunks.Sync(); err != nil {
 		return err
 	}
 	if err := checkPeersAnswer(ctx, r.Peers); err != nil {
 		return err
 	}
-	for first := r.chunks.GetLastSealedVersion() + 1; ; {
-		holders, missing, err := findFileHolders(ctx, r.Peers, first)
-		if err != nil {
-			return err
-		} else if len(holders) > 0 {
-			r.startStep("copying the chunk that starts at version %d", first)
-			return r.appendChunk(ctx, holders, first)
-		}
-		first = missing.Last + 1
+	sources, first := FileSources{r.Peers, r.IsReplaced}, r.chunks.GetLastSealedVersion()+1
+	found, err := sources.findFileHolders(ctx, first)
+	if err != nil {
+		return err
+	} else if len(found.peers) > 0 {
+		r.startStep("copying the chunk that starts at version %d", first)
+		return r.appendChunk(ctx, found, first)
 	}
+	if !r.chunks.IsOpenChunkEmpty() && !r.startedWithNewStore {
+		return fmt.Errorf("%w: this node has the only records of the chunk that starts at version %d", ErrNoSource, first)
+	}
+	for {
+		next, headerErr := r.fetchUnauthenticatedHeader(ctx, found.missing.Last+1)
+		if headerErr == nil {
+			r.startStep("skipping the lost versions %d to %d", first, found.missing.Last)
+			return r.chunks.ContinueAfterGap(next)
+		}
+		// Another run of missing files may follow.
+		if found, err = sources.findFileHolders(ctx, found.missing.Last+1); err != nil || len(found.peers) > 0 {
+			return headerErr
+		}
+	}
+}
+
+// fetchUnauthenticatedHeader returns the header of the chunk that starts at first, from any peer.
+func (r *receiver) fetchUnauthenticatedHeader(ctx context.Context, first ledger.Version) (*ledger.ChunkHeader, error) {
+	var header ledger.ChunkHeader
+	return &header, tryPeers(ctx, r.Peers, func(peer Peer) (err error) {
+		source, isDeferring := peer.(deferringPeer)
+		if !isDeferring {
+			return newPeerError("it serves no header of a chunk")
+		}
+		header, err = r.fetchChunkHeader(ctx, func(ctx context.Context) (io.ReadCloser, error) { return source.OpenChunkHeader(ctx, first) })
+		if err == nil && header.GetFirstVersion() != first {
+			return newPeerError("received the header before version %d, expected %d", header.GetFirstVersion(), first)
+		}
+		return err
+	})
 }
 
 // checkPeersAnswer keeps a paused peer from delaying the next Run by the long timeout of a verification.
@@ -51,43 +85,88 @@ func checkPeersAnswer(ctx context.Context, peers []Peer) error {
 		queryContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 		_, err := queryHolding(queryContext, peer, HoldingQuery{})
 		cancel()
-		if err != nil {
+		if err != nil && !errors.Is(err, errPeerUnavailable) {
 			return fmt.Errorf("%w: a peer does not say which chunks it has: %s", ErrNoSource, err.Error())
 		}
 	}
 	return nil
 }
 
-func (r *receiver) appendChunk(ctx context.Context, peers []Peer, first ledger.Version) error {
-	return tryPeers(ctx, peers, func(peer Peer) error {
-		_, stream, err := openUnauthenticatedChunk(ctx, peer, first, r.recordReceivedBytes)
+func (r *receiver) appendChunk(ctx context.Context, found fileHolders, first ledger.Version) error {
+	return tryPeers(ctx, found.peers, func(peer Peer) error {
+		name, stream, err := openUnauthenticatedChunk(ctx, peer, first, r.recordReceivedBytes)
+		var next *ledger.ChunkHeader
+		if err == nil && found.isDamaged {
+			next, err = r.fetchUnauthenticatedHeader(ctx, name.LastVersion+1)
+		}
 		if err != nil {
 			return err
 		}
-		return attributeInvalidData(r.chunks.AppendSealedChunk(first, stream))
+		return attributeInvalidData(r.chunks.AppendSealedChunk(name, stream, next))
+	})
+}
+
+// splitMissingRun copies the first chunk that a peer has within the run of missing files whose start, at first, no peer supplies.
+func splitMissingRun(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, sources ChunkSources, throttle pacing.Throttle) error {
+	run, _ := chunks.FindSealedChunk(first)
+	for next := first; ; {
+		end := run.LastVersion
+		for _, peer := range sources.Peers {
+			holding, err := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: next, Last: next}})
+			if err == nil && holding.ChunkEndVersion >= next {
+				end = min(end, holding.ChunkEndVersion)
+			}
+		}
+		if next = end + 1; next > run.LastVersion {
+			return nil
+		}
+		if err := replaceChunk(ctx, chunks, next, sources, throttle); errors.Is(err, chunkstore.ErrNotFound) {
+			return nil // The run has changed meanwhile.
+		} else if !errors.Is(err, ErrNoSource) {
+			return err
+		}
+	}
+}
+
+// replaceWithWellFormedChunk repairs a chunk whose authentication needs one that every peer has lost. The original is kept.
+func replaceWithWellFormedChunk(ctx context.Context, chunks *chunkstore.Store, first ledger.Version, peers []Peer, throttle pacing.Throttle) error {
+	return tryPeers(ctx, peers, func(peer Peer) error {
+		if holding, err := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: first, Last: first}}); err != nil {
+			return newPeerError("%v", err)
+		} else if len(holding.WellFormed) == 0 {
+			return newPeerError("it has no well-formed file")
+		}
+		_, stream, err := openUnauthenticatedChunk(ctx, peer, first, throttle)
+		if err == nil {
+			err = chunks.KeepOriginalChunk(first)
+		}
+		if err != nil {
+			return err
+		}
+		return attributeInvalidData(chunks.ReplaceChunk(first, stream))
 	})
 }
 
 // CopyDeferredChunkBeforeGap follows a failed CopyDeferredChunk of a node without an archive. It skips the newest deferred
-// chunks of which no peer has a file, and copies the next one, even if a missing file prevents its authentication.
+// chunks of which no peer has a file, and copies the next one, even if it is damaged or cannot be authenticated.
 // It returns ErrNoSource while any peer does not answer, because the end of the copy makes the node ready.
-func CopyDeferredChunkBeforeGap(ctx context.Context, chunks *chunkstore.Store, firstAvailable ledger.Version, peers []Peer, throttle pacing.Throttle) error {
+func CopyDeferredChunkBeforeGap(ctx context.Context, chunks *chunkstore.Store, firstAvailable ledger.Version, sources FileSources, throttle pacing.Throttle) error {
 	for last := chunks.GetLastDeferredVersion(); last >= firstAvailable; {
-		holders, missing, err := findFileHolders(ctx, peers, last)
+		found, err := sources.findFileHolders(ctx, last)
 		if err != nil {
 			return err
-		} else if len(holders) == 0 {
-			last = missing.First - 1
+		} else if len(found.peers) == 0 {
+			last = found.missing.First - 1
 			continue
 		}
-		return tryPeers(ctx, holders, func(peer Peer) error {
+		return tryPeers(ctx, found.peers, func(peer Peer) error {
 			name, stream, err := openUnauthenticatedChunk(ctx, peer, last, throttle)
 			if err != nil {
 				return err
 			} else if name.LastVersion != last {
 				return newPeerError("received chunk %s, expected last version %d", name, last)
 			}
-			err = chunks.PrependChunkBeforeGap(name, stream)
+			err = chunks.PrependChunkBeforeGap(name, stream, found.isDamaged)
 			if _, isLocalDamage := errors.AsType[*chunkstore.DamageError](err); isLocalDamage {
 				return err
 			}
@@ -95,45 +174,6 @@ func CopyDeferredChunkBeforeGap(ctx context.Context, chunks *chunkstore.Store, f
 		})
 	}
 	return chunks.MarkDeferredChunksMissing()
-}
-
-// findFileHolders is the only rule by which a copy skips a chunk. It returns the peers that authenticate their sealed file with
-// version, or else those that have any such file, even an unreadable one. Without holders, every peer has stated that it has
-// no file with a version in missing. Anything else is ErrNoSource, because the end of a copy can remove the last holder.
-func findFileHolders(ctx context.Context, peers []Peer, version ledger.Version) (holders []Peer, missing chunkstore.VersionRange, _ error) {
-	var verifiedHolders []Peer
-	var detached []chunkstore.VersionRange
-	var absenceCount int
-	missing.Last = math.MaxUint64
-	for _, peer := range peers {
-		holding, queryErr := queryHolding(ctx, peer, HoldingQuery{Versions: chunkstore.VersionRange{First: version, Last: version}})
-		detached = slices.Concat(detached, holding.Detached, holding.PossiblyDetached)
-		switch {
-		case queryErr != nil:
-			return nil, missing, fmt.Errorf("%w: a peer may have version %d: %s", ErrNoSource, version, queryErr.Error())
-		case holding.FirstVersion > version && holding.IsDeferred:
-			missing.Last = min(missing.Last, holding.FirstVersion-1)
-			absenceCount++
-		case holding.ChunkEndVersion < version: // The peer has pruned version, or has not sealed it.
-		case holding.MissingStartVersion != 0 && holding.MissingStartVersion <= version:
-			missing.First, missing.Last = max(missing.First, holding.MissingStartVersion), min(missing.Last, holding.ChunkEndVersion)
-			absenceCount++
-		case len(holding.Verified) > 0:
-			verifiedHolders = append(verifiedHolders, peer)
-		default:
-			holders = append(holders, peer)
-		}
-	}
-	if len(verifiedHolders) > 0 {
-		holders = verifiedHolders
-	}
-	isDetached := slices.ContainsFunc(detached, func(held chunkstore.VersionRange) bool {
-		return held.First <= missing.Last && missing.First <= held.Last
-	})
-	if len(holders) == 0 && (absenceCount < len(peers) || missing.First == 0 || isDetached) {
-		return nil, missing, fmt.Errorf("%w: version %d is pruned, unsealed or detached on a peer, or deferred on all", ErrNoSource, version)
-	}
-	return holders, missing, nil
 }
 
 // openUnauthenticatedChunk reads ranges, because a peer serves those without authenticating them.

@@ -1,11 +1,14 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -45,7 +48,68 @@ func TestChunkIsNotSkippedWhileASilentPeerIsAwaited(t *testing.T) {
 func TestNewReplicaSkipsNoDamagedChunk(t *testing.T) {
 	h, source, peer := newDeferringFixture(t)
 	source.flipByte(source.getPath("ledger", source.chunks.ListSealedChunks()[4].String()), 1000)
-	require.ErrorIs(t, Run(t.Context(), h.newNode(t, 0).getOptions(peer)), ErrNoSource, "the damaged file has intact records")
+	node := h.newNode(t, 0)
+	require.NoError(t, Run(t.Context(), node.getOptions(peer)))
+	node.openSource()
+	require.Equal(t, source.readFiles("ledger", ""), node.readFiles("ledger", ""), "the damaged file has intact records")
+}
+
+func TestCopyHasThePeersFilesBesideAnyLostOrDamagedChunks(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		h, source, peer := newDeferringFixture(t)
+		node := h.newNode(t, []int{0, 0, 3}[seed%3])
+		sealed := source.chunks.ListSealedChunks()
+		// The oldest chunks are left to the node with records of its own.
+		for _, index := range random.Perm(len(sealed) - 4)[:1+random.IntN(3)] {
+			if path := source.getPath("ledger", sealed[4+index].String()); seed%2 == 0 {
+				require.NoError(t, source.options.FS.Remove(path))
+			} else {
+				source.flipByte(path, 1000)
+			}
+		}
+		version, _, _ := source.committed.GetDurableRoot()
+		if _, err := source.chunks.GetRootHash(version); err != nil {
+			continue // The peer itself would not open again.
+		}
+		require.NoError(t, Run(t.Context(), node.getOptions(peer)), "seed %d", seed)
+		node.openSource()
+		require.Equal(t, source.committed.GetPosition(), node.committed.GetPosition(), "seed %d", seed)
+		require.Equal(t, source.readFiles("ledger", ""), node.readFiles("ledger", ""), "seed %d", seed)
+	}
+}
+
+func TestCopyOfAVoterDoesNotSkipItsOwnLastRecords(t *testing.T) {
+	h, source, peer := newDeferringFixture(t)
+	node := h.newNode(t, 5)
+	node.openFiles()
+	require.False(t, node.chunks.IsOpenChunkEmpty())
+	name, _ := source.chunks.FindSealedChunk(node.chunks.GetLastID().Version + 1)
+	require.Equal(t, node.chunks.GetLastSealedVersion()+1, name.FirstVersion)
+	node.closeFiles()
+	require.NoError(t, source.options.FS.Remove(source.getPath("ledger", name.String())))
+	require.ErrorIs(t, Run(t.Context(), node.getOptions(peer)), ErrNoSource, "the last copy of some records is quarantined")
+}
+
+func TestLostChunkDoesNotPreventTheRepairOfOthers(t *testing.T) {
+	h, intact, _ := newDeferringFixture(t)
+	sealed := intact.chunks.ListSealedChunks()
+	for lostIndex := 1; lostIndex < len(sealed)-4; lostIndex++ {
+		source, node := h.newNode(t, len(h.batches)), h.newNode(t, len(h.batches))
+		require.NoError(t, source.options.FS.Remove(source.getPath("ledger", sealed[lostIndex].String())))
+		for _, name := range sealed[lostIndex : lostIndex+3] {
+			require.NoError(t, node.options.FS.Remove(node.getPath("ledger", name.String())))
+		}
+		node.flipByte(node.getPath("ledger", sealed[lostIndex-1].String()), 1000)
+		sources := ChunkSources{Peers: []Peer{source.openSource()}}
+		node.openSource()
+		for _, name := range node.chunks.ListSealedChunks()[lostIndex-1:][:2] {
+			if err := RepairChunk(t.Context(), node.chunks, &chunkstore.DamageError{FileName: name.String()}, sources, nil); err != nil {
+				require.ErrorIs(t, err, ErrNoSource)
+			}
+		}
+		require.Equal(t, source.readFiles("ledger", ""), node.readFiles("ledger", ""), "files beside lost chunk %d", lostIndex)
+	}
 }
 
 // fixedHolder answers every query with holding.
@@ -61,7 +125,7 @@ func (h fixedHolder) OpenHolding(_ context.Context, query HoldingQuery) (io.Read
 }
 
 func TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped(t *testing.T) {
-	lacking := fixedHolder{holding: chunkstore.Holding{FirstVersion: 1, MissingStartVersion: 10, ChunkEndVersion: 49}}
+	lacking := fixedHolder{holding: chunkstore.Holding{FirstVersion: 1, LastVersion: 100, MissingStartVersion: 10, ChunkEndVersion: 49}}
 	for name, test := range map[string]struct {
 		holding  chunkstore.Holding
 		expected chunkstore.VersionRange
@@ -74,14 +138,64 @@ func TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped(t *testing.T) {
 
 		"possibly detached": {holding: chunkstore.Holding{FirstVersion: 60, IsDeferred: true, PossiblyDetached: []chunkstore.VersionRange{{First: 30, Last: 39}}}},
 	} {
-		holders, missing, err := findFileHolders(t.Context(), []Peer{lacking, fixedHolder{holding: test.holding}}, 20)
-		require.Empty(t, holders, name)
+		test.holding.LastVersion = cmp.Or(test.holding.LastVersion, 100)
+		found, err := FileSources{Peers: []Peer{lacking, fixedHolder{holding: test.holding}}}.findFileHolders(t.Context(), 20)
+		require.Empty(t, found.peers, name)
 		if test.expected.First == 0 {
 			require.ErrorIs(t, err, ErrNoSource, "a copy may exist: %s", name)
 		} else {
 			require.NoError(t, err, name)
-			require.Equal(t, test.expected, missing, name)
+			require.Equal(t, test.expected, found.missing, name)
 		}
+	}
+}
+
+// newHolderClient is member id, which answers with holding or, if that is nil, has no open replica and lacks every chunk.
+func newHolderClient(t *testing.T, id ledger.NodeID, holding *chunkstore.Holding) Client {
+	h := generateSmallHistory(t, 1, 1)
+	node := h.newNode(t, 0)
+	absence := NewAbsenceHandler(node.options.FS, node.getPath("ledger"), h.genesis)
+	return Client{PeerID: id, StallTimeout: time.Minute, Get: func(ctx context.Context, _ ledger.NodeID, path string, _ http.Header) (*http.Response, error) {
+		response, request := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)
+		if request.URL.Path == AbsencePath {
+			absence.ServeHTTP(response, request)
+		} else if holding == nil {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			NewHandler(fixedHolder{holding: *holding}, nil).ServeHTTP(response, request)
+		}
+		return response.Result(), nil
+	}}
+}
+
+func TestCopyGivesUpNothingOfTheReplacedMember(t *testing.T) {
+	lacking := &chunkstore.Holding{FirstVersion: 1, LastVersion: 100, MissingStartVersion: 10, ChunkEndVersion: 49}
+	damaged := &chunkstore.Holding{FirstVersion: 1, LastVersion: 100, ChunkEndVersion: 49}
+	unreadable := &chunkstore.Holding{FirstVersion: 1, LastVersion: 100, ChunkEndVersion: 49, Unreadable: []chunkstore.VersionRange{{First: 20, Last: 49}}}
+	lagging := &chunkstore.Holding{FirstVersion: 1, LastVersion: 9}
+	for name, test := range map[string]struct {
+		other, replaced *chunkstore.Holding
+		holderIDs       []ledger.NodeID
+		mustWait        bool
+	}{
+		"closed peer":             {replaced: lacking},
+		"lagging peer":            {other: lagging, replaced: lacking},
+		"closed replaced member":  {other: lacking, mustWait: true},
+		"lagging replaced member": {other: lacking, replaced: lagging, mustWait: true},
+		"two damaged files":       {other: damaged, replaced: damaged, holderIDs: []ledger.NodeID{2}},
+		"one damaged file":        {other: damaged, replaced: lacking, holderIDs: []ledger.NodeID{1}},
+		"unreadable file":         {other: unreadable, replaced: damaged, mustWait: true},
+	} {
+		sources := FileSources{
+			Peers: []Peer{newHolderClient(t, 1, test.other), newHolderClient(t, 2, test.replaced)}, IsReplaced: func(id ledger.NodeID) bool { return id == 2 },
+		}
+		found, err := sources.findFileHolders(t.Context(), 20)
+		require.Equal(t, test.mustWait, errors.Is(err, ErrNoSource), "wait beside a %s: %v", name, err)
+		var holderIDs []ledger.NodeID
+		for _, peer := range found.peers {
+			holderIDs = append(holderIDs, peer.(Client).PeerID)
+		}
+		require.Equal(t, test.holderIDs, holderIDs, "sources beside %s", name)
 	}
 }
 
@@ -90,7 +204,7 @@ func (n *testNode) copyChunksAcrossGaps(peers ...Peer) (err error) {
 	n.chunks.SetArchive(NewPeerChunks(n.t.Context(), func() []Peer { return peers }))
 	for err == nil && n.chunks.IsIncomplete() {
 		if CopyDeferredChunk(n.t.Context(), n.chunks, peers, nil) != nil {
-			err = CopyDeferredChunkBeforeGap(n.t.Context(), n.chunks, 1, peers, nil)
+			err = CopyDeferredChunkBeforeGap(n.t.Context(), n.chunks, 1, FileSources{Peers: peers}, nil)
 		}
 	}
 	return err
@@ -126,13 +240,22 @@ func TestDeferredCopySkipsNoChunkThatAPeerMayHave(t *testing.T) {
 	node := h.newNode(t, 0)
 	require.NoError(t, node.runDeferring(peer, peer))
 	node.openSource()
-	source.flipByte(source.getPath("ledger", name.String()), 1000)
-	require.ErrorIs(t, node.copyChunksAcrossGaps(peer), ErrNoSource, "the damaged file still authenticates earlier records")
-
 	require.NoError(t, source.options.FS.Remove(source.getPath("ledger", name.String())))
 	silent := Client{PeerID: 2, StallTimeout: time.Minute, Get: func(context.Context, ledger.NodeID, string, http.Header) (*http.Response, error) {
 		return nil, errors.New("connection refused")
 	}}
 	require.ErrorIs(t, node.copyChunksAcrossGaps(peer, silent), ErrNoSource, "the silent peer may have the chunk")
 	require.Equal(t, name.LastVersion, node.chunks.GetLastDeferredVersion())
+}
+
+func TestDeferredCopyTakesADamagedFileAsItIs(t *testing.T) {
+	for index := range 8 {
+		h, source, peer := newDeferringFixture(t)
+		node := h.newNode(t, 0)
+		require.NoError(t, node.runDeferring(peer, peer))
+		node.openSource()
+		source.flipByte(source.getPath("ledger", source.chunks.ListSealedChunks()[index].String()), 1000)
+		require.NoError(t, node.copyChunksAcrossGaps(peer), "damaged chunk %d", index)
+		require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"))
+	}
 }

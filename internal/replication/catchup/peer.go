@@ -4,7 +4,8 @@
 // Invariants:
 //  1. The write-ahead log is never read or written: it holds promises.
 //  2. The store advances to a flush point only after the ledger is durable
-//     through that point's version and has that point's tree root.
+//     through that point's version and has that point's tree root. If that root
+//     needs a lost chunk, the root of the peer's newest flush point takes its place.
 //  3. A store that opens is never replaced by an older one.
 //  4. A staged file is verified before use, so a crash at any step leaves a
 //     directory that Run completes, from any peer.

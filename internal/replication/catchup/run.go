@@ -42,6 +42,8 @@ type Options struct {
 	NodeID ledger.NodeID
 	// Peers is in order of preference.
 	Peers []Peer
+	// IsReplaced is that of FileSources.
+	IsReplaced func(id ledger.NodeID) bool
 	// Confirmer, unless nil, compares each base and delta with those of the other voters.
 	Confirmer Confirmer
 	// RequiredIndex is the log index that the store must reach.
@@ -97,6 +99,8 @@ type receiver struct {
 	mustDefer       bool
 	hasLaggingPeer  bool
 	hasDeclared     bool
+	// startedWithNewStore is set if the store had no flush point when the Run began.
+	startedWithNewStore bool
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -127,9 +131,22 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := r.openStore(); err != nil {
 		return err
 	}
+	if r.committed != nil {
+		_, _, hasRoot := r.committed.GetDurableRoot()
+		r.startedWithNewStore = !hasRoot
+	}
 	if options.DamagedChunk != nil {
-		if err := r.repairChunk(ctx, options.DamagedChunk); err != nil {
-			return err
+		repairErr := r.repairChunk(ctx, options.DamagedChunk)
+		if errors.Is(repairErr, ErrNoSource) && !r.HasArchive && r.committed != nil {
+			// The replica needs the chunk only for a root near its flush point, so a later store lets it open.
+			r.RequiredIndex = max(r.RequiredIndex, r.committed.GetDurableIndex()+1)
+			defer func() {
+				if errors.Is(err, ErrNoSource) {
+					err = repairErr
+				}
+			}()
+		} else if repairErr != nil {
+			return repairErr
 		}
 	}
 	copyState := func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyStateWithRetries(ctx) }
@@ -138,8 +155,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		r.mustDefer = true
 		err = tryPeers(ctx, r.orderPeers(ctx), copyState)
 	}
-	for errors.Is(err, ErrNoSource) && r.canSkipLostChunks() {
-		if copyErr := r.copyNextHeldChunk(ctx); errors.Is(copyErr, ErrNoSource) {
+	for errors.Is(err, ErrNoSource) && !r.HasArchive && r.unservedVersion != 0 {
+		if copyErr := r.passUnservedChunk(ctx); errors.Is(copyErr, ErrNoSource) {
 			err = fmt.Errorf("%w; cannot skip the chunk: %s", err, copyErr.Error())
 			break
 		} else if copyErr != nil {
@@ -222,6 +239,8 @@ type session struct {
 	peer           Peer
 	holdsLease     bool
 	leaseRenewedAt time.Time
+	// newestDelta is the last one of the present round's inventory, if that has any.
+	newestDelta Delta
 	// previousDeltaCount is the number of deltas that the previous round applied.
 	previousDeltaCount int
 	// heldIndex is where that round or the present one ends, if the peers' write-ahead logs are held from there, and otherwise 0.
@@ -264,6 +283,9 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 	if peerVersion := inventory.getDurableVersion(); s.committed == nil && s.chunks.IsRootPruned(peerVersion) {
 		// No replica opens with such a store, and the rebuild would delete the local snapshot files.
 		return false, s.refuseLaggingPeer(ctx, "its store is at version %d, and this node has pruned through version %d", peerVersion, s.chunks.GetFirstLocalVersion()-1)
+	}
+	if count := len(inventory.Deltas); count > 0 {
+		s.newestDelta = inventory.Deltas[count-1]
 	}
 	if deltas := inventory.Deltas; len(deltas) > 0 && s.chunks.GetLastID().Version < deltas[0].Version && !s.canApplyDeltas(inventory) {
 		// Copying a long ledger can take hours, and needs no retained snapshot files.

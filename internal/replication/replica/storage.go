@@ -39,6 +39,12 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 	if err := r.applyClusterVersion(r.applied.ClusterVersion); err != nil {
 		return recovery, err
 	}
+	version, root, hasDurableRoot := r.store.GetDurableRoot()
+	if hasDurableRoot && r.chunks.GetLastID().Version < version {
+		if err := r.chunks.ResumeQuarantinedChunk(ledger.Checkpoint{Version: version, Root: root}); err != nil {
+			return recovery, fmt.Errorf("continue the ledger after a lost chunk: %w", err)
+		}
+	}
 	if r.chunks.GetLastID().Version < r.applied.LastID.Version {
 		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index}
 	}
@@ -46,7 +52,6 @@ func (r *Replica) openStorage() (recovery wal.Recovery, err error) {
 		// A catch-up skipped archived chunks and was interrupted. Applying entries must not need the archive.
 		return recovery, &consensus.BehindError{RequiredIndex: r.applied.Log.Index + 1}
 	}
-	version, root, hasDurableRoot := r.store.GetDurableRoot()
 	if hasDurableRoot {
 		if err := r.checkRoot(ledger.Checkpoint{Version: version, Root: root}, 0); err != nil {
 			return recovery, err

@@ -23,6 +23,7 @@ type archiveReader interface {
 // Invariant: while chunks are deferred, a read fails only if both the archive and the peers fail it.
 type chunkReader struct {
 	archiveReader
+	chunkstore.PeerRootSource
 	peers                           chunkstore.Archive
 	isIncomplete, isArchiveImpaired func() bool
 	archiveFailedAt                 atomic.Pointer[time.Time]

@@ -26,7 +26,7 @@ func (s *Service) AttachChunkReader(ctx context.Context, current *instance.Insta
 	peers := catchup.NewPeerChunks(ctx, func() []catchup.Peer { return s.Peers.ListSources(current.GetStatus().LeaderID) })
 	if s.Archiver != nil {
 		chunks.SetArchive(&chunkReader{
-			archiveReader: s.NewArchiveReader(ctx, current), peers: peers, isIncomplete: chunks.IsIncomplete, isArchiveImpaired: s.Archiver.IsImpaired,
+			archiveReader: s.NewArchiveReader(ctx, current), PeerRootSource: peers, peers: peers, isIncomplete: chunks.IsIncomplete, isArchiveImpaired: s.Archiver.IsImpaired,
 		})
 	} else if chunks.IsIncomplete() {
 		chunks.SetArchive(peers)
@@ -172,9 +172,11 @@ func (g *Guard) copyDeferredChunk(ctx context.Context, peers []catchup.Peer, thr
 		return err
 	}
 	// peers may lack a member that was added since.
-	gapErr := catchup.CopyDeferredChunkBeforeGap(ctx, chunks, g.Config.Genesis.GetFirstAvailableVersion(), g.Peers.ListSources(g.current.GetStatus().LeaderID), throttle)
+	sources := catchup.FileSources{Peers: g.Peers.ListSources(g.current.GetStatus().LeaderID), IsReplaced: g.Peers.IsReplaced}
+	gapErr := catchup.CopyDeferredChunkBeforeGap(ctx, chunks, g.Config.Genesis.GetFirstAvailableVersion(), sources, throttle)
 	if gapErr == nil {
 		g.ReportMissingChunks(ctx)
+		g.ReportDamage(chunks.VerifyChunk(chunks.GetFirstLocalVersion(), nil))
 	} else if errors.Is(gapErr, catchup.ErrNoSource) {
 		return err
 	}

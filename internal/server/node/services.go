@@ -2,11 +2,13 @@ package node
 
 import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/server/backupsource"
 	"hubbard.example/ledgerkv/internal/server/copies"
 	"hubbard.example/ledgerkv/internal/server/ledgerread"
 	"hubbard.example/ledgerkv/internal/server/statereview"
 	"hubbard.example/ledgerkv/internal/server/supervisor"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
 // createSharedServices connects the services that a member and a standby node both have.
@@ -28,6 +30,7 @@ func (n *Node) createSharedServices() {
 // createMemberServices follows the creation of n.archive.
 func (n *Node) createMemberServices() {
 	n.copies = &copies.Service{Config: n.config, Logger: n.logger, Disk: n.disk, Peers: n.peers, Replicas: n.replicas}
+	n.sourceRoute.Absence = catchup.NewAbsenceHandler(n.disk.FS, n.disk.GetPath(datadir.LedgerDirectoryName), n.config.Genesis)
 	options := supervisor.Options{
 		Config: n.config, Logger: n.logger, Disk: n.disk, Peers: n.peers, Replicas: n.replicas,
 		Health: n.health, Scrubs: n.scrubs, Copies: n.copies, Identity: n.directory.Identity,

@@ -14,13 +14,17 @@ import (
 
 // SourceRoute answers the peers' requests for files. It outlives a replica.
 type SourceRoute struct {
+	// Absence answers catchup.AbsencePath, also while no replica is open.
+	Absence http.Handler
 	// handler is nil unless a replica is open and its store is trusted.
 	handler atomic.Pointer[http.Handler]
 }
 
 // ServeHTTP implements http.Handler.
 func (s *SourceRoute) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if handler := s.handler.Load(); handler != nil {
+	if request.URL.Path == catchup.AbsencePath {
+		s.Absence.ServeHTTP(writer, request)
+	} else if handler := s.handler.Load(); handler != nil {
 		(*handler).ServeHTTP(writer, request)
 	} else {
 		http.Error(writer, "replica is closed or damaged", http.StatusServiceUnavailable)

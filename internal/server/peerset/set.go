@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/network/transport"
+	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/sitecopy"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -193,4 +194,14 @@ func (s *Set) IsVoter() bool {
 
 func (s *Set) GetVoterIDs() []ledger.NodeID {
 	return (&ledger.Membership{Nodes: s.List()}).GetVoterIDs()
+}
+
+// IsReplaced reports whether this node may be the replacement of member id. That holds for all while it does not know of its own addition.
+func (s *Set) IsReplaced(id ledger.NodeID) bool {
+	known := s.GetKnownMembership().Current
+	if known == nil {
+		return !slices.Contains(s.config.Genesis.GetMemberIDs(), s.config.NodeID)
+	}
+	_, isListed := known.GetNode(s.config.NodeID)
+	return !isListed || slices.Contains(membership.ListReplacedIDs(known, s.config.NodeID), id)
 }

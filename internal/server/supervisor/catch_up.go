@@ -46,6 +46,7 @@ func (s *Supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 		Store:               s.GetStoreOptions(),
 		NodeID:              s.Config.NodeID,
 		RequiredIndex:       requiredIndex,
+		IsReplaced:          s.Peers.IsReplaced,
 		MinChunkHolderCount: s.getMinChunkHolderCount(),
 		HasArchive:          s.Archive != nil,
 		Archive:             s.Archive,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
@@ -22,7 +23,11 @@ import (
 // handleFailedWrite ends the process, unless the operation failed on unreadable metadata before it wrote anything.
 func (s *Supervisor) handleFailedWrite(ctx context.Context, cause error) error {
 	if failedLookup := iofault.FindFailedLookup(s.Disk.FS, cause); failedLookup != nil {
-		return s.handleUnreadableFile(ctx, fmt.Errorf("%s: %w", cause.Error(), failedLookup))
+		failedRead := fmt.Errorf("%s: %w", cause.Error(), failedLookup)
+		if expiry, isExpiry := errors.AsType[*snapshot.ExpiryError](cause); isExpiry {
+			failedRead = &snapshot.ExpiryError{Names: expiry.Names, Err: failedRead}
+		}
+		return s.handleUnreadableFile(ctx, failedRead)
 	}
 	return s.newIOError(cause)
 }
@@ -61,16 +66,26 @@ func mayBeTransient(damaged map[string]error) bool {
 	return false
 }
 
-// omitPrunedChunks returns damaged without the chunks of the ledger that this node has pruned, but failed to remove.
-func (s *Supervisor) omitPrunedChunks(damaged map[string]error) map[string]error {
+// omitExpiredEntries returns damaged without the entries that this node has only failed to remove: its pruned
+// chunks, and the snapshot files of an ExpiryError in cause. Giving those up needs no peer.
+func (s *Supervisor) omitExpiredEntries(damaged map[string]error, cause error) map[string]error {
 	directory := s.Disk.GetPath(datadir.LedgerDirectoryName)
 	prunedVersion := chunkstore.ReadPrunedVersion(s.Disk.FS, directory, s.Config.Genesis)
+	expiry, isExpiry := errors.AsType[*snapshot.ExpiryError](cause)
 	required := maps.Clone(damaged)
 	maps.DeleteFunc(required, func(path string, _ error) bool {
 		name, _ := ledger.ParseChunkName(filepath.Base(path))
-		return filepath.Dir(path) == directory && name.IsSealed() && name.LastVersion <= prunedVersion
+		return filepath.Dir(path) == directory && name.IsSealed() && name.LastVersion <= prunedVersion ||
+			isExpiry && slices.Contains(expiry.Names, s.getSnapshotEntryName(path))
 	})
 	return required
+}
+
+// getSnapshotEntryName returns the name of the entry of the snapshots directory that is or contains path.
+func (s *Supervisor) getSnapshotEntryName(path string) string {
+	relativePath, _ := filepath.Rel(s.Disk.GetPath(datadir.SnapshotsDirectoryName), path)
+	name, _, _ := strings.Cut(relativePath, string(filepath.Separator))
+	return name
 }
 
 // listUnreadableChunks returns the entries of damaged that may be intact, and false unless all of those are sealed chunks.
@@ -112,8 +127,7 @@ func (s *Supervisor) checkChunkCopies(ctx context.Context, names []ledger.ChunkN
 func (s *Supervisor) checkSnapshotCopies(ctx context.Context, damaged map[string]error) error {
 	var names []string
 	for path, damage := range damaged {
-		relativePath, _ := filepath.Rel(s.Disk.GetPath(datadir.SnapshotsDirectoryName), path)
-		name, _, _ := strings.Cut(relativePath, string(filepath.Separator))
+		name := s.getSnapshotEntryName(path)
 		if (name == "." || snapshot.IsBaseOrDeltaName(name)) && !iofault.IsCorruptionError(damage) {
 			names = append(names, name)
 		}
@@ -142,7 +156,7 @@ func (s *Supervisor) handleDamagedMetadata(ctx context.Context, cause error, pat
 	var err error
 	if responderErr := s.runWithResponder(ctx, func(ctx context.Context) {
 		damaged := iofault.FindDamagedEntries(s.Disk.FS, directory)
-		required := s.omitPrunedChunks(damaged)
+		required := s.omitExpiredEntries(damaged, cause)
 		areAllPruned := len(damaged) > 0 && len(required) == 0
 		// Only the ledger holds data that the store and the WAL lack. EIO may be an outage of every node.
 		needsSource := kind == health.KindChunk && !areAllPruned || mayBeTransient(required)
@@ -162,7 +176,7 @@ func (s *Supervisor) handleDamagedMetadata(ctx context.Context, cause error, pat
 			s.Logger.Warn("keeping a directory with unreadable files", "directory", directory, "error", "no peer can supply a copy")
 			return
 		}
-		if err := errors.Join(s.checkChunkCopies(ctx, unreadableChunks), s.checkSnapshotCopies(ctx, damaged)); err != nil {
+		if err := errors.Join(s.checkChunkCopies(ctx, unreadableChunks), s.checkSnapshotCopies(ctx, required)); err != nil {
 			s.Logger.Warn("keeping a directory with unreadable files", "directory", directory, "error", err)
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -179,5 +180,15 @@ func TestReplicaReopensWhileNoPeerCanReplaceADamagedInode(t *testing.T) {
 			require.NoError(t, ctx.Err(), "the replica stays closed")
 		})
 		require.FileExists(t, damagedPath)
+	}
+}
+
+func TestOnlyAnExpiredBaseIsGivenUpWithoutACopy(t *testing.T) {
+	for expiredIndex, isReplaced := range map[cluster.LogIndex]bool{7: true, 6: false} {
+		s, unreadablePath, _ := newSupervisorWithFailingInode(t, "snapshots/"+snapshot.FormatBaseName(7)+"/MANIFEST", syscall.EIO)
+		failedRemoval := &fs.PathError{Op: "unlinkat", Path: unreadablePath, Err: syscall.EIO}
+		require.NoError(t, handleFailureWithTimeout(t, s, &snapshot.ExpiryError{Names: []string{snapshot.FormatBaseName(expiredIndex)}, Err: failedRemoval}))
+		_, err := os.Stat(unreadablePath)
+		require.Equal(t, isReplaced, errors.Is(err, fs.ErrNotExist), "replacement of the directory with expired base %d", expiredIndex)
 	}
 }

@@ -108,7 +108,8 @@ func (s *Supervisor) classifyUnreadableFile(path string, cause error) (kind, kep
 	switch name := s.getTopLevelName(path); {
 	case name == datadir.WALDirectoryName:
 		return health.KindWAL, logPath + datadir.DamagedSuffix
-	case name == datadir.LedgerDirectoryName, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix:
+	case name == datadir.LedgerDirectoryName, path == ledgerPath+ledger.PrunedMarkerSuffix, path == ledgerPath+ledger.IncompleteMarkerSuffix,
+		path == ledgerPath+datadir.GapMarkerSuffix:
 		return health.KindChunk, ledgerPath + datadir.DamagedSuffix
 	case errors.Is(cause, store.ErrDamaged), name == datadir.StoreDirectoryName, name == datadir.SnapshotsDirectoryName:
 		return health.KindStore, ""

@@ -40,7 +40,7 @@ func (s *Store) findAttestedTree(size, mergeSize ledger.Version) (_ ledger.Tree,
 		return ledger.Tree{}, false
 	}
 	// A second deployment of one genesis signs with the same keys.
-	if !s.hasPrunedRoot(builder.GetNextHeader().Tree.GetRootHash()) {
+	if !s.isRootOfThisLedger(builder.GetNextHeader().Tree.GetRootHash(), *source) {
 		return ledger.Tree{}, false
 	}
 	return builder.GetNextHeader().Tree.GetPrefix(size), true

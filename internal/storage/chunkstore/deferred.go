@@ -105,13 +105,14 @@ func (s *Store) GetLastDeferredVersion() ledger.Version {
 // PrependChunk authenticates and installs the chunk that ends at GetLastDeferredVersion.
 // A rejected copy changes nothing, and its error wraps ErrInvalidCopy.
 func (s *Store) PrependChunk(name ledger.ChunkName, source io.Reader) error {
-	return s.prependChunk(name, source, false)
+	return s.prependChunk(name, source, false, false)
 }
 
 // PrependChunkBeforeGap is PrependChunk for a chunk that precedes lost ones. Any deferred versions after it become a run of missing
-// files. If a missing file prevents its authentication, a well-formed copy is installed, as in ReplaceChunk; each read authenticates its own block.
-func (s *Store) PrependChunkBeforeGap(name ledger.ChunkName, source io.Reader) error {
-	return s.prependChunk(name, source, true)
+// files. If a later chunk prevents its authentication, a well-formed copy is installed, as in ReplaceChunk; each read authenticates
+// its own block. With isDamaged, so is any copy with a valid header.
+func (s *Store) PrependChunkBeforeGap(name ledger.ChunkName, source io.Reader, isDamaged bool) error {
+	return s.prependChunk(name, source, true, isDamaged)
 }
 
 // MarkDeferredChunksMissing ends the deferral, and makes the deferred versions a run of missing files.
@@ -124,7 +125,7 @@ func (s *Store) MarkDeferredChunksMissing() error {
 	return s.prependRange(s.genesis.GetFirstChunkHeader(), s.GetLastDeferredVersion())
 }
 
-func (s *Store) prependChunk(name ledger.ChunkName, source io.Reader, allowsGap bool) error {
+func (s *Store) prependChunk(name ledger.ChunkName, source io.Reader, allowsGap, isDamaged bool) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	if last := s.GetLastDeferredVersion(); name.LastVersion > last || name.LastVersion < last && !allowsGap ||
@@ -135,16 +136,20 @@ func (s *Store) prependChunk(name ledger.ChunkName, source io.Reader, allowsGap 
 	if err != nil {
 		return err
 	}
-	start, err := s.authenticateStagedChunk(path, name)
-	needsLostChunk := allowsGap && (errors.Is(err, ErrArchiveUnavailable) || getMissingVersion(err) != 0)
-	if err != nil && !needsLostChunk {
+	builder, err := s.replayStagedChunk(path, name)
+	isAccepted := isDamaged && builder != nil && isMalformedCopy(err)
+	if err == nil {
+		err = s.authenticateChunk(builder, newCopyError)
+		isAccepted = err == nil || allowsGap && (errors.Is(err, ErrArchiveUnavailable) || isInvalid(err))
+	}
+	if !isAccepted {
 		return errors.Join(fmt.Errorf("verify copy of chunk %s: %w", name, err), s.fs.Remove(path))
 	}
 	if err := errors.Join(s.renameFile(path, s.getChunkPath(name)), durable.SyncDirectory(s.fs, s.directory)); err != nil {
 		return err
 	}
 	s.summaries.Remove(name)
-	return s.prependRange(start, name.LastVersion)
+	return s.prependRange(*builder.GetHeader(), name.LastVersion)
 }
 
 // prependRange lists the versions from start through last as one range, and any later deferred ones as another. The caller holds repairMutex.
@@ -164,19 +169,16 @@ func (s *Store) prependRange(start ledger.ChunkHeader, last ledger.Version) (err
 	return err
 }
 
-// authenticateStagedChunk returns the header of the chunk at path, and evicts the file from the page cache.
-func (s *Store) authenticateStagedChunk(path string, name ledger.ChunkName) (ledger.ChunkHeader, error) {
+// replayStagedChunk is replayCopy for the file at path, which it evicts from the page cache.
+func (s *Store) replayStagedChunk(path string, name ledger.ChunkName) (*ledger.ChunkBuilder, error) {
 	file, err := s.fs.Open(path)
 	if err != nil {
-		return ledger.ChunkHeader{}, err
+		return nil, err
 	}
 	defer closeReadOnly(file)
 	defer host.EvictPages(file.Fd(), 0, 0)
 	builder, _, err := s.replayCopy(name, file)
-	if err != nil {
-		return ledger.ChunkHeader{}, err
-	}
-	return *builder.GetHeader(), s.authenticateChunk(builder, newCopyError)
+	return builder, err
 }
 
 // The removal is not synced: Open repeats it.

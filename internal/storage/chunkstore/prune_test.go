@@ -211,12 +211,12 @@ func TestPrunedRootsAreRemovedOnlyFromANewLedger(t *testing.T) {
 		store := f.openStore(t, fs)
 		require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, 150)), store.Sync(), store.Prune(pruned.GetFirstVersion())))
 		require.NoError(t, errors.Join(store.DeferChunksBefore(&start, isArchived), store.Close()))
-		require.True(t, store.hasPrunedRoot(pruned.Tree.GetRootHash()), "the deferral removes the pruned roots")
+		require.True(t, store.HasPrunedRoot(pruned.Tree.GetRootHash()), "the deferral removes the pruned roots")
 
 		for _, suffix := range []string{"", ledger.PrunedMarkerSuffix, ledger.IncompleteMarkerSuffix} {
 			require.NoError(t, fs.RemoveAll(testDirectory+suffix))
 		}
-		require.False(t, f.openStore(t, fs).hasPrunedRoot(pruned.Tree.GetRootHash()), "a new ledger keeps the pruned roots")
+		require.False(t, f.openStore(t, fs).HasPrunedRoot(pruned.Tree.GetRootHash()), "a new ledger keeps the pruned roots")
 	}
 }
 

@@ -21,6 +21,10 @@ func (s *Store) recordPrunedRoots(next ledger.Version) error {
 			roots = append(roots, root[:]...)
 		}
 	}
+	return s.appendPrunedRoots(roots)
+}
+
+func (s *Store) appendPrunedRoots(roots []byte) error {
 	file, err := s.fs.OpenReadWrite(s.directory+prunedRootsSuffix, writeCategory)
 	if err != nil {
 		return err
@@ -29,12 +33,34 @@ func (s *Store) recordPrunedRoots(next ledger.Version) error {
 	if err == nil {
 		_, err = file.WriteAt(roots, info.Size())
 	}
-	// The caller's writeStart syncs the directory.
+	// A pruning syncs the directory afterwards. A peer's root may be lost with the name, and is then requested again.
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// hasPrunedRoot reports whether this node has pruned a chunk that ended with root.
-func (s *Store) hasPrunedRoot(root ledger.Hash) bool {
+// PeerRootSource is an Archive that can ask the other members for the chunks that they have pruned.
+type PeerRootSource interface {
+	// HasPeerPrunedRoot reports whether HasPrunedRoot holds on another member.
+	HasPeerPrunedRoot(root ledger.Hash) bool
+}
+
+// isRootOfThisLedger reports whether a member has pruned a chunk that ended with root. A rebuilt node has pruned none itself.
+func (s *Store) isRootOfThisLedger(root ledger.Hash, source Archive) bool {
+	if s.HasPrunedRoot(root) {
+		return true
+	}
+	if peers, hasPeers := source.(PeerRootSource); !hasPeers || !peers.HasPeerPrunedRoot(root) {
+		return false
+	}
+	// The copy outlasts that peer. The lock excludes the appends of a pruning, which may itself be the caller.
+	if s.repairMutex.TryLock() {
+		defer s.repairMutex.Unlock()
+		_ = s.appendPrunedRoots(root[:])
+	}
+	return true
+}
+
+// HasPrunedRoot reports whether this node has pruned a chunk that ended with root, or has learned that from a peer.
+func (s *Store) HasPrunedRoot(root ledger.Hash) bool {
 	file, err := s.fs.Open(s.directory + prunedRootsSuffix)
 	if err != nil {
 		return false

@@ -12,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/lru"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -62,6 +63,9 @@ func (s *Store) recoverLedger() error {
 		// A new ledger may receive another history; one with a later start continues its own.
 		// The file is optional, so its damage must not prevent a start.
 		_ = s.fs.Remove(s.directory + prunedRootsSuffix)
+		if err := s.fs.RemoveAll(s.directory + datadir.GapMarkerSuffix); err != nil {
+			return err
+		}
 	}
 	if sealed, err = s.detachChunks(sealed); err != nil {
 		return err
@@ -75,11 +79,11 @@ func (s *Store) recoverLedger() error {
 	if sealed, unsealed, err = s.finishRenames(sealed, unsealed); err != nil {
 		return err
 	}
-	sealed, start, err := s.recoverSealedEnd(sealed, unsealed)
+	sealed, unsealed, start, err := s.recoverEnd(sealed, unsealed)
 	if err != nil {
 		return err
 	}
-	if s.sealedFirsts, err = listRangeFirsts(s.start.GetFirstVersion(), sealed); err != nil {
+	if s.sealedFirsts, err = listRangeFirsts(s.start.GetFirstVersion(), sealed, start.GetFirstVersion()); err != nil {
 		return err
 	}
 	if err := s.recoverUnsealedChunks(&start, unsealed); err != nil {
@@ -209,8 +213,8 @@ func (s *Store) readSuccessorHeader(last, successor ledger.ChunkName) (ledger.Ch
 	return header, nil
 }
 
-// listRangeFirsts returns the first version of each chunk and of each gap before one.
-func listRangeFirsts(next ledger.Version, sealed []ledger.ChunkName) ([]ledger.Version, error) {
+// listRangeFirsts returns the first version of each chunk and of each gap, from version next and before version end.
+func listRangeFirsts(next ledger.Version, sealed []ledger.ChunkName, end ledger.Version) ([]ledger.Version, error) {
 	firsts := make([]ledger.Version, 0, len(sealed))
 	for index, name := range sealed {
 		if name.FirstVersion < next {
@@ -221,6 +225,9 @@ func listRangeFirsts(next ledger.Version, sealed []ledger.ChunkName) ([]ledger.V
 			firsts = append(firsts, next)
 		}
 		firsts, next = append(firsts, name.FirstVersion), name.LastVersion+1
+	}
+	if next < end {
+		firsts = append(firsts, next)
 	}
 	return firsts, nil
 }

@@ -177,7 +177,7 @@ func TestOpenReadsNoOlderChunk(t *testing.T) {
 		}
 		return nil
 	}))
-	require.Equal(t, map[string]bool{f.sealed[0].String(): true, f.sealed[len(f.sealed)-1].String(): true, f.open.String(): true, "ledger.pruned": true, "ledger" + openIndexSuffix: true}, openedFiles)
+	require.Equal(t, map[string]bool{f.sealed[0].String(): true, f.sealed[len(f.sealed)-1].String(): true, f.open.String(): true, "ledger.pruned": true, "ledger.gap": true, "ledger" + openIndexSuffix: true}, openedFiles)
 }
 
 func TestOpenRefusesOtherLedgersWithoutChanges(t *testing.T) {

@@ -107,7 +107,44 @@ func (s *Store) verifyCopy(path string, listedName ledger.ChunkName, openSuccess
 	if name != listedName {
 		return name, nil // Its successor is missing.
 	}
-	return name, ignoreDamage(s.authenticateChunk(builder, newCopyError))
+	if err := s.authenticateChunk(builder, newCopyError); !isDamage(err) {
+		return name, err
+	}
+	return name, s.compareProvablePrefix(builder)
+}
+
+// compareProvablePrefix takes a copy that a damaged later chunk keeps from being authenticated as a whole. It compares the
+// longest prefix that the other chunks do prove, which covers every record that a read of the present file could return.
+func (s *Store) compareProvablePrefix(builder *ledger.ChunkBuilder) error {
+	end := &builder.GetNextHeader().Tree
+	for size := end.GetSize(); size >= builder.GetHeader().GetFirstVersion(); size &= size - 1 {
+		expected, err := s.getBoundaryTree(size)
+		if isDamage(err) {
+			continue
+		}
+		if actual := end.GetPrefix(size); err == nil && actual != expected {
+			err = newCopyError(0, newHashError(1, size, actual.GetRootHash(), expected.GetRootHash()))
+		}
+		return err
+	}
+	return nil
+}
+
+// KeepOriginalChunk links the file of the sealed chunk that starts at first into the quarantine directory, if there is one.
+// It precedes a ReplaceChunk with a copy that no node can authenticate.
+func (s *Store) KeepOriginalChunk(first ledger.Version) error {
+	name, err := s.findReplaceableRange(first)
+	if err != nil {
+		return err
+	}
+	path, err := s.createSiblingPath(quarantineSuffix, name.String())
+	if err == nil {
+		err = s.fs.Link(s.getChunkPath(name), path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("keep the original of chunk %s: %w", name, err)
+	}
+	return durable.SyncDirectory(s.fs, s.directory+quarantineSuffix)
 }
 
 // authenticateTree fails unless tree is a prefix of the local Merkle tree. It extends

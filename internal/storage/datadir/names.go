@@ -19,6 +19,9 @@ const DamagedSuffix = ".damaged"
 // DetachedSuffix follows LedgerDirectoryName in the name of the directory for chunks that precede the local ledger.
 const DetachedSuffix = ".detached"
 
+// GapMarkerSuffix follows LedgerDirectoryName in the name of the file that lets the ledger continue after a lost chunk.
+const GapMarkerSuffix = ".gap"
+
 // The directories of work in progress.
 const (
 	// CatchUpDirectoryName exists while a catch-up is incomplete.

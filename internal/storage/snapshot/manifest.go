@@ -60,22 +60,6 @@ func (d *Directory) readManifestBytes(version ledger.Version) ([]byte, error) {
 	return content, nil
 }
 
-// HasOneAlteredByte reports whether the manifest file of expected's version differs from the encoding of expected in exactly one byte.
-func (d *Directory) HasOneAlteredByte(expected Manifest) bool {
-	content, readErr := d.readManifestBytes(expected.TransactionID.Version)
-	encoded, encodeErr := encodeManifest(expected)
-	if readErr != nil || encodeErr != nil || len(content) != len(encoded) {
-		return false
-	}
-	alteredCount := 0
-	for index := range content {
-		if content[index] != encoded[index] {
-			alteredCount++
-		}
-	}
-	return alteredCount == 1
-}
-
 func encodeManifest(manifest Manifest) ([]byte, error) {
 	content, err := json.MarshalIndent(manifest, "", "  ")
 	return append(content, '\n'), err

@@ -196,6 +196,17 @@ func (d *Directory) RemoveUnpinnedFiles() (hasExpiredBases bool, err error) {
 	return d.removeExpiredLocked(contents)
 }
 
+// ExpiryError reports a failed removal of expired files. Nothing needs any of them, so they may be given up without another copy.
+type ExpiryError struct {
+	// Names are the entries of the directory that were due for removal.
+	Names []string
+	Err   error
+}
+
+func (e *ExpiryError) Error() string { return e.Err.Error() }
+
+func (e *ExpiryError) Unwrap() error { return e.Err }
+
 func (d *Directory) removeExpiredLocked(contents Contents) (hasExpiredBases bool, err error) {
 	retention, firstDelta := d.retained.Retention, d.retained.FirstDelta
 	expiredBases := contents.Bases[:countBelow(contents.Bases, retention.OldestBase.Index)]
@@ -203,6 +214,18 @@ func (d *Directory) removeExpiredLocked(contents Contents) (hasExpiredBases bool
 		expiredBases, firstDelta = slices.DeleteFunc(expiredBases, pin.retainsBase), min(firstDelta, pin.FirstDelta)
 	}
 	var names []string
+	defer func() {
+		if err == nil {
+			return
+		}
+		for _, index := range expiredBases {
+			names = append(names, FormatBaseName(index))
+		}
+		for _, index := range contents.Deltas[:countBelow(contents.Deltas, firstDelta)] {
+			names = append(names, FormatDeltaName(index))
+		}
+		err = &ExpiryError{Names: append(names, contents.expiredNames...), Err: err}
+	}()
 	for _, version := range contents.Manifests[:d.countManifestsBefore(contents.Manifests, d.getOldestBaseLocked())] {
 		names = append(names, FormatManifestName(version))
 	}
@@ -228,7 +251,10 @@ func (d *Directory) RemoveExpiredBases() error {
 	if err != nil {
 		return err
 	}
-	return d.removeFiles(contents.expiredNames)
+	if err := d.removeFiles(contents.expiredNames); err != nil {
+		return &ExpiryError{Names: contents.expiredNames, Err: err}
+	}
+	return nil
 }
 
 // isManifestBefore distinguishes a snapshot point from a later flush point of

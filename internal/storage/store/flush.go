@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
@@ -115,7 +116,7 @@ func (s *Store) commitDelta(delta metadata) error {
 	s.mutex.Lock()
 	s.durable = delta
 	s.mutex.Unlock()
-	if err := s.maintainSnapshots(); err != nil {
+	if err := s.maintainSnapshots(false); err != nil {
 		return err
 	}
 	return s.updateFileHashes()
@@ -131,11 +132,15 @@ func writeManifest(directory *snapshot.Directory, genesis *ledger.Genesis, point
 
 // maintainSnapshots creates the base that is due at the durable flush point, if
 // any, and removes the files that are no longer retained.
-func (s *Store) maintainSnapshots() error {
+func (s *Store) maintainSnapshots(isOpening bool) error {
 	durable := s.getDurableMetadata()
 	if durable.retention.NewestBase.Index == durable.Log.Index {
 		name := snapshot.FormatBaseName(durable.Log.Index)
 		exists, err := checkExists(s.options.FS, s.snapshots.GetPath(name))
+		if isOpening && iofault.Classify(err) == iofault.Unreadable {
+			// The store does not need the base, and the scrub reports it. If no store opened, no node could supply a copy.
+			exists, err = true, nil
+		}
 		if err == nil && !exists {
 			err = s.snapshots.CreateAtomically(name, s.database.WriteCheckpoint)
 		}

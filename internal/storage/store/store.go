@@ -246,7 +246,7 @@ func (s *Store) recoverFiles() (err error) {
 	if err := s.loadFileHashes(); err != nil {
 		return err
 	}
-	if err := s.maintainSnapshots(); err != nil {
+	if err := s.maintainSnapshots(true); err != nil {
 		return err
 	}
 	// A node must open its store to free space, and the next flush repeats this call.

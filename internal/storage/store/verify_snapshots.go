@@ -22,10 +22,10 @@ func (s *Store) VerifySnapshotFiles(throttle pacing.Throttle) error {
 	return s.ResumeSnapshotVerification(FileCursor{}, throttle, func(FileCursor) {})
 }
 
-// VerifyCopiedFiles is VerifySnapshotFiles for a peer's copy of the store. The peer derives
-// its own manifests, so one that cannot be read or has one altered byte is no failure, unlike one that describes another state.
+// VerifyCopiedFiles is VerifySnapshotFiles for a peer's copy of the store. It skips the manifests, which the peer derives itself.
+// They are no evidence against a delta or a base either, since the stored hashes of those files show any change.
 func (s *Store) VerifyCopiedFiles(throttle pacing.Throttle) error {
-	return s.verifyFiles(FileCursor{}, throttle, func(FileCursor) {}, s.compareReadableManifest)
+	return s.verifyFiles(FileCursor{}, throttle, func(FileCursor) {}, func(metadata) error { return nil })
 }
 
 // FileCursor is the position of a pass over the snapshot files. The zero value starts a pass.
@@ -129,17 +129,6 @@ func (s *Store) verifyManifest(point metadata) error {
 		err = compareManifest(manifest, point, s.options.Genesis)
 	}
 	return engine.ClassifyParseError(err)
-}
-
-// compareReadableManifest attributes one altered byte to the manifest, which has no checksum, unlike the file that point is from.
-func (s *Store) compareReadableManifest(point metadata) error {
-	if s.snapshots.HasOneAlteredByte(point.buildManifest(s.options.Genesis.LedgerID)) {
-		return nil
-	}
-	if manifest, err := s.snapshots.ReadManifest(point.LastID.Version); err == nil {
-		return compareManifest(manifest, point, s.options.Genesis)
-	}
-	return nil
 }
 
 func compareManifest(manifest snapshot.Manifest, point metadata, genesis *ledger.Genesis) error {

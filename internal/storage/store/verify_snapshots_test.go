@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 
@@ -26,7 +27,8 @@ func TestVerificationOfCopiedFilesNeedsNoManifest(t *testing.T) {
 	intact := readFile(t, vfs.Default, path)
 	manifest.StateDigest = "xx" + manifest.StateDigest[2:]
 	require.NoError(t, store.snapshots.WriteManifest(manifest))
-	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a manifest that contradicts the state")
+	require.NoError(t, store.VerifyCopiedFiles(nil), "a manifest that contradicts the state")
+	require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
 
 	require.NoError(t, os.Truncate(path, 10))
 	require.NoError(t, store.VerifyCopiedFiles(nil), "a truncated manifest")
@@ -48,4 +50,13 @@ func TestVerificationOfCopiedFilesNeedsNoManifest(t *testing.T) {
 	content[0] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a damaged delta beside a missing manifest")
+
+	other := openTestStore(t, newTestOptions(vfs.NewMem()))
+	otherStates := generateHistory(2, 80)
+	otherStates.applyThrough(t, other, otherStates.getLastIndex())
+	otherContents, err := other.snapshots.ListContents()
+	require.NoError(t, err)
+	otherPath := other.snapshots.GetPath(snapshot.FormatDeltaName(otherContents.Deltas[len(otherContents.Deltas)-1]))
+	require.NoError(t, errors.Join(os.Remove(path), os.WriteFile(path, readFile(t, other.options.FS, otherPath), 0o600)))
+	require.ErrorIs(t, store.VerifyCopiedFiles(nil), ErrDamaged, "a well-formed delta of another state")
 }

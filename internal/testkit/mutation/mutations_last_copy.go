@@ -68,7 +68,7 @@ func init() {
 	register("read-the-archive-in-the-first-pass", catchup, "TestPeersSupplyTheEndOfAMissingRangeWithoutAnArchive", "reads the archive",
 		replaceText("replication/catchup/chunk_sources.go", "s.OmitsArchive || ", ""))
 	register("repair-a-range-only-from-its-start", catchup, "TestPeersSupplyTheEndOfAMissingRangeWithoutAnArchive", "are not copied",
-		replaceText("storage/chunkstore/repair.go", "s.findReplaceableRange(first)", "s.findSealedChunk(first)"))
+		replaceText("storage/chunkstore/repair.go", "listedName, err := s.findReplaceableRange(first)", "listedName, err := s.findSealedChunk(first)"))
 	register("queue-a-report-behind-the-archive", "./internal/server/onlinerepair", "TestDamageReportCancelsARepairFromTheArchive", "waits for the archive",
 		replaceText("server/onlinerepair/chunks.go", "\t\t\t\tcancel()\n", ""))
 	register("prune-without-a-read", archive, "TestEachMemberReadsAChunkBeforeItPrunesIt", "the last intact copy is pruned",
@@ -121,7 +121,7 @@ func init() {
 	register("truncate-possibly-detached-range", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "end of the possibly detached range",
 		replaceText("replication/catchup/copy_check.go", "(member.PossiblyDetached, last)", "(member.PossiblyDetached, s.AcceptedLossVersion+1)"))
 	register("skip-possibly-detached-chunk", catchup, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist: possibly detached",
-		replaceText("replication/catchup/lost_chunks.go", "holding.Detached, holding.PossiblyDetached)", "holding.Detached)"))
+		replaceText("replication/catchup/file_holders.go", "holding.Detached, holding.PossiblyDetached)", "holding.Detached)"))
 	register("ignore-possibly-detached-versions", catchup, "TestRebuildRequiresOtherCopiesOfPossiblyDetachedVersions", "versions read from the archive",
 		replaceText("replication/catchup/copy_check.go", "(member.PossiblyDetached, last)", "(nil, last)"))
 	register("require-later-chunks-for-a-damaged-file", catchup, "TestDamagedDetachedFileRequiresOnlyItsOwnArchivedChunk", "refusal of check",

@@ -32,13 +32,26 @@ func init() {
 		"./tests", "TestExtractRefusesAGap", "Not equal")
 	register("lost-chunk-not-deferred", "replication/catchup/run.go", "r.mustDefer = true", "",
 		catchupPackage, "TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas", "no peer can supply")
-	register("lost-chunk-not-skipped", "replication/catchup/lost_chunks.go", "return !hasRoot", "return hasRoot",
+	register("lost-chunk-not-skipped", "replication/catchup/run.go", "r.unservedVersion != 0", "false",
 		catchupPackage, "TestNewReplicaWithoutAnArchiveSkipsTheChunksThatNoPeerHas", "no peer can supply")
 	register("chunk-of-silent-peer-skipped", "replication/catchup/lost_chunks.go", "err := checkPeersAnswer(ctx, r.Peers); err != nil {\n\t\treturn err", "checkPeersAnswer(ctx, r.Peers) != nil {\nr.Peers = r.Peers[:1]",
 		catchupPackage, "TestChunkIsNotSkippedWhileASilentPeerIsAwaited", "the silent peer may have the chunk")
-	register("damaged-chunk-skipped", "replication/catchup/lost_chunks.go", "holders = append(holders, peer)", "missing.First, missing.Last = version, holding.ChunkEndVersion; absenceCount++",
+	register("damaged-chunk-skipped", "replication/catchup/file_holders.go", "damaged = append(damaged, peer)", "addAbsence(version, holding.ChunkEndVersion); hasMissingFile = true",
 		catchupPackage, "TestNewReplicaSkipsNoDamagedChunk", "the damaged file has intact records")
-	register("chunk-skipped-without-every-statement", "replication/catchup/lost_chunks.go", "absenceCount < len(peers)", "absenceCount == 0",
+	const replacedTest = "TestCopyGivesUpNothingOfTheReplacedMember"
+	register("closed-replaced-member-counts-as-empty", "replication/catchup/file_holders.go", "errPeerUnavailable) && !s.isReplaced(peer)", "errPeerUnavailable)",
+		catchupPackage, replacedTest, "closed replaced member")
+	register("lagging-replaced-member-counts-as-empty", "replication/catchup/file_holders.go", "< version && !s.isReplaced(peer)", "< version",
+		catchupPackage, replacedTest, "lagging replaced member")
+	register("any-damaged-file-is-copied", "replication/catchup/file_holders.go", "damaged = replaced", "_ = replaced",
+		catchupPackage, replacedTest, "two damaged files")
+	register("gap-discards-own-records", "replication/catchup/lost_chunks.go", "!r.chunks.IsOpenChunkEmpty() &&", "false &&",
+		catchupPackage, "TestCopyOfAVoterDoesNotSkipItsOwnLastRecords", "is quarantined")
+	register("quarantined-chunk-needs-no-root", "storage/chunkstore/gap.go", " && builder.GetNextHeader().Tree.GetRootHash() == expected.Root", "",
+		"./internal/storage/chunkstore", "TestOpenChunkAfterALostOneIsResumedOnlyWithTheFlushedRoot", "another root")
+	register("unprovable-copy-is-not-compared", "storage/chunkstore/repair.go", "return name, s.compareProvablePrefix(builder)", "return name, nil",
+		"./internal/storage/chunkstore", "TestCopyBeforeALostChunkMustHaveTheProvableRecords", "replaces readable records")
+	register("chunk-skipped-without-every-statement", "replication/catchup/file_holders.go", "absenceCount+len(damaged) < len(s.Peers)", "absenceCount == 0",
 		catchupPackage, "TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped", "a copy may exist")
 	register("well-formed-file-discarded", "replication/catchup/copy_check.go", "(m.Verified, m.WellFormed, m.Unreadable)", "(m.Verified, m.Unreadable)",
 		catchupPackage, "TestRemovalKeepsAFileThatALostChunkAuthenticates", "only the leaving member has an undamaged file")
@@ -70,7 +83,7 @@ func init() {
 		catchupPackage, "TestDeferredCopySkipsTheChunksThatNoPeerHas", "no peer can supply")
 	register("deferred-gap-for-damaged-file", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "true",
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "still authenticates earlier records")
-	register("deferred-gap-despite-silent-peer", "replication/catchup/lost_chunks.go", "case queryErr != nil:", "case queryErr != nil: absenceCount++; case false:",
+	register("deferred-gap-despite-silent-peer", "replication/catchup/file_holders.go", "case queryErr != nil:", "case queryErr != nil: absenceCount++; case false:",
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "the silent peer may have the chunk")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > s.AcceptedLossVersion", "",
 		catchupPackage, "TestAcceptedLossRequiresTheArchivedCopyOfEveryHeldChunk", "too few copies")

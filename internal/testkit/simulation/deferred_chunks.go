@@ -45,6 +45,10 @@ func (c *peerConnection) OpenRecentStart(ctx context.Context) (io.ReadCloser, er
 	return c.openStream(func(source *catchup.Source) (io.ReadCloser, error) { return source.OpenRecentStart(ctx) })
 }
 
+func (c *peerConnection) OpenChunkHeader(ctx context.Context, first ledger.Version) (io.ReadCloser, error) {
+	return c.openStream(func(source *catchup.Source) (io.ReadCloser, error) { return source.OpenChunkHeader(ctx, first) })
+}
+
 func (c *peerConnection) OpenChunkRange(ctx context.Context, version ledger.Version, offset, sizeBytes int64) (io.ReadCloser, error) {
 	return c.openStream(func(source *catchup.Source) (io.ReadCloser, error) {
 		return source.OpenChunkRange(ctx, version, offset, sizeBytes)

@@ -17,6 +17,9 @@ def check_behavior():
     transaction_id = cluster.put_value("container", "first")
     cluster.put_value("container", "second")
     cluster.import_rows("padding", 2500)
+    for _ in range(40):  # Only a WAL of several segments is trimmed.
+        cluster.put_value("document", os.urandom(50_000).hex())
+    cluster.wait_until_signed()
     cluster.write_until_pruned(2100)
     is_pruned = harness.wait_until(lambda: all(cluster.get_status(node_id)["archive"]["pruned_version"] >= 2100 for node_id in cluster.node_ids), 20)
     harness.require_setup(is_pruned, "every node prunes version 2100", cluster.get_status())
@@ -29,6 +32,7 @@ def check_behavior():
     shutil.rmtree(cluster.get_data_directory(3))
     cluster.start_all_nodes()
     cluster.require_ready(3)
+    harness.require_setup("catching up from peers" in cluster.read_log(3), "node 3 copies files", cluster.read_diagnostics(3)[-400:])
 
     def get_read_status(node_id):
         return cluster.send_request(node_id, "GET", f"/v1/kv/container?as_of={transaction_id}&timeout=2s")[0]
