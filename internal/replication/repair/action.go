@@ -21,6 +21,10 @@ const (
 	ActionReopenAfterDelay      Action = "reopen after a delay"
 	ActionReopenIfVolumeExists  Action = "reopen unless the volume is gone"
 	ActionExit                  Action = "exit"
+
+	// Only a failed repair leads to these.
+	ActionReopenWithoutRepair Action = "reopen, and vote until the next attempt"
+	ActionDecideAgain         Action = "handle the failure like that of a replica"
 )
 
 // DecideAction takes the state in which the damage of fault is already recorded.
@@ -52,6 +56,22 @@ func DecideAction(state State, fault Fault) Action {
 		return ActionReopenAfterDelay
 	case class == iofault.Absent && fault.HasOpenedReplica:
 		return ActionReopenIfVolumeExists
+	default:
+		return ActionExit
+	}
+}
+
+// DecideAfterRepair takes the fault that has ended an ActionRepairFiles. Damage of the store is no new fault here: it is what the repair has failed to end.
+func DecideAfterRepair(fault Fault) Action {
+	switch class := fault.IOClass; {
+	case class == iofault.Unreadable && !fault.IsStoreDamaged:
+		return ActionHandleUnreadableFile
+	case class == iofault.WriteFailed && fault.HasFailedLookup:
+		return ActionHandleFailedWrite
+	case fault.LacksSource, fault.IsStoreDamaged:
+		return ActionReopenWithoutRepair
+	case fault.IsDiverged, class == iofault.Full, class == iofault.Exhausted:
+		return ActionDecideAgain
 	default:
 		return ActionExit
 	}

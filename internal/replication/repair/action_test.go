@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -61,5 +62,28 @@ func TestEachFaultHasItsAction(t *testing.T) {
 		}
 		require.Equal(t, scenario.expectedKind, actualKind, "the damage of scenario %d", index)
 		require.Equal(t, scenario.expectedAction, DecideAction(state, fault), "the action of scenario %d", index)
+	}
+}
+
+func TestEachFailedRepairHasItsAction(t *testing.T) {
+	failedRead, failedWrite := &fs.PathError{Op: "read", Path: "file", Err: syscall.EIO}, &fs.PathError{Op: "sync", Path: "file", Err: syscall.EIO}
+	for index, scenario := range []struct {
+		causes          []error
+		hasFailedLookup bool
+		expectedAction  Action
+	}{
+		{causes: []error{errors.New("unknown")}, expectedAction: ActionExit},
+		{causes: []error{failedWrite}, expectedAction: ActionExit},
+		{causes: []error{failedWrite, catchup.ErrNoSource}, hasFailedLookup: true, expectedAction: ActionHandleFailedWrite},
+		{causes: []error{failedRead, catchup.ErrNoSource}, expectedAction: ActionHandleUnreadableFile},
+		{causes: []error{failedRead, store.ErrDamaged}, expectedAction: ActionReopenWithoutRepair},
+		{causes: []error{catchup.ErrNoSource}, expectedAction: ActionReopenWithoutRepair},
+		{causes: []error{replica.ErrDiverged}, expectedAction: ActionDecideAgain},
+		{causes: []error{syscall.ENOSPC}, expectedAction: ActionDecideAgain},
+		{causes: []error{syscall.EMFILE}, expectedAction: ActionDecideAgain},
+	} {
+		fault := ClassifyFault(errors.Join(scenario.causes...), true)
+		fault.HasFailedLookup = scenario.hasFailedLookup
+		require.Equal(t, scenario.expectedAction, DecideAfterRepair(fault), "the action of scenario %d", index)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
+	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -20,7 +21,7 @@ var (
 	ErrStoreConfirmed = errors.New("the voters have confirmed the store")
 )
 
-// Fault describes the error that has stopped a replica or kept it from opening. Several fields may be set, since errors are joined.
+// Fault describes the error that has stopped a replica, kept it from opening, or ended its repair. Several fields may be set, since errors are joined.
 type Fault struct {
 	// Reason is the message of the error.
 	Reason           string
@@ -28,6 +29,11 @@ type Fault struct {
 	IOClass          iofault.Class
 	// HasUnreadableFile may be transient, so the damage that it causes is not recorded.
 	HasUnreadableFile bool
+
+	// HasFailedLookup is set by the caller if unreadable metadata explains a failed write, which then has changed nothing.
+	HasFailedLookup bool
+	// LacksSource is set if no peer could supply a repair.
+	LacksSource bool
 
 	// The node's role in the cluster.
 	IsRemoved, IsSuperseded, IsBehind, IsDiverged bool
@@ -44,6 +50,7 @@ func ClassifyFault(cause error, hasOpenedReplica bool) Fault {
 		HasOpenedReplica:     hasOpenedReplica,
 		IOClass:              iofault.Classify(cause),
 		HasUnreadableFile:    iofault.FindUnreadablePath(cause) != "",
+		LacksSource:          errors.Is(cause, catchup.ErrNoSource),
 		IsRemoved:            errors.Is(cause, consensus.ErrRemoved),
 		IsSuperseded:         errors.Is(cause, consensus.ErrSuperseded),
 		IsBehind:             hasErrorType[*consensus.BehindError](cause),

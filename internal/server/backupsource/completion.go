@@ -64,6 +64,7 @@ func (s *Service) GetStatus() *cluster.BackupStatus {
 	return nil
 }
 
+// NewTimestampGauge returns the metric of the last verified backup.
 func (s *Service) NewTimestampGauge() prometheus.Collector {
 	return metric.NewGauge("backup_timestamp_seconds", "Unix time at which the last verified backup completed, or 0.", func() float64 {
 		if status := s.GetStatus(); status != nil {

@@ -71,6 +71,7 @@ func (t *Tracker) RecordStoreDamage(fault repair.Fault) {
 	}
 }
 
+// ClearDamage follows a rebuild, or the voters' confirmation of a digest mismatch.
 func (t *Tracker) ClearDamage() error {
 	if err := os.Remove(t.getPath(datadir.DamageFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -72,12 +72,14 @@ func newMetrics(tracker *Tracker) Metrics {
 	return m
 }
 
+// ListCollectors returns all of them.
 func (m Metrics) ListCollectors() []prometheus.Collector {
 	return []prometheus.Collector{
 		m.DamageFound, m.repairs, m.ReceivedBytes, m.rebuildDue, m.damagedChunks, m.DiskFull, m.ScrubbedBytes, m.ScrubPasses, m.ScrubbedVersion,
 	}
 }
 
+// RecordRepair counts one attempt, which has failed unless err is nil.
 func (m Metrics) RecordRepair(kind string, err error) {
 	result := "succeeded"
 	if err != nil {

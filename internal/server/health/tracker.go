@@ -39,6 +39,7 @@ func NewTracker(dataDirectory string, logger *slog.Logger) *Tracker {
 	return t
 }
 
+// GetState takes no lock.
 func (t *Tracker) GetState() repair.State {
 	return *t.state.Load()
 }
@@ -54,6 +55,7 @@ func (t *Tracker) UpdateState(update func(*repair.State)) repair.State {
 	}
 }
 
+// CheckStore returns cluster.ErrUnavailable unless the store may evaluate and answer requests.
 func (t *Tracker) CheckStore() error {
 	state := t.GetState()
 	if state.Damage != nil {
@@ -65,6 +67,7 @@ func (t *Tracker) CheckStore() error {
 	return nil
 }
 
+// NeedsRebuild reports whether damage of the store is recorded.
 func (t *Tracker) NeedsRebuild() bool {
 	return t.GetState().Damage != nil
 }

@@ -95,6 +95,7 @@ func (i *Instance) refuseRequests() {
 	}
 }
 
+// RunLoop runs the replica until it fails or ctx ends.
 func (i *Instance) RunLoop(ctx context.Context) (err error) {
 	task := reactor.NewTask(reactor.Urgent, func(task *reactor.Task) { err = i.runRounds(ctx, task) })
 	i.events.Task.Store(task)
@@ -175,6 +176,7 @@ func (i *Instance) PostRequest(request stage.Event) error {
 	})
 }
 
+// PostAction queues action for the loop. It never runs if the loop has stopped.
 func (i *Instance) PostAction(action func()) {
 	i.events.Post(stage.NewEvent(action))
 }
@@ -184,6 +186,7 @@ func (i *Instance) StopWithError(err error) {
 	i.events.Post(stage.ReportError(err))
 }
 
+// PostMessage decodes a peer's message on the caller's goroutine, and queues it for the loop.
 func (i *Instance) PostMessage(peerID ledger.NodeID, message []byte) error {
 	if waitingBytes := i.inboxBytes.Load(); waitingBytes > maxInboxBytes {
 		return fmt.Errorf("%d bytes of messages wait for the loop", waitingBytes)
@@ -201,6 +204,7 @@ func (i *Instance) PostMessage(peerID ledger.NodeID, message []byte) error {
 	return nil
 }
 
+// PublishStatus updates the result of GetStatus. Only the loop may call it while that runs.
 func (i *Instance) PublishStatus() {
 	status := i.Replica.GetStatus()
 	i.statusMutex.Lock()
@@ -208,6 +212,7 @@ func (i *Instance) PublishStatus() {
 	i.status = status
 }
 
+// GetStatus returns the status after the last round of the loop.
 func (i *Instance) GetStatus() replica.Status {
 	if i.Follower != nil {
 		return i.getFollowerStatus()
@@ -236,6 +241,7 @@ func (i *Instance) GetExemptLeader() ledger.NodeID {
 	return 0
 }
 
+// DescribeRejoin first confirms the disk of the start confirmedStartID, unless that is 0.
 func (i *Instance) DescribeRejoin(ctx context.Context, confirmedStartID uint64) (node cluster.RejoinNode, err error) {
 	result := make(chan cluster.RejoinNode, 1)
 	i.PostAction(func() {

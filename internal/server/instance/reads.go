@@ -43,6 +43,7 @@ func newReadGates(limits admission.Limits) *ReadGates {
 	}
 }
 
+// ConvertAbandonment turns blocking.ErrAbandoned into a timeout that names source.
 func ConvertAbandonment(err error, source string) error {
 	if errors.Is(err, blocking.ErrAbandoned) {
 		return fmt.Errorf("%w while waiting for %s", cluster.ErrTimeout, source)
@@ -154,6 +155,7 @@ func (i *Instance) ListStallAlarms(timeout time.Duration) (alarms []string) {
 	return alarms
 }
 
+// CloneScanRange copies the keys of scan, for a read that may outlive its request.
 func CloneScanRange(scan transaction.ScanRange) transaction.ScanRange {
 	scan.Prefix, scan.StartAfter, scan.EndBefore = bytes.Clone(scan.Prefix), bytes.Clone(scan.StartAfter), bytes.Clone(scan.EndBefore)
 	return scan

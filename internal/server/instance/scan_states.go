@@ -18,6 +18,7 @@ type scanStates struct {
 	expiries map[ledger.Version]time.Time
 }
 
+// UseScanStates passes use the expiry of each scan state, which it may change.
 func (i *Instance) UseScanStates(use func(*store.Store, map[ledger.Version]time.Time) error) error {
 	return i.UseReplica(func() error {
 		i.scanStates.mutex.Lock()

@@ -49,6 +49,7 @@ func (i *Instance) WaitUntilCommitted(ctx context.Context, id ledger.Transaction
 	return err
 }
 
+// ReadTransactionStatus returns what the store knows of id, without a wait for the leader.
 func (i *Instance) ReadTransactionStatus(ctx context.Context, id ledger.TransactionID) (transaction.Status, error) {
 	return QueryStore(ctx, i, func(committed *store.Store) (transaction.Status, error) { return committed.GetTransactionStatus(id) })
 }

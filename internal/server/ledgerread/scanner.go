@@ -14,6 +14,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 )
 
+// NewScanner removes the temporary files of the previous one.
 func (s *Service) NewScanner() *history.Scanner {
 	directory := s.Disk.GetPath(datadir.ScanDirectoryName)
 	if err := s.Disk.FS.RemoveAll(directory); err != nil {
@@ -40,6 +41,7 @@ func (f temporaryFile) Close() error {
 	return errors.Join(f.File.Close(), f.fileSystem.Remove(f.Name()))
 }
 
+// ExpireScans ends the idle scans of current, until ctx ends.
 func ExpireScans(ctx context.Context, current *instance.Instance) {
 	for timing.SleepUntilTick(ctx, scanExpiryInterval) {
 		current.Scanner.ExpireSessions(time.Now())

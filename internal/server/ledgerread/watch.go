@@ -84,6 +84,7 @@ func (s *Service) ConfirmCurrent(deadline time.Time) error {
 	return err
 }
 
+// ListCollectors returns the gauges of the watches.
 func (s *Service) ListCollectors() []prometheus.Collector {
 	newGauge := func(name, help string, getValue func() int) prometheus.Collector {
 		return metric.NewGauge(name, help, func() float64 { return float64(getValue()) })

@@ -21,6 +21,7 @@ func (s *Set) IsMemberReady(id ledger.NodeID) bool {
 	return s.FetchReadiness(context.Background(), id, peerReadinessTimeout)
 }
 
+// FetchReadiness reports whether member id answers within timeout that it is ready.
 func (s *Set) FetchReadiness(ctx context.Context, id ledger.NodeID, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

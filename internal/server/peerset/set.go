@@ -73,6 +73,7 @@ func newMemberView(knownMembership rejoin.KnownMembership, nodes []ledger.Node) 
 	return &memberView{knownMembership: knownMembership, nodes: nodes, advertisement: advertisement}
 }
 
+// GetAdvertisement returns the addresses that clients are told. The caller must not modify it.
 func (s *Set) GetAdvertisement() *cluster.Advertisement {
 	return &s.view.Load().advertisement
 }
@@ -108,14 +109,17 @@ func (s *Set) GetKnownMembership() rejoin.KnownMembership {
 	return s.view.Load().knownMembership
 }
 
+// List returns the known members, including this node. The caller must not modify the result.
 func (s *Set) List() []ledger.Node {
 	return s.view.Load().nodes
 }
 
+// ContainsID reports whether List has member id.
 func (s *Set) ContainsID(id ledger.NodeID) bool {
 	return slices.ContainsFunc(s.List(), func(node ledger.Node) bool { return node.ID == id })
 }
 
+// HasOtherVoter reports whether List has a voter other than ownID.
 func (s *Set) HasOtherVoter(ownID ledger.NodeID) bool {
 	return slices.ContainsFunc(s.List(), func(node ledger.Node) bool { return node.ID != ownID && !node.IsLearner })
 }
@@ -171,6 +175,7 @@ func (s *Set) saveKnownMembership() {
 	})
 }
 
+// GetConfiguredAddresses returns empty addresses for a member that the configuration does not name.
 func (s *Set) GetConfiguredAddresses(id ledger.NodeID) (peerAddress, clientAddress string) {
 	member, _ := s.config.GetMember(id)
 	return member.PeerAddress, member.ClientAddress
@@ -192,6 +197,7 @@ func (s *Set) IsVoter() bool {
 	return slices.Contains(s.config.Genesis.GetMemberIDs(), s.config.NodeID)
 }
 
+// GetVoterIDs returns those of List.
 func (s *Set) GetVoterIDs() []ledger.NodeID {
 	return (&ledger.Membership{Nodes: s.List()}).GetVoterIDs()
 }

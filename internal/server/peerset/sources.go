@@ -41,6 +41,7 @@ func (s *Set) listConnectedPeerIDs() (ids []ledger.NodeID) {
 	return ids
 }
 
+// NewClient returns the source for the files of peerID.
 func (s *Set) NewClient(peerID ledger.NodeID) catchup.Client {
 	return catchup.Client{PeerID: peerID, Get: s.Transport.Get, StallTimeout: StallTimeout}
 }
@@ -56,6 +57,7 @@ func (s *Set) SelectLedgerPeer(peers []catchup.Peer, source catchup.Peer) catchu
 	return nil
 }
 
+// HoldLogs implements catchup.Options.HoldLog.
 func (s *Set) HoldLogs(index cluster.LogIndex) bool {
 	return replica.SendLogHold(s.Transport, s.Transport.GetPeerBuild, s.listConnectedPeerIDs(), index)
 }

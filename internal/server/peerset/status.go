@@ -5,6 +5,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+// ListLiveVoters returns the connected voters, including this node.
 func (s *Set) ListLiveVoters() (ids []ledger.NodeID) {
 	for _, member := range s.ListStatuses() {
 		if member.Connected && !member.IsLearner {

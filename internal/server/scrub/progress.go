@@ -114,6 +114,7 @@ func (p *Progress) MakePassesDue() {
 	p.storeDueAt, p.chunksDueAt = time.Time{}, time.Time{}
 }
 
+// IsComparisonDue reports whether comparisonInterval has passed since a majority last had this node's state hash.
 func (p *Progress) IsComparisonDue() bool {
 	return time.Since(p.getPosition().ComparedAt).Abs() >= comparisonInterval
 }

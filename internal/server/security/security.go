@@ -45,6 +45,7 @@ type Authority struct {
 	logger     *slog.Logger
 }
 
+// Load reads the TLS files and the saved principals.
 func Load(nodeConfig *config.Config, dataDirectory string, logger *slog.Logger) (Authority, error) {
 	if nodeConfig.Insecure {
 		return Authority{}, nodeConfig.CheckSigningKeyMode()
@@ -109,6 +110,7 @@ func (s Authority) DescribeExpiredCertificate() string {
 	return fmt.Sprintf("its TLS certificate, or the CA of that, expired at %s; run ledgerkv renew-certificate", s.Identity.GetExpiry().Format(time.RFC3339))
 }
 
+// ApplySystemItems is part of the store.SystemObserver.
 func (s Authority) ApplySystemItems(items []transaction.Item, version ledger.Version) {
 	if s.Identity == nil {
 		return
@@ -160,6 +162,7 @@ func (s Authority) AddPrincipalsRoute(routes http.Handler) http.Handler {
 	})
 }
 
+// ServePrincipals answers a peer's FetchPrincipals.
 func (s Authority) ServePrincipals(writer http.ResponseWriter, request *http.Request) {
 	// The entity tag of the caller's table avoids the transfer if this one is no newer.
 	var known ledger.Version
@@ -190,6 +193,7 @@ func (s Authority) FollowPeerPrincipals(ctx context.Context, peers *transport.Tr
 	}
 }
 
+// FetchPrincipals adds the newer principals of peerID, from its route path, to the table.
 func (s Authority) FetchPrincipals(ctx context.Context, peers *transport.Transport, peerID ledger.NodeID, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, principalsFetchTimeout)
 	defer cancel()
@@ -212,6 +216,7 @@ func (s Authority) FetchPrincipals(ctx context.Context, peers *transport.Transpo
 	return nil
 }
 
+// ListCollectors returns the gauges of the certificates.
 func (s Authority) ListCollectors() []prometheus.Collector {
 	if s.Identity == nil {
 		return nil

@@ -28,6 +28,7 @@ type peerProbe struct {
 	message []byte
 }
 
+// QueueProbe takes a peer's message for the responder of a closed replica. It never blocks.
 func (s *Supervisor) QueueProbe(peerID ledger.NodeID, message []byte) {
 	select {
 	case s.probes <- peerProbe{peerID, message}:

@@ -205,18 +205,21 @@ func (s *Supervisor) repairFiles(ctx context.Context, cause error) error {
 	if usesOwnFiles && ctx.Err() == nil {
 		err = s.rebuildLocally(ctx)
 	}
-	switch class := iofault.Classify(err); {
-	case err == nil || ctx.Err() != nil:
+	if err == nil || ctx.Err() != nil {
 		return nil
-	case class == iofault.Unreadable && !errors.Is(err, store.ErrDamaged):
+	}
+	fault := s.classifyFault(err)
+	fault.HasFailedLookup = iofault.FindFailedLookup(s.Disk.FS, err) != nil
+	switch repair.DecideAfterRepair(fault) {
+	case repair.ActionHandleUnreadableFile:
 		return s.handleUnreadableFile(ctx, err)
-	case class == iofault.WriteFailed && iofault.FindFailedLookup(s.Disk.FS, err) != nil:
+	case repair.ActionHandleFailedWrite:
 		return s.handleFailedWrite(ctx, err)
-	case errors.Is(err, catchup.ErrNoSource), errors.Is(err, store.ErrDamaged):
+	case repair.ActionReopenWithoutRepair:
 		s.Logger.Warn("repair must wait for a peer", "cause", cause, "error", err)
 		s.Replicas.SetUnavailableReason("waiting for a peer to repair from: %v; %v", cause, err)
 		return nil
-	case errors.Is(err, replica.ErrDiverged), class == iofault.Full, class == iofault.Exhausted:
+	case repair.ActionDecideAgain:
 		return s.handleFailure(ctx, err)
 	default:
 		return fmt.Errorf("repair %s: %w", s.Disk.Path, err)

@@ -38,6 +38,7 @@ type Directory struct {
 	closers           []io.Closer
 }
 
+// OpenDirectory creates and locks the data directory. It refuses that of another node, or one that needs a migration.
 func OpenDirectory(options DirectoryOptions) (_ *Directory, err error) {
 	d := &Directory{Identity: datadir.NewIdentityFile(options.DataDirectory, options.Config.Genesis, options.Config.NodeID), config: options.Config}
 	defer func() {
@@ -127,6 +128,7 @@ func (d *Directory) openSyncMarker(options DirectoryOptions) error {
 	return err
 }
 
+// MarkJoined records outside the data directory that the node has joined, so that a later loss of its disk is detected.
 func (d *Directory) MarkJoined() error {
 	if err := d.Host.recordLocation(); err != nil || d.markerNamesLedger {
 		return err
@@ -138,6 +140,7 @@ func (d *Directory) MarkJoined() error {
 	return nil
 }
 
+// Close releases the locks.
 func (d *Directory) Close() (err error) {
 	for _, closer := range d.closers {
 		err = errors.Join(err, closer.Close())

@@ -47,6 +47,7 @@ func (d *Disk) GetSpace() (freeBytes, resumeBytes uint64, err error) {
 	return usage.AvailBytes, min(usage.TotalBytes/resumeFractionDivisor, maxResumeBytes), err
 }
 
+// PreallocateFile reserves sizeBytes in the file name of the data directory.
 func (d *Disk) PreallocateFile(name string, sizeBytes int64) error {
 	file, err := vfs.Default.OpenReadWrite(d.GetPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
+	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -53,7 +54,7 @@ func (p *process) startCatchUp(behind *consensus.BehindError) {
 		case !p.runInterruptibly(func() { _, isSuspended = resume() }):
 		case isSuspended:
 			p.rounds.addAction(c.drawLatency(2*c.config.NetworkLatency)+p.catchUpSiteDelay, advance)
-		case errors.Is(err, catchup.ErrNoSource):
+		case err != nil && isMissingSource(repair.ClassifyFault(err, true)):
 			c.recordEvent("catch-up without a source", fmt.Sprintf("%v: %v", p.node, err))
 			p.rounds.addAction(reopenDelay, p.openReplica)
 		case err != nil:
@@ -157,4 +158,9 @@ func (s *peerStream) Read(buffer []byte) (int, error) {
 	byteCount, err := s.ReadCloser.Read(buffer[:min(len(buffer), windowBytes)])
 	s.connection.readBytes = byteCount
 	return byteCount, err
+}
+
+// isMissingSource is the only failure of a catch-up that the simulator expects, since it injects no damage into a store.
+func isMissingSource(fault repair.Fault) bool {
+	return repair.DecideAfterRepair(fault) == repair.ActionReopenWithoutRepair && fault.LacksSource
 }
