@@ -3,7 +3,6 @@
 package tests
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -75,24 +74,18 @@ func TestReplacementOfADeadNodeEndsItsCopy(t *testing.T) {
 func TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies(t *testing.T) {
 	t.Parallel()
 	c, _, releaseCopy := wipeTargetAndHoldCopy(t)
-	// Only node 1 has the third chunk, which the held copy does not reach. Node 2 repairs
-	// a run of missing files from its start, and so waits for the second chunk, which no node has.
-	paths, err := filepath.Glob(filepath.Join(c.Nodes[0].GetLedgerDirectory(), "*.chunk"))
-	require.NoError(t, err)
-	savedPath := filepath.Join(t.TempDir(), "chunk")
+	require.NoError(t, c.target.Start())
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	// A running node 2 would repair any chunk that node 1 has, so only its absence leaves too few copies.
+	require.NoError(t, c.target.Terminate(c.ctx))
 	require.NoError(t, c.Nodes[1].Terminate(c.ctx))
-	require.NoError(t, os.Rename(paths[1], savedPath))
-	for _, path := range paths[1:3] {
-		removeFile(t, filepath.Join(c.Nodes[1].GetLedgerDirectory(), filepath.Base(path)))
-	}
-	require.NoError(t, c.Nodes[1].Start())
 	require.NoError(t, c.target.Start())
 	waitUntil(c.ctx, t, "the target has checked the copies", func() bool {
 		status, _ := c.target.GetStatus(c.ctx)
 		require.False(t, status.Ready, "the next wipe would lose a chunk")
 		return strings.Contains(status.Detail, "intact copies") && strings.Contains(c.target.ReadLogTail(), "have 1 verified copies")
 	})
-	require.NoError(t, os.Rename(savedPath, paths[1]))
+	require.NoError(t, c.Nodes[1].Start())
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	releaseCopy()
 	c.requireRecovery()

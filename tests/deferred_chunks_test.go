@@ -33,7 +33,7 @@ func wipeTargetAndHoldCopy(t *testing.T) (c *storageCluster, firstID client.Tran
 	c.writeKeys(baseWriteCount - c.writeCount)
 	c.trimWALs(c.Nodes...)
 
-	// With a wrong byte that no read of a record uses, neither peer sends this chunk whole. That holds the copy.
+	// No read of a record uses the padding before the footer. It makes this chunk too large for any copy, and so holds the target's.
 	heldName := filepath.Base(c.listFiles("ledger/*.chunk")[3])
 	intact, err := os.ReadFile(filepath.Join(c.target.GetLedgerDirectory(), heldName))
 	require.NoError(t, err)
@@ -43,7 +43,7 @@ func wipeTargetAndHoldCopy(t *testing.T) (c *storageCluster, firstID client.Tran
 		}
 	}
 	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk)
-	writeHeldChunk(bytes.Replace(intact, []byte(ledger.FooterMagic), make([]byte, len(ledger.FooterMagic)), 1))
+	writeHeldChunk(bytes.Replace(intact, []byte(ledger.FooterMagic), append(make([]byte, 3*ledger.MaxRecordBytes), ledger.FooterMagic...), 1))
 	return c, first.TransactionID, func() { writeHeldChunk(intact) }
 }
 

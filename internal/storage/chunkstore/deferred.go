@@ -137,7 +137,7 @@ func (s *Store) prependChunk(name ledger.ChunkName, source io.Reader, allowsGap,
 		return err
 	}
 	builder, err := s.replayStagedChunk(path, name)
-	isAccepted := isDamaged && builder != nil && isMalformedCopy(err)
+	isAccepted := isDamaged && builder != nil && s.mayInstallMalformedCopy(path, name, err)
 	if err == nil {
 		err = s.authenticateChunk(builder, newCopyError)
 		isAccepted = err == nil || allowsGap && (errors.Is(err, ErrArchiveUnavailable) || isInvalid(err))

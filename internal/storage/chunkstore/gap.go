@@ -150,7 +150,7 @@ func (s *Store) AppendSealedChunk(name ledger.ChunkName, source io.Reader, next 
 	if err != nil {
 		return err
 	}
-	if _, err = s.replayStagedChunk(path, name); err != nil && (next == nil || !isMalformedCopy(err)) {
+	if _, err = s.replayStagedChunk(path, name); err != nil && (next == nil || !s.mayInstallMalformedCopy(path, name, err)) {
 		return errors.Join(fmt.Errorf("verify copy of chunk %s: %w", name, err), s.fs.Remove(path))
 	}
 	isMalformed := err != nil
@@ -179,9 +179,11 @@ func (s *Store) stageCompletedChunk(name ledger.ChunkName, source io.Reader) (pa
 	return s.writeSiblingFile(stagingSuffix, name.String(), io.LimitReader(io.MultiReader(own, source), s.getMaxChunkBytes(name.FirstVersion)))
 }
 
-// isMalformedCopy excludes a failed read of the staged file, which says nothing about its bytes.
-func isMalformedCopy(err error) bool {
-	return errors.Is(err, ErrInvalidCopy) && !iofault.IsDeviceError(err)
+// mayInstallMalformedCopy takes the error of replayStagedChunk. A failed read says nothing about the bytes
+// at path, and a file that has reached the size limit was cut off there, with the loss of its index.
+func (s *Store) mayInstallMalformedCopy(path string, name ledger.ChunkName, replayErr error) bool {
+	info, err := s.fs.Stat(path)
+	return errors.Is(replayErr, ErrInvalidCopy) && !iofault.IsDeviceError(replayErr) && err == nil && info.Size() < s.getMaxChunkBytes(name.FirstVersion)
 }
 
 // ReadUnauthenticatedHeader returns the header of the local chunk that starts at first, for a peer that continues there.

@@ -62,6 +62,8 @@ func TestPowerLossNeverTurnsADamagedCopyIntoAGap(t *testing.T) {
 	}))
 	require.NoError(t, store.AppendFrames(f.joinFrames(0, int(name.FirstVersion)+1)))
 	require.ErrorIs(t, store.AppendSealedChunk(name, bytes.NewReader(damaged), nil), ErrInvalidCopy)
+	oversized := append(bytes.Clone(damaged), make([]byte, store.getMaxChunkBytes(name.FirstVersion))...)
+	require.ErrorIs(t, store.AppendSealedChunk(name, bytes.NewReader(oversized), f.getHeader(t, next)), ErrInvalidCopy)
 	isRecording = true
 	require.NoError(t, store.AppendSealedChunk(name, bytes.NewReader(damaged), f.getHeader(t, next)))
 	isRecording = false
