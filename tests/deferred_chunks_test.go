@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,7 +34,8 @@ func wipeTargetAndHoldCopy(t *testing.T) (c *storageCluster, firstID client.Tran
 	c.writeKeys(baseWriteCount - c.writeCount)
 	c.trimWALs(c.Nodes...)
 
-	// No read of a record uses the padding before the footer. It makes this chunk too large for any copy, and so holds the target's.
+	// Padding before the footer gives this chunk exactly the size limit. Its records stay readable, but a copy
+	// cannot tell it from a longer file that was cut off, and so waits.
 	heldName := filepath.Base(c.listFiles("ledger/*.chunk")[3])
 	intact, err := os.ReadFile(filepath.Join(c.target.GetLedgerDirectory(), heldName))
 	require.NoError(t, err)
@@ -43,7 +45,8 @@ func wipeTargetAndHoldCopy(t *testing.T) (c *storageCluster, firstID client.Tran
 		}
 	}
 	forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk)
-	writeHeldChunk(bytes.Replace(intact, []byte(ledger.FooterMagic), append(make([]byte, 3*ledger.MaxRecordBytes), ledger.FooterMagic...), 1))
+	padding := make([]byte, storageChunkSizeBytes+2*ledger.MaxRecordBytes-len(intact))
+	writeHeldChunk(bytes.Replace(intact, []byte(ledger.FooterMagic), slices.Concat(padding, []byte(ledger.FooterMagic)), 1))
 	return c, first.TransactionID, func() { writeHeldChunk(intact) }
 }
 

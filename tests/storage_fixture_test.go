@@ -26,6 +26,7 @@ import (
 )
 
 const (
+	storageChunkSizeBytes   = 128 << 10
 	storageSnapshotInterval = 25
 	storageValueBytes       = 2500
 	// baseWriteCount writes make the empty store unavailable as a base, and fill several WAL segments.
@@ -51,7 +52,7 @@ func startStorageCluster(t *testing.T) *storageCluster {
 func startStorageClusterWithOptions(t *testing.T, options localcluster.Options) *storageCluster {
 	t.Helper()
 	ctx := newContext(t)
-	options.NodeCount, options.ChunkSizeBytes, options.SnapshotInterval = 3, 128<<10, storageSnapshotInterval
+	options.NodeCount, options.ChunkSizeBytes, options.SnapshotInterval = 3, storageChunkSizeBytes, storageSnapshotInterval
 	local := startCluster(ctx, t, options)
 	c := &storageCluster{Cluster: local, ctx: ctx, t: t, target: local.Nodes[2], writer: newClient(t, local.GetEndpoints()[:2]...)}
 	if options.Binary != "" {

@@ -157,11 +157,12 @@ func newHolderClient(t *testing.T, id ledger.NodeID, holding *chunkstore.Holding
 	absence := NewAbsenceHandler(node.options.FS, node.getPath("ledger"), h.genesis)
 	return Client{PeerID: id, StallTimeout: time.Minute, Get: func(ctx context.Context, _ ledger.NodeID, path string, _ http.Header) (*http.Response, error) {
 		response, request := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)
-		if request.URL.Path == AbsencePath {
+		switch {
+		case request.URL.Path == AbsencePath:
 			absence.ServeHTTP(response, request)
-		} else if holding == nil {
+		case holding == nil:
 			response.WriteHeader(http.StatusServiceUnavailable)
-		} else {
+		default:
 			NewHandler(fixedHolder{holding: *holding}, nil).ServeHTTP(response, request)
 		}
 		return response.Result(), nil

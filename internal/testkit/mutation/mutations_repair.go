@@ -16,7 +16,7 @@ func init() {
 	register("joined-error-is-a-rejected-block", supervisor, table, "the decisions differ",
 		replaceText("storage/engine/errors.go", "IsRejectedBlock(causes[len(causes)-1])", "(IsRejectedBlock(causes[0]) || IsRejectedBlock(causes[len(causes)-1]))"))
 	register("confirmation-hides-damage", repair, "TestEachFaultHasItsAction", "the action of scenario",
-		replaceText("replication/repair/action.go", " && !fault.IsStoreDamaged", ""))
+		replaceText("replication/repair/action.go", "fault.IsStoreConfirmed && !fault.IsStoreDamaged", "fault.IsStoreConfirmed"))
 	register("old-release-misses-digest-mismatch", repair, "FuzzMarkerKeepsItsKind", "the reading of release 0.2.0",
 		replaceText("replication/repair/marker.go", "stored.OldReleaseText = migrate.DigestMismatchText", ""))
 }
