@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -61,8 +62,17 @@ func writeHandoffLedger(b *testing.B, recordCount int) (*testLedger, string) {
 
 func BenchmarkAudit(b *testing.B) {
 	l, directory := writeHandoffLedger(b, *benchmarkRecordCount)
+	entries, err := os.ReadDir(directory)
+	require.NoError(b, err)
+	var ledgerBytes int64
+	for _, entry := range entries {
+		info, err := entry.Info()
+		require.NoError(b, err)
+		ledgerBytes += info.Size()
+	}
 	runOperation := func(name string, operation func() error) {
 		b.Run(name, func(b *testing.B) {
+			b.SetBytes(ledgerBytes)
 			for b.Loop() {
 				require.NoError(b, operation())
 			}

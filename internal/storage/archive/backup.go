@@ -132,7 +132,7 @@ func (a *Archive) WriteSnapshot(ctx context.Context, stored Snapshot) error {
 
 // ExpireSnapshots deletes all but the newest keptCount snapshots, at least 2.
 func (d Destination) ExpireSnapshots(ctx context.Context, keptCount int) error {
-	return RetryRequest(ctx, func() error { return d.Archive.ExpireSnapshots(ctx, keptCount) })
+	return RetryRequest(ctx, func() error { return d.Archive.ExpireSnapshots(ctx, keptCount, 0) })
 }
 
 func (a *Archive) createVerifiedJSON(ctx context.Context, name string, value any) error {

@@ -43,6 +43,8 @@ type Snapshot struct {
 	Files         []SnapshotFile    `json:"files"`
 	// Statement is the signed note of a ledger.StateStatement. Release 0.1.0 writes none, and ignores it.
 	Statement string `json:"statement,omitempty"`
+	// IsInterim is set if only the amount of records since the previous snapshot made this one due.
+	IsInterim bool `json:"interim,omitempty"`
 }
 
 // SnapshotFile is one file of a Snapshot.
@@ -151,28 +153,30 @@ func (a *Archive) downloadFile(ctx context.Context, listed SnapshotFile, fileSys
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fileSystem, fileSystem.PathDir(filePath)))
 }
 
-// ExpireSnapshots keeps the newest keptCount snapshots, at least 2, and deletes the other files.
+// ExpireSnapshots keeps the newest keptCount snapshots, at least 2, and deletes the other files. Apart from the newest two,
+// it keeps an interim snapshot only if that is the last of its period, so the kept ones span about keptCount periods at any load.
 //
 // An upload in progress uses only the newest snapshot's files and new ones of
 // that generation, and is abandoned if another snapshot appears. Its files are
 // therefore spared here even if one appears just before it completes.
-func (a *Archive) ExpireSnapshots(ctx context.Context, keptCount int) error {
+func (a *Archive) ExpireSnapshots(ctx context.Context, keptCount int, period time.Duration) error {
 	versions, err := a.ListSnapshots(ctx)
 	if err != nil || len(versions) < 2 {
 		return err
 	}
-	expiredCount := max(len(versions)-keptCount, 0)
-	for _, version := range versions[:expiredCount] {
-		if err := a.Bucket.DeleteObject(ctx, a.GetSnapshotName(version)); err != nil {
-			return err
+	kept, readErr := a.selectKeptSnapshots(ctx, versions, keptCount, period)
+	for _, version := range versions {
+		if _, isKept := kept[version]; !isKept {
+			if err := a.Bucket.DeleteObject(ctx, a.GetSnapshotName(version)); err != nil {
+				return err
+			}
 		}
 	}
+	if readErr != nil {
+		return readErr
+	}
 	isReferenced := map[string]bool{}
-	for _, version := range slices.Backward(versions[expiredCount:]) {
-		stored, err := a.ReadSnapshot(ctx, version)
-		if err != nil {
-			return err
-		}
+	for _, stored := range kept {
 		for _, file := range stored.Files {
 			isReferenced[a.GetSnapshotFileName(file)] = true
 		}
@@ -187,4 +191,21 @@ func (a *Archive) ExpireSnapshots(ctx context.Context, keptCount int) error {
 		}
 	}
 	return nil
+}
+
+// selectKeptSnapshots also returns its result with an error. A description that it cannot read is kept, and zero.
+func (a *Archive) selectKeptSnapshots(ctx context.Context, versions []ledger.Version, keptCount int, period time.Duration) (kept map[ledger.Version]Snapshot, readErr error) {
+	kept = map[ledger.Version]Snapshot{}
+	var later Snapshot
+	for _, version := range slices.Backward(versions) {
+		if len(kept) == keptCount {
+			break
+		}
+		stored, err := a.ReadSnapshot(ctx, version)
+		readErr = cmp.Or(readErr, err)
+		if len(kept) < 2 || !stored.IsInterim || !stored.CreatedAt.Truncate(period).Equal(later.CreatedAt.Truncate(period)) {
+			kept[version], later = stored, stored
+		}
+	}
+	return kept, readErr
 }

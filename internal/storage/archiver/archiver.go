@@ -192,8 +192,9 @@ type Archiver struct {
 	// lossCount counts the calls of recordLostEnd. hasUnlistedLoss lasts from each until the end of the next whole inspection.
 	lossCount       int
 	hasUnlistedLoss bool
-	// newestSnapshot has no files.
+	// newestSnapshot has no files, and snapshotBytes is their size.
 	newestSnapshot archive.Snapshot
+	snapshotBytes  int64
 }
 
 // NewArchiver reads the node's progress file, and does not contact the archive.

@@ -27,7 +27,7 @@ const (
 	claimLifetimePolls = 5 * claimRenewalPolls
 )
 
-// snapshotter archives a snapshot when the newest one is older than the interval.
+// snapshotter archives a snapshot when the newest one is older than the interval, or too many records follow it.
 //
 // Replicas' tables differ, so only the node that uploaded the previous snapshot
 // can reuse its files. It goes first, and the others take over by rank.
@@ -41,8 +41,10 @@ type snapshotter struct {
 	// claimSeenAt holds when each present claim was first listed.
 	claimSeenAt map[string]time.Time
 	// expiryDueAt is zero unless old snapshots wait for their deletion.
-	expiryDueAt time.Time
-	lastCheck   statementCheck
+	expiryDueAt    time.Time
+	lastCheck      statementCheck
+	replay         replayMeter
+	minReplayBytes int64
 	// interrupted is nil unless an earlier session has left an upload.
 	interrupted *pendingUpload
 }
@@ -53,7 +55,7 @@ func newSnapshotter(ctx context.Context, s *session) *snapshotter {
 		// A failure costs only space, and the next upload reports it.
 		_ = s.options.FS.RemoveAll(s.getStagedPath(""))
 	}
-	return &snapshotter{session: s, interrupted: interrupted, throttle: s.options.NewThrottle(ctx, TransferSnapshot)}
+	return &snapshotter{session: s, minReplayBytes: minReplayBytes, interrupted: interrupted, throttle: s.options.NewThrottle(ctx, TransferSnapshot)}
 }
 
 func (s *session) getStagedPath(name string) string {
@@ -63,7 +65,7 @@ func (s *session) getStagedPath(name string) string {
 func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, err error) {
 	if !s.expiryDueAt.IsZero() && !time.Now().Before(s.expiryDueAt) {
 		// A bucket may forbid deletions, which must not stop later snapshots.
-		err := s.archive.ExpireSnapshots(ctx, s.options.SnapshotCount)
+		err := s.archive.ExpireSnapshots(ctx, s.options.SnapshotCount, s.options.SnapshotInterval)
 		if s.expiryDueAt = (time.Time{}); err != nil {
 			s.expiryDueAt = time.Now().Add(s.getDelay(maxRetryPolls))
 		}
@@ -71,6 +73,9 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 	}
 	if s.interrupted != nil {
 		return false, s.resumeUpload(ctx)
+	}
+	if err := s.measureReplay(ctx); err != nil {
+		return false, err
 	}
 	signedVersion := s.GetCheckpointVersion()
 	if time.Now().Before(s.checkDueAt) || len(s.listDamagedSnapshots()) == 0 && !s.needsSignatureNow() && !s.isSnapshotDue(signedVersion) {
@@ -98,6 +103,10 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 }
 
 func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
+	return s.isRegularSnapshotDue(signedVersion) || s.isInterimSnapshotDue(signedVersion)
+}
+
+func (s *snapshotter) isRegularSnapshotDue(signedVersion ledger.Version) bool {
 	available := s.options.Genesis.GetLastSnapshotVersion(signedVersion)
 	// A snapshot before the required version would be as unusable as the archived one.
 	isUnusable := s.lacksSignature() || s.lacksRequiredSnapshot() && available >= s.getMinSnapshotVersion() || s.precedesLostRecords()
@@ -167,6 +176,10 @@ func (a *Archiver) observeSnapshot(newest archive.Snapshot) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.newestSnapshot = archive.Snapshot{Manifest: newest.Manifest, Statement: newest.Statement}
+	a.snapshotBytes = 0
+	for _, file := range newest.Files {
+		a.snapshotBytes += file.SizeBytes
+	}
 	if version := newest.GetVersion(); a.snapshotVersion != 0 && version > a.snapshotVersion {
 		a.snapshotVersion, a.snapshotAt = version, time.Now()
 	} else if version != a.snapshotVersion {
@@ -250,6 +263,7 @@ func (s *snapshotter) uploadSnapshot(ctx context.Context, previous archive.Snaps
 	if err != nil || staged.GetVersion() <= previous.GetVersion() && !replacesPrevious {
 		return err
 	}
+	staged.IsInterim = !s.isRegularSnapshotDue(signedVersion) && !s.needsReplacement(previous)
 	if err := s.prepareUpload(ctx); err != nil {
 		return err
 	}

@@ -84,9 +84,25 @@ func TestStateHashIsIndependentOfThePartition(t *testing.T) {
 	actual, err := reader.hashState(boundaries, nil, nil)
 	require.NoError(t, errors.Join(err, reader.Close()))
 	require.Equal(t, scrubState(t, store), actual)
+
+	// A restore writes the tables of each range concurrently.
+	require.NoError(t, store.snapshots.WriteManifest(reader.point.buildManifest(options.Genesis.LedgerID)))
+	options.DataDirectory, options.Shape.StepBytes, options.Deterministic = "/restored", 4<<10, false
+	restored, err := RestoreSignedSnapshot(options, snapshotsPath, actual)
+	require.NoError(t, err)
+	require.Equal(t, actual, scrubState(t, restored))
+	for index := range keyCount {
+		key := fmt.Appendf(nil, "key/%06d", index)
+		expected, err := store.GetEntry(key)
+		require.NoError(t, err)
+		entry, err := restored.GetEntry(key)
+		require.NoError(t, err)
+		require.Equal(t, expected, entry)
+	}
+	require.NoError(t, restored.Close())
 }
 
-func applyAndFlushRecord(t *testing.T, store *Store, record *ledger.Record) {
+func applyAndFlushRecord(t testing.TB, store *Store, record *ledger.Record) {
 	t.Helper()
 	batch := &transaction.Batch{BatchHeader: transaction.BatchHeader{Term: 2, FirstVersion: record.ID.Version, Time: record.Time}}
 	batch.Frames, batch.RecordCount = record.AppendFrame(nil), 1

@@ -24,6 +24,10 @@ func init() {
 		replaceInAudit("replay_snapshot.go", "p.Rules = bytes.Clone(row.Value)", "p.Rules = bytes.Clone(nil)"))
 	register("listing-ends-the-ledger", "./audit", "TestPartialListingsGiveTheResultsOfAWholeOne", "Error",
 		replaceInAudit("source.go", "if hasMore && len(archived) == len(names) {", "if hasMore && false {"))
+	register("no-interim-snapshot", "./internal/storage/archiver", "TestManyRecordsMakeAnInterimSnapshotDue", "a restore would replay all records",
+		replaceText("storage/archiver/snapshotter.go", " || s.isInterimSnapshotDue(signedVersion)", ""))
+	register("interim-snapshots-displace-others", "./internal/storage/archiver", "TestInterimSnapshotsDoNotDisplaceThoseOfEarlierPeriods", "span too little time",
+		replaceText("storage/archive/snapshot.go", "len(kept) < 2 || !stored.IsInterim ||", "true ||"))
 	register("restore-leaves-a-backup-unused", "./tests", "TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem", "the backup has the lost chunk",
 		replaceText("admin/restore/history_copy.go", "if !c.hasOnlyArchive {", "if false {"))
 }
