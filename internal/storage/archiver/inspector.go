@@ -14,6 +14,9 @@ import (
 // An idle cluster leaves the inspections to its first member. The others repeat one after idleInspectionPolls.
 const idleInspectionPolls = 900
 
+// A start makes maxStartInspections without a pause, so that its cost does not follow the age of the archive. The pass then continues at the usual pace.
+const maxStartInspections = 8
+
 // inspector establishes from listings that the archive is whole: that it ends
 // with this node's history and lacks no object. It stores again what this node
 // still has. The scrubber, which is far slower, checks the content.
@@ -23,7 +26,8 @@ type inspector struct {
 	increments *incrementWriter
 	snapshots  snapshotInspector
 
-	inspectedAt time.Time
+	inspectedAt     time.Time
+	inspectionCount int
 	// inspectedVersion was the end of the ledger at inspectedAt.
 	inspectedVersion ledger.Version
 	// verifiedAt holds the time at which each increment of the chain was read.
@@ -42,14 +46,15 @@ func (a *Archiver) getFirstRequiredVersion() ledger.Version {
 	return max(a.options.Genesis.GetFirstAvailableVersion(), a.options.AcceptedLossVersion+1)
 }
 
-// isDue does not pause until this process has listed every chunk, because the location may have changed while it was stopped.
+// isDue does not pause while pruning waits for a listing of every chunk, nor just after a start, because the location may have changed meanwhile.
 func (i *inspector) isDue() bool {
+	isUrgent := !i.hasListedAll.Load() && (i.inspectionCount < maxStartInspections || !i.getProgress().IsWhole)
 	pollCount := idleInspectionPolls
 	i.mutex.Lock()
 	hasAlarm, lacksRecords, isUnreachable := len(i.alarms) > 0, i.lacksRecordsLocked(), !i.unreachableSince.IsZero()
 	i.mutex.Unlock()
 	switch {
-	case isUnreachable, !lacksRecords && !i.hasListedAll.Load():
+	case isUnreachable, !lacksRecords && isUrgent:
 		return true
 	case hasAlarm || i.getRank() == 0 || i.Chunks.GetLastID().Version != i.inspectedVersion:
 		pollCount = alarmRetryPolls
@@ -69,7 +74,7 @@ func (i *inspector) inspectIfDue(ctx context.Context) (hasMore bool, err error) 
 	if err != nil && !archive.IsContentError(err) {
 		return false, err
 	}
-	i.inspectedAt, i.inspectedVersion = time.Now(), lastVersion
+	i.inspectedAt, i.inspectedVersion, i.inspectionCount = time.Now(), lastVersion, i.inspectionCount+1
 	return false, nil
 }
 

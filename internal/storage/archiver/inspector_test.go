@@ -226,3 +226,15 @@ func TestDeletedLocationIsUnreachableAfterMaxLag(t *testing.T) {
 	node.inspectArchive()
 	require.False(t, node.GetStatus().IsUnreachable)
 }
+
+func TestStartListsEveryChunkAtOnceOnlyIfPruningWaitsForThat(t *testing.T) {
+	node := newTestCluster(t, 4096, 600).nodes[0]
+	for _, isWhole := range []bool{false, true} {
+		node.updateProgress(func(p *progress) { p.IsWhole = isWhole })
+		task := newInspector(t.Context(), node.session)
+		task.inspectedAt, task.inspectionCount = time.Now(), maxStartInspections-1
+		require.True(t, task.isDue())
+		task.inspectionCount++
+		require.Equal(t, !isWhole, task.isDue())
+	}
+}
