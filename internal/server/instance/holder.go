@@ -3,12 +3,10 @@ package instance
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
@@ -111,32 +109,55 @@ func (h *Holder) WaitUntilCurrent(ctx context.Context) (*Instance, error) {
 	return current, current.WaitUntilReadable(ctx, service.Consistency{})
 }
 
-// ReadPage calls read under the rules of QueryStore. readCached, unless nil, goes first on the
-// request's own goroutine, and fails with host.ErrNotCached where it would wait for the disk.
-func (h *Holder) ReadPage(ctx context.Context, consistency service.Consistency, readCached, read func(*store.Store) (transaction.Page, error)) (page transaction.Page, err error) {
+// admitRead returns the open replica once it satisfies consistency. Unless it fails, the caller releases a unit of StoreReads.
+func (h *Holder) admitRead(ctx context.Context, consistency service.Consistency) (*Instance, error) {
 	current, err := h.GetInstance()
+	if err == nil {
+		err = current.WaitUntilReadable(ctx, consistency)
+	}
+	if err == nil {
+		err = admission.GetClient(ctx).Acquire(ctx, admission.StoreReads, 1)
+	}
+	return current, err
+}
+
+// ReadPage calls read under the rules of QueryStore.
+func (h *Holder) ReadPage(ctx context.Context, consistency service.Consistency, read func(*store.Store) (transaction.Page, error)) (transaction.Page, error) {
+	current, err := h.admitRead(ctx, consistency)
 	if err != nil {
-		return page, err
+		return transaction.Page{}, err
 	}
-	if err := current.WaitUntilReadable(ctx, consistency); err != nil {
-		return page, err
-	}
-	client := admission.GetClient(ctx)
-	if err := client.Acquire(ctx, admission.StoreReads, 1); err != nil {
-		return page, err
-	}
-	defer client.Release(admission.StoreReads, 1)
-	// The versions of an earlier term may be on the disk.
-	if readCached != nil && (!consistency.Session || consistency.MinID.Term >= current.Replica.GetStore().GetPosition().LastID.Term) {
-		if err = current.ReadStore(func(committed *store.Store) (err error) {
-			page, err = readInSession(committed, consistency, readCached)
-			return err
-		}); !errors.Is(err, host.ErrNotCached) {
-			return page, err
-		}
-	}
+	defer admission.GetClient(ctx).Release(admission.StoreReads, 1)
 	return QueryStore(ctx, current, func(committed *store.Store) (transaction.Page, error) {
 		return readInSession(committed, consistency, read)
+	})
+}
+
+// GetItems is ReadPage for Store.GetItems. A read of one key or none seldom needs a thread of its own.
+func (h *Holder) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
+	current, err := h.admitRead(ctx, consistency)
+	if err != nil {
+		return transaction.Page{}, err
+	}
+	defer admission.GetClient(ctx).Release(admission.StoreReads, 1)
+	// The versions of an earlier term may be on the disk.
+	if len(keys) <= 1 && (!consistency.Session || consistency.MinID.Term >= current.Replica.GetStore().GetPosition().LastID.Term) {
+		var page transaction.Page
+		if err := current.ReadStore(func(committed *store.Store) (err error) {
+			page, err = readInSession(committed, consistency, func(*store.Store) (transaction.Page, error) { return committed.GetItems(nil, 0) })
+			return err
+		}); err != nil || len(keys) == 0 {
+			return page, err
+		}
+		if entry, readAt, isRead := current.TryReadKey(ctx, keys[0]); isRead && !entry.HasValue() {
+			return transaction.Page{ReadAt: readAt}, nil
+		} else if isRead && len(keys[0])+len(entry.Value) <= maxBytes {
+			return transaction.Page{ReadAt: readAt, Items: []transaction.Item{{Key: keys[0], Value: entry.Value, ID: entry.ID}}}, nil
+		}
+	}
+	ownKeys := cloneKeys(keys)
+	return QueryStore(ctx, current, func(committed *store.Store) (transaction.Page, error) {
+		return readInSession(committed, consistency, func(*store.Store) (transaction.Page, error) { return committed.GetItems(ownKeys, maxBytes) })
 	})
 }
 

@@ -36,12 +36,14 @@ const (
 type Instance struct {
 	Replica *replica.Replica
 	// Follower is set on a standby, whose replica is read-only and has no loop.
-	Follower  *standby.Follower
-	Runner    *stage.Runner
-	Getter    *history.Getter
-	Scanner   *history.Scanner
-	Deletions *deletionindex.Index
-	Gates     *ReadGates
+	Follower *standby.Follower
+	Runner   *stage.Runner
+	// keyReadCount counts the lookups of TryReadKey that have not ended.
+	keyReadCount atomic.Int32
+	Getter       *history.Getter
+	Scanner      *history.Scanner
+	Deletions    *deletionindex.Index
+	Gates        *ReadGates
 	// DamageReports receives the damaged chunks that reads find. Further reports are dropped while it is full.
 	DamageReports chan *chunkstore.DamageError
 

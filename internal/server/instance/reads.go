@@ -155,6 +155,14 @@ func (i *Instance) ListStallAlarms(timeout time.Duration) (alarms []string) {
 	return alarms
 }
 
+func cloneKeys(keys [][]byte) [][]byte {
+	clones := make([][]byte, len(keys))
+	for index, key := range keys {
+		clones[index] = bytes.Clone(key)
+	}
+	return clones
+}
+
 // CloneScanRange copies the keys of scan, for a read that may outlive its request.
 func CloneScanRange(scan transaction.ScanRange) transaction.ScanRange {
 	scan.Prefix, scan.StartAfter, scan.EndBefore = bytes.Clone(scan.Prefix), bytes.Clone(scan.StartAfter), bytes.Clone(scan.EndBefore)

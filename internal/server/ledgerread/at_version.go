@@ -56,7 +56,10 @@ func (s *Service) GetItemAtVersion(ctx context.Context, key []byte, version ledg
 	if err := client.Acquire(ctx, admission.StoreReads, 1); err != nil {
 		return nil, err
 	}
-	entry, err := instance.QueryStore(ctx, current, func(committed *store.Store) (transaction.Entry, error) { return committed.GetEntry(key) })
+	entry, _, isRead := current.TryReadKey(ctx, key)
+	if !isRead {
+		entry, err = instance.QueryStore(ctx, current, func(committed *store.Store) (transaction.Entry, error) { return committed.GetEntry(key) })
+	}
 	client.Release(admission.StoreReads, 1)
 	switch expiry := current.Replica.GetStore().GetPosition().Expiry; {
 	case err != nil:

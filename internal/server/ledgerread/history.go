@@ -29,7 +29,7 @@ func (s *Service) VisitHistory(ctx context.Context, query service.HistoryQuery, 
 	// The entry is read last, so no write up to ReadAt follows it.
 	var latest transaction.Entry
 	key := bytes.Clone(query.Key)
-	page, err := s.Replicas.ReadPage(ctx, query.Consistency, nil, func(committed *store.Store) (page transaction.Page, err error) {
+	page, err := s.Replicas.ReadPage(ctx, query.Consistency, func(committed *store.Store) (page transaction.Page, err error) {
 		if committed != current.Replica.GetStore() {
 			return page, fmt.Errorf("%w: it has reopened its data directory", cluster.ErrUnavailable)
 		}

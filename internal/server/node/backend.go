@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -26,21 +25,14 @@ func (b clientBackend) SubmitRequests(ctx context.Context, requests []transactio
 
 // GetItems implements service.Backend.
 func (b clientBackend) GetItems(ctx context.Context, keys [][]byte, maxBytes int, consistency service.Consistency) (transaction.Page, error) {
-	ownKeys := cloneKeys(keys)
-	var readCached func(*store.Store) (transaction.Page, error)
-	if len(keys) <= 1 {
-		readCached = func(committed *store.Store) (transaction.Page, error) {
-			return committed.GetCachedItems(ownKeys, maxBytes)
-		}
-	}
-	return b.replicas.ReadPage(ctx, consistency, readCached, func(committed *store.Store) (transaction.Page, error) { return committed.GetItems(ownKeys, maxBytes) })
+	return b.replicas.GetItems(ctx, keys, maxBytes, consistency)
 }
 
 // ScanItems implements service.Backend.
 func (b clientBackend) ScanItems(ctx context.Context, scan transaction.ScanRange, consistency service.Consistency) (transaction.Page, error) {
 	scan = instance.CloneScanRange(scan)
 	scan.Deadline = instance.GetDeadline(ctx)
-	return b.replicas.ReadPage(ctx, consistency, nil, func(committed *store.Store) (transaction.Page, error) { return committed.ScanItems(scan) })
+	return b.replicas.ReadPage(ctx, consistency, func(committed *store.Store) (transaction.Page, error) { return committed.ScanItems(scan) })
 }
 
 // GetTransactionStatus implements service.Backend. The leader answers a write
@@ -116,14 +108,6 @@ func (n *Node) GetStatus() cluster.Status {
 		status.CheckpointRoot = local.Checkpoint.Root.String()
 	}
 	return status
-}
-
-func cloneKeys(keys [][]byte) [][]byte {
-	clones := make([][]byte, len(keys))
-	for index, key := range keys {
-		clones[index] = bytes.Clone(key)
-	}
-	return clones
 }
 
 // GetLedgerRoot implements service.Backend.

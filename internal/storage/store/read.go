@@ -1,9 +1,7 @@
 package store
 
 import (
-	"errors"
 
-	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/liverows"
@@ -81,19 +79,6 @@ func (s *Store) GetEntry(key []byte) (entry transaction.Entry, err error) {
 // version. If their keys and values exceed maxBytes, the page ends with the
 // item that exceeds it and has HasMore set. The items alias keys.
 func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
-	return s.readItems(keys, maxBytes, false)
-}
-
-// GetCachedItems is GetItems, but where that would wait for the disk, it fails with host.ErrNotCached.
-func (s *Store) GetCachedItems(keys [][]byte, maxBytes int) (transaction.Page, error) {
-	page, err := s.readItems(keys, maxBytes, true)
-	if errors.Is(err, host.ErrNotCached) {
-		host.PageCacheMissCount.Add(1)
-	}
-	return page, err
-}
-
-func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (transaction.Page, error) {
 	var page transaction.Page
 	err := s.readAtOnePosition(func(state *visibleState, view *engine.View) (err error) {
 		// A lookup passes each later write of its key, so none waits for the disk.
@@ -101,9 +86,7 @@ func (s *Store) readItems(keys [][]byte, maxBytes int, isCachedOnly bool) (trans
 		for index, key := range keys {
 			entries[index], _ = state.FindEntry(key)
 		}
-		if page.ReadAt = state.LastID; isCachedOnly {
-			view = view.GetCachedView()
-		}
+		page.ReadAt = state.LastID
 		for index := 0; index < len(keys) && !page.HasMore; index++ {
 			key, entry := keys[index], entries[index]
 			if entry.ID.IsZero() {

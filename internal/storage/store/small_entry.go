@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/liverows"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // GetSmallEntry performs one transaction.Lookup, and blocks while it waits for the disk.
@@ -26,6 +27,12 @@ func (s *Store) GetSmallEntry(key, likelyValue []byte) (entry transaction.Entry,
 // ended. Otherwise they belong to the store until it calls complete, once, on any goroutine; complete must not block.
 // A lookup that ends with host.ErrNotCached needs GetSmallEntry, as on a file system without direct reads.
 func (s *Store) StartLookups(lookups []transaction.Lookup, complete func()) (isComplete bool) {
+	var readAt ledger.TransactionID
+	return s.StartLookupsAt(lookups, &readAt, complete)
+}
+
+// StartLookupsAt is StartLookups, and sets readAt to the position of the lookups before any of them ends.
+func (s *Store) StartLookupsAt(lookups []transaction.Lookup, readAt *ledger.TransactionID, complete func()) (isComplete bool) {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err := s.checkUsable(); err != nil {
@@ -37,6 +44,7 @@ func (s *Store) StartLookups(lookups []transaction.Lookup, complete func()) (isC
 	b := lookupBatches.Get().(*lookupBatch)
 	b.store, b.batch, b.lookups, b.complete = s, &b.reads, lookups, complete
 	b.state, b.view = s.acquireState()
+	*readAt = b.state.LastID
 	b.positions = slices.Grow(b.positions, len(lookups))[:len(lookups)]
 	return b.advanceLookups()
 }
