@@ -1,13 +1,13 @@
-// Package bufferpool reuses the buffers of large responses. As garbage they would cause a
+// Package bufferpool reuses the buffers of large responses and of watches. As garbage they would cause a
 // collection, which delays commits, about twice a second. An unused buffer is freed after two collections.
 package bufferpool
 
 import "sync"
 
 const (
-	// A pooled capacity is a multiple of classBytes, from minBytes to maxBytes.
+	// A pooled capacity is a multiple of classBytes, up to maxBytes. A size below minBytes would waste most of it.
 	classBytes = 64 << 10
-	minBytes   = 256 << 10
+	minBytes   = classBytes / 2
 	maxBytes   = 8 << 20
 )
 
@@ -27,7 +27,7 @@ func AcquireBuffer(sizeBytes int) []byte {
 
 // ReleaseBuffer takes ownership of buffer, which need not come from AcquireBuffer.
 func ReleaseBuffer(buffer []byte) {
-	if cap(buffer) >= minBytes && cap(buffer) <= maxBytes {
+	if cap(buffer) >= classBytes && cap(buffer) <= maxBytes {
 		pools[cap(buffer)/classBytes].Put(new(buffer[:0]))
 	}
 }

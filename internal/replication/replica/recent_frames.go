@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -44,21 +45,25 @@ func (r *recentFrames) addBatch(batch recentBatch) {
 	}
 }
 
-// readFrames returns the whole batches from version first that fit in maxBytes, or nil if there is none.
+// readFrames returns the whole batches from version first that fit in maxBytes, which may be none.
 func (r *recentFrames) readFrames(first ledger.Version, maxBytes int) []byte {
-	var parts [][]byte
+	parts, sizeBytes := make([][]byte, 0, 16), 0
 	r.mutex.Lock()
 	r.remainingBytes = maxRecentFrameBytes
 	if index := slices.IndexFunc(r.batches, func(batch recentBatch) bool { return batch.firstVersion == first }); index >= 0 {
 		for _, batch := range r.batches[index:] {
-			if maxBytes -= len(batch.frames); maxBytes < 0 {
+			if sizeBytes+len(batch.frames) > maxBytes {
 				break
 			}
-			parts = append(parts, batch.frames)
+			parts, sizeBytes = append(parts, batch.frames), sizeBytes+len(batch.frames)
 		}
 	}
 	r.mutex.Unlock()
-	return slices.Concat(parts...)
+	frames := bufferpool.AcquireBuffer(sizeBytes)
+	for _, part := range parts {
+		frames = append(frames, part...)
+	}
+	return frames
 }
 
 // ReadConfirmedFrames is that of chunkstore.Store, but may end earlier. Any goroutine may call it until Close.

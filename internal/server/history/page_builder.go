@@ -108,11 +108,14 @@ func (b *pageBuilder) mergeItems(later transaction.Page, replaced []transaction.
 	return merged
 }
 
-// addItems appends as many of items as the limits allow, and reports whether that was all of them.
+// addItems takes ownership of items, appends as many as the limits allow, and reports whether that was all of them.
 func (b *pageBuilder) addItems(items []transaction.Item) (isComplete bool, err error) {
 	count := min(len(items), b.scan.Limit-len(b.page.Items))
 	if count, err = loadValues(b.replica.OpenSource, items[:count], b.scan.MaxBytes-b.pageBytes, b.shouldStop); err != nil {
 		return false, err
+	}
+	if b.page.Items == nil {
+		b.page.Items = items[:0] // Each item is copied to its own index or a lower one.
 	}
 	for _, item := range items[:count] {
 		if len(b.page.Items) > 0 && b.pageBytes >= b.scan.MaxBytes {

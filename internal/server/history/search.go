@@ -113,10 +113,17 @@ func getBlockStart(version ledger.Version) ledger.Version {
 	return version - (version-1)%ledger.BlockVersions
 }
 
+// maxReusedWriteCount bounds the array of writes that a record keeps between reads.
+const maxReusedWriteCount = 256
+
 // visitAllWrites decodes versions first through last into record, and passes each of their writes to visit.
 func visitAllWrites(source Source, record *ledger.Record, first, last ledger.Version, visit func(*ledger.Write)) error {
 	// The source may wait for its turn, during which record must not keep the previous body in memory.
-	*record = ledger.Record{}
+	writes := record.Writes[:0]
+	if clear(writes[:min(cap(writes), maxReusedWriteCount)]); cap(writes) > maxReusedWriteCount {
+		writes = nil
+	}
+	*record = ledger.Record{Writes: writes}
 	return source(first, last, func(body []byte) error {
 		if err := record.DecodeBody(body); err != nil {
 			return err

@@ -1,11 +1,11 @@
 package watch
 
 import (
-	"bytes"
 	"fmt"
 	"sort"
 
 	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/base/bufferpool"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -40,7 +40,7 @@ type recipient struct {
 type eventGroup struct {
 	events []byte
 	starts []eventStart
-	// buffer is nil until a watcher has queued a part of events.
+	// buffer is nil if the group has no events.
 	buffer *eventBuffer
 	// events is complete from minVersion through lastID.
 	minVersion ledger.Version
@@ -51,9 +51,21 @@ type eventGroup struct {
 	writes []ledger.Write
 }
 
-// eventBuffer accounts once for the events of a eventGroup, however many watchers retain them. hub.mutex guards it.
+// eventBuffer is the memory of the events of an eventGroup, which counts once, however many watchers retain it. hub.mutex guards it.
 type eventBuffer struct {
-	sizeBytes, referenceCount int
+	memory []byte
+	// referenceCount counts the watchers that have not sent their part. More can follow while isInBatch is set.
+	referenceCount int
+	isInBatch      bool
+	// isAbandoned is set if a watcher has ended while its owner may still be sending from memory.
+	isAbandoned bool
+}
+
+// recycleIfUnused saves garbage: a watcher of every key would otherwise allocate more than the ledger grows.
+func (b *eventBuffer) recycleIfUnused() {
+	if b.referenceCount == 0 && !b.isInBatch && !b.isAbandoned {
+		bufferpool.ReleaseBuffer(b.memory)
+	}
 }
 
 type eventStart struct {
@@ -83,7 +95,16 @@ func (b *batch) setFrames(firstVersion ledger.Version, frames []byte) error {
 }
 
 // releaseEvents drops every reference to frames, events and watchers.
-func (b *batch) releaseEvents() {
+func (b *batch) releaseEvents(hub *Hub) {
+	hub.mutex.Lock()
+	for index := range b.groups {
+		if buffer := b.groups[index].buffer; buffer != nil {
+			buffer.isInBatch = false
+			buffer.recycleIfUnused()
+		}
+	}
+	hub.mutex.Unlock()
+	bufferpool.ReleaseBuffer(b.frames)
 	clear(b.recipients)
 	clear(b.groups)
 	clear(b.groupIndexes)
@@ -172,12 +193,15 @@ func (b *batch) encodeEvents(maxBytes int) error {
 func (b *batch) detachBuffers() {
 	clear(b.buffers)
 	b.buffers = b.buffers[:0]
-	for retainedBytes := 0; len(b.buffers) < len(b.groups); {
-		group := &b.groups[len(b.buffers)]
-		if retainedBytes += cap(group.events); retainedBytes > maxRetainedBufferBytes {
-			return
+	retainedBytes := 0
+	for index := range b.groups {
+		group := &b.groups[index]
+		if retainedBytes += cap(group.events); retainedBytes <= maxRetainedBufferBytes {
+			b.buffers, group.events = append(b.buffers, group.events), append(bufferpool.AcquireBuffer(len(group.events)), group.events...)
 		}
-		b.buffers, group.events = append(b.buffers, group.events), bytes.Clone(group.events)
+		if len(group.events) > 0 {
+			group.buffer = &eventBuffer{memory: group.events, isInBatch: true}
+		}
 	}
 }
 

@@ -33,7 +33,7 @@ const queueEntryBytes = 64
 // Source is the committed ledger of a node.
 type Source interface {
 	// ReadFrames returns the frames from version first that fit in maxBytes:
-	// at least one, unless first is past the end.
+	// at least one, unless first is past the end. The caller owns them.
 	ReadFrames(first ledger.Version, maxBytes int) ([]byte, error)
 	// GetFirstLocalVersion returns the first version that ReadFrames reads without the archive or a peer. It does not block.
 	GetFirstLocalVersion() ledger.Version
@@ -129,11 +129,8 @@ func (h *Hub) queueEventsLocked(w *Watcher, group *eventGroup) (sizeBytes int) {
 	if len(events) > 0 {
 		w.queue = append(w.queue, events)
 		w.unsentBytes += len(events)
-		if group.buffer == nil {
-			group.buffer = &eventBuffer{sizeBytes: len(group.events)}
-		}
 		if group.buffer.referenceCount++; group.buffer.referenceCount == 1 {
-			h.unsentBytes += group.buffer.sizeBytes
+			h.unsentBytes += cap(group.buffer.memory)
 		}
 		w.buffers = append(w.buffers, group.buffer)
 		h.unsentBytes += queueEntryBytes
@@ -149,8 +146,11 @@ func (h *Hub) removeWatcherLocked(w *Watcher, cause error) {
 		return
 	}
 	w.cancel(cause)
+	for _, buffer := range w.buffers[:w.takenBufferCount] {
+		buffer.isAbandoned = true
+	}
 	h.releaseBytesLocked(w, w.unsentBytes, len(w.buffers))
-	w.queue, w.takenBytes = nil, 0
+	w.queue, w.takenBytes, w.takenBufferCount = nil, 0, 0
 
 	lastIndex := len(h.watchers) - 1
 	moved := h.watchers[lastIndex]
@@ -178,11 +178,15 @@ func (h *Hub) releaseBytesLocked(w *Watcher, sizeBytes, bufferCount int) {
 	w.unsentBytes -= sizeBytes
 	for _, buffer := range w.buffers[:bufferCount] {
 		if buffer.referenceCount--; buffer.referenceCount == 0 {
-			h.unsentBytes -= buffer.sizeBytes
+			h.unsentBytes -= cap(buffer.memory)
+			buffer.recycleIfUnused()
 		}
 	}
 	h.unsentBytes -= bufferCount * queueEntryBytes
-	w.buffers = append([]*eventBuffer(nil), w.buffers[bufferCount:]...)
+	// An idle watcher keeps no array that a backlog has grown.
+	if w.buffers = slices.Delete(w.buffers, 0, bufferCount); cap(w.buffers) > 2*len(w.buffers)+4 {
+		w.buffers = append([]*eventBuffer(nil), w.buffers...)
+	}
 	if wasExhausted && !h.isExhaustedLocked() {
 		h.readers.recent.wake()
 		h.readers.old.wake()

@@ -203,7 +203,7 @@ func (g *readerGroup) advanceSweepLocked(reader *catchUpReader) ledger.Version {
 // every watcher that it can. It returns the size of the frames, and sets b.lastID.
 func (g *readerGroup) deliverBatch(b *batch, first ledger.Version, isLive bool) (frameBytes int, err error) {
 	hub, startedAt := g.hub, time.Now()
-	defer b.releaseEvents()
+	defer b.releaseEvents(hub)
 	frames, err := hub.source.ReadFrames(first, hub.limits.ReadBytes)
 	if err == nil {
 		err = b.setFrames(first, frames)

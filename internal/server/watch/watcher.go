@@ -53,8 +53,8 @@ func (w *Watcher) Close(cause error) {
 	w.hub.removeWatcherLocked(w, cause)
 }
 
-// TakeEvents waits for events and returns them as slices of whole events, which
-// the caller must not modify. The call states that the previous ones are sent.
+// TakeEvents waits for events and returns them as slices of whole events, which the caller
+// must not modify. The call states that the previous ones are sent, and that their memory may be reused.
 func (w *Watcher) TakeEvents() ([][]byte, error) {
 	for {
 		if events, err := w.pollEvents(); len(events) > 0 || err != nil {
