@@ -24,7 +24,10 @@ The rules are therefore strict for that member, and only as strict as before for
 | A repair takes a well-formed file after it has compared the longest provable prefix, and continues past a chunk without a source | `damaged_file_before_lost_chunk_is_not_repaired` |
 | A node asks its peers for a pruned root | `rebuilt_node_refuses_reads_before_lost_chunk` |
 
-Each case failed before the change and passed after it, in one run each. The mechanisms were not tried one at a time.
+Each case failed before the change, and passed in three runs of three after it. The mechanisms were not tried one at a time.
+
+A throwaway script lost or damaged three or four random chunks on each of three real nodes, and then wiped or replaced every node in turn. In 36 seeds no step stalled, and every chunk with an intact copy ended intact on all nodes.
+In three of them a damaged file was gone, because the script had wiped its only holder: a running node that lacks a chunk does not copy a damaged file.
 
 ## Options that were not built
 

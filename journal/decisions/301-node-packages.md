@@ -30,7 +30,7 @@ The split added about 900 lines: imports, option types and comments on exported 
 | Item | Reason |
 |---|---|
 | Three marker files | Release 0.2.0 must obey each after a reversed upgrade; see journal 185 |
-| Seven directories of retained links | They differ in whether they outlast a restart, and 0.2.0 removes leftovers by these names. One parent directory would need a migration in both directions. `Store.linkState` already serves hashes and scans, and could serve the readers and the archive's staging too |
+| Seven directories of retained links | They differ in whether they outlast a restart, and 0.2.0 removes leftovers by these names. One parent directory would need a migration in both directions. Five of them are now filled by one function, `Pin.LinkFiles`, instead of three. The scrub links the open store's own tables, and `leases.tmp` holds no links |
 | `pacing.Governor` beside `pacing.LatencyGovernor` | One follows the WAL's syncs and the other the latency of commits. Merging them needs measurements under load, and none was made |
 | The scrubs of the archive and of a backup | They read buckets, and one runs in another process |
 | The downloads of `catchup` beside `storage/transfer` | They use different protocols. `transfer` reads pages from the client port with goroutines and real files, whereas a catch-up resumes streams from the peer port, also of 0.2.0, and runs in the simulator |

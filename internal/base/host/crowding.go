@@ -23,8 +23,8 @@ const (
 // crowdingBits holds a float64.
 var crowdingBits atomic.Uint64
 
-// GetCrowding returns 0 on a host with spare cores, and up to 1 on a crowded one. It is 0 without TuneServer or without Linux.
-func GetCrowding() float64 {
+// GetContention returns 0 on a host with spare cores, and up to 1 on a crowded one. It is 0 without TuneServer or without Linux.
+func GetContention() float64 {
 	return math.Float64frombits(crowdingBits.Load())
 }
 

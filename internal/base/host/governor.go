@@ -121,7 +121,7 @@ func (g *governor) applyMode() {
 }
 
 func (g *governor) applyTimerSlackLocked() {
-	if slack, isChanged := g.slack.selectSlack(g.classifier.isBusy, GetCrowding()); isChanged {
+	if slack, isChanged := g.slack.selectSlack(g.classifier.isBusy, GetContention()); isChanged {
 		setTimerSlack(slack)
 	}
 }

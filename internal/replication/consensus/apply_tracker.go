@@ -21,8 +21,8 @@ type applyTracker struct {
 	leaderAppliedIndex cluster.LogIndex
 	targetIndex        cluster.LogIndex
 	targetDueAt        time.Time
-	// wasTimely is set if the previous target was applied in time. It is false after a start.
-	wasTimely bool
+	// metApplyDeadline is set if the previous target was applied in time. It is false after a start.
+	metApplyDeadline bool
 }
 
 // confirmOldest returns the reply for the oldest pending call.
@@ -37,17 +37,17 @@ func (a *applyTracker) advanceTarget(lastIndex cluster.LogIndex, now time.Time, 
 	// A new leader may have truncated the log below the target.
 	lastIndex = max(lastIndex, a.leaderAppliedIndex)
 	if a.index >= lastIndex {
-		a.targetIndex, a.wasTimely = 0, true
+		a.targetIndex, a.metApplyDeadline = 0, true
 	} else if a.index >= a.targetIndex {
 		if a.targetIndex != 0 {
-			a.wasTimely = !now.After(a.targetDueAt)
+			a.metApplyDeadline = !now.After(a.targetDueAt)
 		}
 		a.targetIndex, a.targetDueAt = lastIndex, now.Add(maxApplyLag+2*commitLatency)
 	}
 }
 
 func (a *applyTracker) countLaggingEntries(lastIndex cluster.LogIndex, now time.Time) cluster.LogIndex {
-	if a.wasTimely && (a.targetIndex == 0 || !now.After(a.targetDueAt)) {
+	if a.metApplyDeadline && (a.targetIndex == 0 || !now.After(a.targetDueAt)) {
 		return 0
 	}
 	return max(lastIndex, a.leaderAppliedIndex, a.index) - a.index

@@ -21,7 +21,7 @@ const (
 
 func (r *Replica) updatePacing() {
 	interval := min(pacingLatencyFactor*r.detector.GetCommitLatency(), maxPacingInterval)
-	r.detector.SetPacingInterval(time.Duration(r.options.GetCrowding() * float64(interval)))
+	r.detector.SetPacingInterval(time.Duration(r.options.GetHostContention() * float64(interval)))
 	interval = r.detector.GetPacingInterval()
 	r.sequencer.SetPacingInterval(interval)
 	r.sequencer.SetMajorityDistant(r.detector.IsMajorityDistant())

@@ -54,8 +54,8 @@ type Options struct {
 	// GetCPUTime and MaxContactInterval are those of detector.Options.
 	GetCPUTime         func() time.Duration
 	MaxContactInterval time.Duration
-	// GetCrowding is host.GetCrowding.
-	GetCrowding func() float64
+	// GetHostContention is host.GetContention.
+	GetHostContention func() float64
 
 	// Clock keeps the time from the earlier replicas of this process. None of them may still use it.
 	Clock *ledgerclock.Clock

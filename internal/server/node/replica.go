@@ -58,7 +58,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		OnDamage:             n.health.Metrics.CountRecoveredDamage,
 		OnStarved:            n.admission.ShedWriters,
 		GetCPUTime:           host.GetCPUTime,
-		GetCrowding:          host.GetCrowding,
+		GetHostContention:    host.GetContention,
 		SyncMarker:           n.directory.SyncMarker,
 		HasJoined:            n.directory.HasJoined,
 		OnJoined:             n.directory.MarkJoined,

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -15,8 +14,6 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
-
-const stagingDirectoryMode = 0o750
 
 // Staging retains one snapshot of a node as hard links in Directory, which the caller removes.
 type Staging struct {
@@ -50,7 +47,7 @@ func (s Staging) StageSnapshot(committed Store, lastVersion ledger.Version) (arc
 			return archive.Snapshot{}, err
 		}
 		if files, isComplete := selectFiles(listing, manifest.LogIndex); isComplete {
-			return s.linkFiles(manifest, append(files, listing.Manifests[index]))
+			return s.linkFiles(pin, manifest, append(files, listing.Manifests[index]))
 		}
 		break
 	}
@@ -83,7 +80,7 @@ func (s Staging) stageDelta(committed Store, iterateDeltas func([]store.DeltaFil
 		if !isComplete || position.Log.Index < listing.OldestBaseIndex || !isSelected(position.LastID.Version) {
 			continue
 		}
-		staged, err := s.linkFiles(snapshot.Manifest{
+		staged, err := s.linkFiles(pin, snapshot.Manifest{
 			FormatVersion: snapshot.ManifestFormatVersion, LedgerID: s.Genesis.LedgerID, TransactionID: position.LastID, LogIndex: position.Log.Index,
 			StateDigest: position.Digest.String(), KeyCount: position.KeyCount, TreeRoot: delta.Root.String(),
 		}, files)
@@ -102,17 +99,16 @@ func (s Staging) getLocalDirectory() *snapshot.Directory {
 	return snapshot.NewDirectory(s.FS, s.FS.PathJoin(s.DataDirectory, datadir.SnapshotsDirectoryName))
 }
 
-func (s Staging) linkFiles(manifest snapshot.Manifest, files []store.File) (archive.Snapshot, error) {
+func (s Staging) linkFiles(pin *store.Pin, manifest snapshot.Manifest, files []store.File) (archive.Snapshot, error) {
 	local := s.getLocalDirectory()
 	staged := archive.Snapshot{FormatVersion: archive.FormatVersion, Manifest: manifest, NodeID: s.NodeID, CreatedAt: time.Now().UTC()}
 	for _, file := range files {
-		stagedPath := s.FS.PathJoin(s.Directory, file.Name)
 		if err := addSnapshotFile(&staged, s.FS, local.GetPath(""), file.Name); err != nil {
 			return archive.Snapshot{}, err
 		}
-		if err := errors.Join(s.FS.MkdirAll(s.FS.PathDir(stagedPath), stagingDirectoryMode), vfs.LinkOrCopy(s.FS, local.GetPath(file.Name), stagedPath)); err != nil {
-			return archive.Snapshot{}, err
-		}
+	}
+	if err := pin.LinkFiles(files, s.Directory); err != nil {
+		return archive.Snapshot{}, err
 	}
 	return staged, nil
 }

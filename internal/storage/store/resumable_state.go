@@ -38,51 +38,17 @@ func (s *Store) OpenResumableState(index cluster.LogIndex) (*StateReader, error)
 	}
 	linked := snapshot.NewDirectory(s.options.FS, s.getResumablePath(index))
 	// An error here is no damage: the links may be absent, or incomplete after a crash.
-	if reader, err := s.openLinkedState(linked, index); err == nil {
-		return reader, nil
-	}
-	err := s.RemoveResumableState(index)
-	if err == nil {
-		err = s.linkState(linked, index)
-	}
-	var reader *StateReader
-	if err == nil {
-		reader, err = s.openLinkedState(linked, index)
-	}
+	reader, err := openState(s.options, linked, index)
 	if err != nil {
-		return nil, errors.Join(err, s.RemoveResumableState(index))
+		if err = s.RemoveResumableState(index); err == nil {
+			reader, err = s.retainState(linked, index)
+		}
 	}
-	return reader, nil
-}
-
-func (s *Store) openLinkedState(linked *snapshot.Directory, index cluster.LogIndex) (*StateReader, error) {
-	contents, err := linked.ListContents()
 	if err != nil {
 		return nil, err
 	}
-	reader, err := openState(s.options, linked, contents, index, func(basePath string) (string, error) { return basePath, nil })
-	if err == nil {
-		reader.cursorPath = linked.GetPath(cursorFileName)
-	}
-	return reader, err
-}
-
-func (s *Store) linkState(linked *snapshot.Directory, index cluster.LogIndex) error {
-	pin, fs := s.PinSnapshots(), s.options.FS
-	defer pin.Release()
-	contents, err := s.snapshots.ListPinned(pin.pinned)
-	err = cmp.Or(err, fs.MkdirAll(linked.GetPath(""), directoryMode))
-	var baseIndex cluster.LogIndex
-	if bases := selectThrough(contents.Bases, index); err == nil && len(bases) > 0 {
-		baseIndex = bases[len(bases)-1]
-		err = linkDirectory(fs, s.snapshots.GetPath(snapshot.FormatBaseName(baseIndex)), linked.GetPath(snapshot.FormatBaseName(baseIndex)))
-	}
-	for _, deltaIndex := range selectAfter(selectThrough(contents.Deltas, index), baseIndex) {
-		if name := snapshot.FormatDeltaName(deltaIndex); err == nil {
-			err = vfs.LinkOrCopy(fs, s.snapshots.GetPath(name), linked.GetPath(name))
-		}
-	}
-	return err
+	reader.cursorPath = linked.GetPath(cursorFileName)
+	return reader, nil
 }
 
 // resumeStatement is ComputeStatement for a reader with a cursorPath.

@@ -53,7 +53,7 @@ func (s *Store) OpenScanState(asOf ledger.Version) (*ReadSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader, err := s.openLinkedState(linked, slices.Max(slices.Concat(contents.Bases, contents.Deltas, []cluster.LogIndex{0})))
+	reader, err := openState(s.options, linked, slices.Max(slices.Concat(contents.Bases, contents.Deltas, []cluster.LogIndex{0})))
 	if err != nil {
 		return nil, err
 	}

@@ -15,8 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// readersDirectoryName holds hard links to the base of each open StateReader. A
-// pin would also retain every delta that is written while a large state is read.
+// readersDirectoryName holds the links of each open StateReader that no restart resumes.
 const readersDirectoryName = "state-readers" + snapshot.TemporarySuffix
 
 // ErrNotRetained reports a log index to which no base and deltas lead.
@@ -31,11 +30,7 @@ func OpenSnapshot(options Options, snapshotsDirectory string, version ledger.Ver
 	if err != nil {
 		return nil, err
 	}
-	contents, err := source.ListContents()
-	if err != nil {
-		return nil, err
-	}
-	reader, err := openState(options, source, contents, manifest.LogIndex, func(basePath string) (string, error) { return basePath, nil })
+	reader, err := openState(options, source, manifest.LogIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -51,49 +46,89 @@ func (s *Store) OpenRetainedState(index cluster.LogIndex) (*StateReader, error) 
 	if err := s.checkUsable(); err != nil {
 		return nil, err
 	}
-	pin := s.PinSnapshots()
-	defer pin.Release()
-	contents, err := s.snapshots.ListPinned(pin.pinned)
-	if err != nil {
-		return nil, err
-	}
 	fs := s.options.FS
-	linkPath := fs.PathJoin(s.options.getPath(readersDirectoryName), strconv.FormatUint(s.readerCount.Add(1), 10))
-	reader, err := openState(s.options, s.snapshots, contents, index, func(basePath string) (string, error) {
-		return linkPath, linkDirectory(fs, basePath, linkPath)
-	})
-	if err != nil {
-		return nil, errors.Join(err, fs.RemoveAll(linkPath))
+	linked := snapshot.NewDirectory(fs, fs.PathJoin(s.options.getPath(readersDirectoryName), strconv.FormatUint(s.readerCount.Add(1), 10)))
+	reader, err := s.retainState(linked, index)
+	if err == nil {
+		reader.linkDirectory = linked.GetPath("")
 	}
-	reader.linkDirectory = linkPath
+	return reader, err
+}
+
+// retainState links the state at index into linked, and opens it. After a failure, linked is removed.
+func (s *Store) retainState(linked *snapshot.Directory, index cluster.LogIndex) (reader *StateReader, err error) {
+	if err = s.linkState(linked, index); err == nil {
+		reader, err = openState(s.options, linked, index)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.options.FS.RemoveAll(linked.GetPath("")))
+	}
 	return reader, nil
 }
 
-// linkDirectory is linkBase without its sync per file, for links that no restart needs.
-func linkDirectory(fs vfs.FS, source, target string) error {
-	names, err := fs.List(source)
+// linkState fills linked with the newest base through index, and the deltas from there to index.
+func (s *Store) linkState(linked *snapshot.Directory, index cluster.LogIndex) error {
+	pin := s.PinSnapshots()
+	defer pin.Release()
+	contents, err := s.snapshots.ListPinned(pin.pinned)
 	if err == nil {
-		err = fs.MkdirAll(target, directoryMode)
+		err = checkRetained(contents, index)
 	}
-	for index := 0; index < len(names) && err == nil; index++ {
-		err = vfs.LinkOrCopy(fs, fs.PathJoin(source, names[index]), fs.PathJoin(target, names[index]))
+	var base Base
+	if bases := selectThrough(contents.Bases, index); err == nil && len(bases) > 0 {
+		base, err = pin.describeBase(bases[len(bases)-1])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	files := base.Files
+	for _, deltaIndex := range selectAfter(selectThrough(contents.Deltas, index), base.Index) {
+		files = append(files, File{Name: snapshot.FormatDeltaName(deltaIndex)})
+	}
+	return pin.LinkFiles(files, linked.GetPath(""))
 }
 
-// openState opens the newest base through index, at the path that retainBase returns, and the deltas after it.
-func openState(options Options, source *snapshot.Directory, contents snapshot.Contents, index cluster.LogIndex,
-	retainBase func(basePath string) (string, error),
-) (_ *StateReader, err error) {
+// LinkFiles gives directory unsynced hard links to pinned files. Every long read of an earlier state retains
+// it in this way and then ends the pin, which would also retain each delta that is written meanwhile.
+func (p *Pin) LinkFiles(files []File, directory string) error {
+	fs := p.store.options.FS
+	for _, file := range files {
+		target := fs.PathJoin(directory, file.Name)
+		if err := errors.Join(fs.MkdirAll(fs.PathDir(target), directoryMode), vfs.LinkOrCopy(fs, p.store.snapshots.GetPath(file.Name), target)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkRetained(contents snapshot.Contents, index cluster.LogIndex) error {
 	if !slices.Contains(contents.Deltas, index) && !slices.Contains(contents.Bases, index) {
-		return nil, fmt.Errorf("%w: no base or delta has log index %d", ErrNotRetained, index)
+		return fmt.Errorf("%w: no base or delta has log index %d", ErrNotRetained, index)
+	}
+	return nil
+}
+
+// openState opens the newest base of source through index, and the deltas after it.
+func openState(options Options, source *snapshot.Directory, index cluster.LogIndex) (*StateReader, error) {
+	contents, err := source.ListContents()
+	if err != nil {
+		return nil, err
+	}
+	return openListedState(options, source, contents, index)
+}
+
+// openListedState is openState with only the files in contents.
+func openListedState(options Options, source *snapshot.Directory, contents snapshot.Contents, index cluster.LogIndex) (*StateReader, error) {
+	err := checkRetained(contents, index)
+	if err != nil {
+		return nil, err
 	}
 	reader := &StateReader{options: options}
 	var basePath string
 	previousIndex := newGenesisMetadata(options.Genesis).Log.Index
 	if bases := selectThrough(contents.Bases, index); len(bases) > 0 {
 		previousIndex = bases[len(bases)-1]
-		basePath, err = retainBase(source.GetPath(snapshot.FormatBaseName(previousIndex)))
+		basePath = source.GetPath(snapshot.FormatBaseName(previousIndex))
 	}
 	var deltaPaths []string
 	for _, deltaIndex := range selectAfter(selectThrough(contents.Deltas, index), previousIndex) {

@@ -30,7 +30,7 @@ type StateReader struct {
 	options Options
 	point   metadata
 	view    *engine.View
-	// linkDirectory, unless empty, holds the reader's own links to a base.
+	// linkDirectory, unless empty, holds the reader's own links.
 	linkDirectory string
 	// cursorPath, unless empty, is where ComputeStatement keeps its position.
 	cursorPath  string

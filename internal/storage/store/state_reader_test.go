@@ -81,7 +81,9 @@ func TestRetainedStateStaysReadableAfterItExpires(t *testing.T) {
 	expected := scrubState(t, store)
 	reader, err := store.OpenRetainedState(index)
 	require.NoError(t, err)
-	require.NotEmpty(t, readFiles(t, options.FS, reader.linkDirectory, ""))
+	linked, err := snapshot.NewDirectory(options.FS, reader.linkDirectory).ListContents()
+	require.NoError(t, err)
+	require.Len(t, linked.Bases, 1)
 	states.applyThrough(t, store, 500)
 	for _, missingIndex := range []cluster.LogIndex{0, index, 501} {
 		_, err = store.OpenRetainedState(missingIndex)

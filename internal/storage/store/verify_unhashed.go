@@ -80,7 +80,7 @@ func (s *Store) hashSnapshotFiles(contents snapshot.Contents, index cluster.LogI
 		contents.Bases = bases[:baseCount]
 		var statement ledger.StateStatement
 		var mismatch *DigestMismatchError
-		reader, err := openState(s.options, s.snapshots, contents, index, func(basePath string) (string, error) { return basePath, nil })
+		reader, err := openListedState(s.options, s.snapshots, contents, index)
 		if err == nil {
 			statement, mismatch, err = CutDigestMismatch(reader.ComputeStatementInParallel(s.options.OpenThrottle))
 			err = errors.Join(err, reader.Close())
