@@ -1,6 +1,6 @@
 """One damaged store stops three connected nodes after a power loss.
 
-Input: node 2 leads over links with a delay of 20 ms. All nodes lose power just after it has flushed its store, before its followers learn
+Input: node 2 leads over links that get a delay of 20 ms. All nodes lose power just after it has flushed its store, before its followers learn
 that the flush point is committed. Node 2 has also logged one later write. It restarts 3 s before the others, with one inverted byte in a table.
 Expected: the nodes elect a leader, and node 2 rebuilds its store (docs/reference/guarantees.md, "Fault model" and "Storage faults").
 Actual: nodes 1 and 3 adopt the end of node 2's log as their minimum vote position. Node 2 keeps its replica open, because no peer's store has
@@ -22,7 +22,6 @@ SNAPSHOT_INTERVAL = 50
 def check_behavior():
     cluster = harness.Cluster(3, "--insecure", f"--snapshot-interval={SNAPSHOT_INTERVAL}")
     links = PeerLinks(cluster)
-    links.delay_seconds.update({(sender_id, receiver_id): 0.02 for sender_id in cluster.node_ids for receiver_id in cluster.node_ids})
     links.start_nodes(1, 2, 3)
     cluster.require_ready(1, 2, 3)
     cluster.wait_until_signed()
@@ -31,6 +30,9 @@ def check_behavior():
         pass
     version = 0
     while version < SNAPSHOT_INTERVAL - 1:
+        # After half a second of this delay the leader would send commit offers, and the followers would flush first.
+        if version >= SNAPSHOT_INTERVAL - 3:
+            links.delay_seconds.update({(sender_id, receiver_id): 0.02 for sender_id in cluster.node_ids for receiver_id in cluster.node_ids})
         status, content = cluster.send_request(2, "PUT", "/v1/kv/last", b"acknowledged")
         harness.require_setup(status == 200, "status 200 for a write", content)
         version = harness.parse_version(content["transaction_id"])
