@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -20,7 +21,9 @@ import (
 )
 
 // A key of a full-size store is in about 46 runs.
-const benchmarkRunCount, benchmarkRowsPerRun = 46, 100_000
+const benchmarkRowsPerRun = 100_000
+
+var benchmarkRunCount = flag.Uint64("benchmark-runs", 46, "runs of the store of BenchmarkEngine")
 
 // buildBenchmarkRow returns the row of a container, with 128 random bytes.
 func buildBenchmarkRow(number uint64) Row {
@@ -42,10 +45,14 @@ func openBenchmarkEngine(b *testing.B) *Engine {
 	for number := range uint64(10_000) {
 		e.fingerprints.demand.RecordKey(buildBenchmarkRow(number).Key)
 	}
-	for run := range uint64(benchmarkRunCount) {
+	for run := range *benchmarkRunCount {
 		rows, path := make([]Row, benchmarkRowsPerRun), filepath.Join(directory, fmt.Sprint(run))
 		for index := range rows {
 			rows[index] = buildBenchmarkRow(run*benchmarkRowsPerRun + uint64(index))
+		}
+		// In filters of equal sizes, the blocks of one key would compete for one set of the processor's cache.
+		for index := range 37 * run {
+			rows = append(rows, buildBenchmarkRow(1<<40+run<<20+index))
 		}
 		slices.SortFunc(rows, func(left, right Row) int { return bytes.Compare(left.Key, right.Key) })
 		writer, err := e.CreateTable(vfs.Default, path, false)
@@ -115,7 +122,8 @@ func seekInBatch(b *testing.B, view *View, batch *ReadBatch, rows []Row, hasPayl
 
 // BenchmarkEngine writes 750 MB to the temporary directory. The uncached lookups come last, since they empty the page cache.
 func BenchmarkEngine(b *testing.B) {
-	const rowCount, batchLength = benchmarkRunCount * benchmarkRowsPerRun, 8
+	const batchLength = 8
+	rowCount := *benchmarkRunCount * benchmarkRowsPerRun
 	e, random := openBenchmarkEngine(b), rand.New(rand.NewPCG(0, 0))
 	view, batch := e.AcquireView(), &ReadBatch{}
 	defer view.Release()

@@ -275,7 +275,10 @@ func (e *Engine) commitLayout(next layout) error {
 // publishLayout replaces the current view, and returns the numbers of the tables that have left it.
 func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
 	view := e.newView(next)
+	view.index.copyFilters()
 	previous := e.current.Swap(view)
+	// A long scan may keep the previous view, which must not keep the memory of removed tails.
+	previous.index.filters.Store(nil)
 	defer previous.Release()
 	isCurrent := make(map[*table]bool, len(view.tables))
 	for _, listed := range view.tables {

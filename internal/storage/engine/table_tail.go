@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,8 +67,18 @@ func (t *table) getFilter() bloomFilter {
 	return nil
 }
 
+// allocateTail returns a buffer in which no block of a paged table's filter straddles two cache lines.
+func (t *table) allocateTail() []byte {
+	sizeBytes, skippedBytes := t.fileBytes-t.tailOffset, int64(0)
+	buffer := host.AllocateForRandomReads(sizeBytes + filterBlockBytes)
+	if reader, isPaged := t.reader.(*pagedReader); isPaged {
+		skippedBytes = (t.tailOffset - reader.footer.Filter.Offset - int64(uintptr(unsafe.Pointer(&buffer[0])))) & (filterBlockBytes - 1)
+	}
+	return buffer[skippedBytes:][:sizeBytes]
+}
+
 func (t *table) loadTail() error {
-	region := fileRegion{offset: t.tailOffset, content: host.AllocateForRandomReads(t.fileBytes - t.tailOffset)}
+	region := fileRegion{offset: t.tailOffset, content: t.allocateTail()}
 	if err := t.ReadAt(context.Background(), region.content, region.offset); err != nil {
 		return t.describeError(err)
 	}
@@ -129,6 +140,9 @@ func (e *Engine) balanceTails() {
 	}
 	e.balanceFingerprints(view, max(remainingBytes, 0))
 	e.RecordFailure(workers.Wait())
+	if view.index.copyFilters(); view != e.current.Load() {
+		view.index.filters.Store(nil)
+	}
 	for e.options.Deterministic && e.loadNextFingerprints() {
 	}
 }

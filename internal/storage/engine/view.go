@@ -5,14 +5,15 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// probeGroupSize is about the number of cache misses that a core keeps in flight.
-const probeGroupSize = 16
+// probeGroupSize exceeds the number of cache misses that a core keeps in flight.
+const probeGroupSize = 64
 
 // View is the rows at one moment. It is safe for concurrent use until Release.
 // It keeps the disk space of its tables, also of those that are compacted meanwhile.
@@ -96,6 +97,7 @@ func (v *View) Release() {
 type Candidate struct {
 	view  *View
 	table *table
+	slot  tableSlot
 	// missedBlock, unless it is zero, is the data block for which SeekRow has failed with host.ErrNotCached.
 	missedBlock location
 }
@@ -131,22 +133,13 @@ func (c *Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value 
 // Unless previous is zero, it is an earlier result for key, and only older tables follow.
 func (v *View) FindCandidatesAfter(key []byte, previous Candidate) iter.Seq[Candidate] {
 	return func(yield func(Candidate) bool) {
-		probe, covering := newFilterProbe(xxhash.Sum64(key)), v.index.findTables(key)
+		probe, covering := newFilterProbe(xxhash.Sum64(key)), v.index.findSlots(key)
 		if previous.table != nil {
-			covering = covering[slices.Index(covering, previous.table)+1:]
+			covering = covering[slices.Index(covering, previous.slot)+1:]
 		}
-		for tables := range slices.Chunk(covering, probeGroupSize) {
-			var blocks [probeGroupSize]*filterBlock
-			for index, listed := range tables {
-				blocks[index] = listed.getFilter().getBlock(&probe)
-			}
-			// In a loop of their own, the cache misses of the probes overlap.
-			var missingBits [probeGroupSize]uint64
-			for index, block := range blocks[:len(tables)] {
-				missingBits[index] = block.findMissingBits(&probe)
-			}
-			for index, listed := range tables {
-				if missingBits[index] == 0 && !yield(Candidate{view: v, table: listed}) {
+		for slots := range slices.Chunk(covering, probeGroupSize) {
+			for admitted := v.index.probeFilters(slots, &probe); admitted != 0; admitted &= admitted - 1 {
+				if slot := slots[bits.TrailingZeros64(admitted)]; !yield(Candidate{view: v, table: v.index.tables[slot], slot: slot}) {
 					return
 				}
 			}

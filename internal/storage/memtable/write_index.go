@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"hubbard.example/ledgerkv/internal/base/cacheline"
 )
 
 // keyHashSeed is random, so that clients cannot choose colliding keys.
@@ -23,8 +25,6 @@ type writeIndex struct {
 	// slots holds writeSlots. Its length is a power of two, and at most two thirds are used.
 	slots    atomic.Pointer[[]atomic.Uint64]
 	keyCount int
-	// loadedBytes receives the results of loadSlots, which the compiler would otherwise omit.
-	loadedBytes byte
 }
 
 // writeSlot is a key's hash and the ordinal of a write, which is its index plus 1. A free slot is 0.
@@ -89,21 +89,21 @@ func (x *writeIndex) reserveSlots(addedCount int) {
 	x.slots.Store(&grown)
 }
 
-// loadSlots brings what findSlot will read into the cache. The reads of one loop do not depend on each other.
+// loadSlots brings what findSlot will read into the cache.
 func (x *writeIndex) loadSlots(keyHashes []uint32) {
 	slots, writes := *x.slots.Load(), x.writes.Load()
-	mask, loaded := uint32(len(slots)-1), byte(0)
+	var loader cacheline.Loader
+	mask := uint32(len(slots) - 1)
 	for _, keyHash := range keyHashes {
-		loaded += byte(slots[keyHash&mask].Load())
+		cacheline.AddPointer(&loader, &slots[keyHash&mask])
 	}
+	loader.StartLoads()
 	for _, keyHash := range keyHashes {
 		if slot := writeSlot(slots[keyHash&mask].Load()); slot != 0 && slot.getKeyHash() == keyHash {
-			if key := writes.GetKey(slot.getOrdinal() - 1); key != "" {
-				loaded += key[0]
-			}
+			loader.AddBytes(AliasBytes(writes.GetKey(slot.getOrdinal() - 1)))
 		}
 	}
-	x.loadedBytes = loaded
+	loader.StartLoads()
 }
 
 // findSlot returns the slot of key, or the free one that it would take, and its content.

@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"hubbard.example/ledgerkv/internal/base/cacheline"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -87,25 +88,21 @@ func (l *WriteList) GetEntry(index uint32) transaction.Entry {
 	return transaction.Entry{ID: stored.id, Value: l.values.getBytes(stored.value)}
 }
 
-// LoadWrites brings the keys and values of writes into the processor's cache. They are scattered over the list, and
-// within one short loop their cache misses overlap. The result only keeps the compiler from omitting the loads.
-//
-//go:noinline
-func (l *WriteList) LoadWrites(writes []SortedWrite) (sum byte) {
-	const cacheLineBytes, maxLoadedBytes = 64, 256
+// LoadWrites starts to load the keys and the values of writes, which are scattered over the list, into the processor's cache.
+func (l *WriteList) LoadWrites(writes []SortedWrite) {
+	const maxLoadedBytes = 512
+	var loader cacheline.Loader
 	for _, write := range writes {
 		stored := l.getStoredWrite(write.Index)
-		sum += byte(stored.id.Term) + byte(stored.previousOrdinal)
+		cacheline.AddPointer(&loader, stored)
+		cacheline.AddPointer(&loader, &stored.isDelete)
 	}
+	loader.StartLoads()
 	for _, write := range writes {
 		stored := l.getStoredWrite(write.Index)
-		if key := l.keys.getBytes(stored.key); len(key) > 0 {
-			sum += key[0] + key[len(key)-1]
-		}
-		if value := l.values.getBytes(stored.value); len(value) > 0 {
-			last := min(len(value), maxLoadedBytes) - 1
-			sum += value[0] + value[min(cacheLineBytes, last)] + value[min(2*cacheLineBytes, last)] + value[last]
-		}
+		value := l.values.getBytes(stored.value)
+		loader.AddBytes(l.keys.getBytes(stored.key))
+		loader.AddBytes(value[:min(len(value), maxLoadedBytes)])
 	}
-	return sum
+	loader.StartLoads()
 }

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/cacheline"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -57,8 +58,6 @@ type Table struct {
 	added   []addedEntry
 	// batchClients is the buffer of loadClients.
 	batchClients []*client
-	// loadedSum receives the loads of loadClients, which the compiler would otherwise omit.
-	loadedSum uint64
 }
 
 type client struct {
@@ -151,21 +150,23 @@ func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timesta
 }
 
 // loadClients returns the active client of each decision, or nil, and brings what an insertion will
-// access into the processor's cache. Within one short loop, the cache misses of many clients overlap.
+// access into the processor's cache.
 func (t *Table) loadClients(decisions []transaction.Decision) []*client {
 	clear(t.batchClients)
 	t.batchClients = t.batchClients[:0]
 	for index := range decisions {
 		t.batchClients = append(t.batchClients, t.clients[string(decisions[index].Client)])
 	}
-	var sum uint64
+	var loader cacheline.Loader
 	for _, active := range t.batchClients {
 		if active != nil && active.start < len(active.buffer) {
-			sum += active.buffer[active.start].number + active.buffer[len(active.buffer)-1].number + active.highestAddedNumber
-			sum += cmp.Or(active.older, active).activity + cmp.Or(active.newer, active).activity
+			cacheline.AddPointer(&loader, &active.buffer[active.start])
+			cacheline.AddPointer(&loader, &active.buffer[:cap(active.buffer)][min(len(active.buffer), cap(active.buffer)-1)])
+			cacheline.AddPointer(&loader, &cmp.Or(active.older, active).newer)
+			cacheline.AddPointer(&loader, &cmp.Or(active.newer, active).older)
 		}
 	}
-	t.loadedSum = sum
+	loader.StartLoads()
 	return t.batchClients
 }
 
