@@ -45,24 +45,40 @@ type removedFile struct {
 	removedAt time.Time
 }
 
+// fileDemand describes the latest files of one kind.
+type fileDemand struct {
+	requestedAt time.Time
+	// sizeBytes is that of the last one that was closed, or 0.
+	sizeBytes int64
+}
+
+func (d fileDemand) getSizeError(file removedFile) int64 {
+	return max(file.sizeBytes-d.sizeBytes, d.sizeBytes-file.sizeBytes)
+}
+
+// acceptsFile allows a file of another kind if its size is similar: a delta is often removed last under its name as a table.
+func (d fileDemand) acceptsFile(kind fileKind, file removedFile) bool {
+	const toleranceDivisor = 4
+	return time.Since(d.requestedAt) < reuseTimeout && (getFileKind(file.path) == kind || d.getSizeError(file) <= d.sizeBytes/toleranceDivisor)
+}
+
 // reusePool holds the files in the trash that Create may take, and that no batch frees.
 type reusePool struct {
-	mutex       sync.Mutex
-	paths       map[fileKind][]string
-	requestedAt map[fileKind]time.Time
+	mutex sync.Mutex
+	// files is newest first.
+	files   []removedFile
+	demands map[fileKind]fileDemand
 }
 
 // replaceFiles keeps those of files that are in demand, up to maxBytes, and returns the others.
-// The newest are reused first, so that the excess reaches maxReuseDelay.
 func (p *reusePool) replaceFiles(files []removedFile, maxBytes int64) (unused []removedFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	clear(p.paths)
+	p.files = nil
 	slices.SortStableFunc(files, func(a, b removedFile) int { return b.removedAt.Compare(a.removedAt) })
 	for _, file := range files {
-		kind := getFileKind(file.path)
-		if time.Since(p.requestedAt[kind]) < reuseTimeout && time.Since(file.removedAt).Abs() < maxReuseDelay && file.sizeBytes <= maxBytes {
-			p.paths[kind], maxBytes = append(p.paths[kind], file.path), maxBytes-file.sizeBytes
+		if p.isInDemandLocked(file) && time.Since(file.removedAt).Abs() < maxReuseDelay && file.sizeBytes <= maxBytes {
+			p.files, maxBytes = append(p.files, file), maxBytes-file.sizeBytes
 		} else {
 			unused = append(unused, file)
 		}
@@ -70,14 +86,42 @@ func (p *reusePool) replaceFiles(files []removedFile, maxBytes int64) (unused []
 	return unused
 }
 
+func (p *reusePool) isInDemandLocked(file removedFile) bool {
+	// A removed file of a kind that Create never makes, such as a chunk, is no table.
+	if _, isTable := p.demands[getFileKind(file.path)]; !isTable {
+		return false
+	}
+	for kind, demand := range p.demands {
+		if demand.acceptsFile(kind, file) {
+			return true
+		}
+	}
+	return false
+}
+
+// takeFile returns the file whose size is nearest to that of the kind's last one, which leaves the fewest blocks to allocate or to free.
 func (p *reusePool) takeFile(kind fileKind) (path string, found bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.requestedAt[kind] = time.Now(); len(p.paths[kind]) == 0 {
+	demand, nearest := fileDemand{time.Now(), p.demands[kind].sizeBytes}, -1
+	p.demands[kind] = demand
+	for index, file := range p.files {
+		if demand.acceptsFile(kind, file) && (nearest < 0 || demand.getSizeError(file) < demand.getSizeError(p.files[nearest])) {
+			nearest = index
+		}
+	}
+	if nearest < 0 {
 		return "", false
 	}
-	path, p.paths[kind] = p.paths[kind][0], p.paths[kind][1:]
+	path = p.files[nearest].path
+	p.files = slices.Delete(p.files, nearest, nearest+1)
 	return path, true
+}
+
+func (p *reusePool) recordSize(kind fileKind, sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.demands[kind] = fileDemand{p.demands[kind].requestedAt, sizeBytes}
 }
 
 // Create implements vfs.FS. A file of host.TableCategory overwrites a removed one
@@ -86,6 +130,14 @@ func (f *FileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if category != host.TableCategory {
 		return f.FS.Create(path, category)
 	}
+	file, err := f.createOrReuseFile(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return &measuredFile{File: file, pool: &f.reusable, kind: getFileKind(path)}, nil
+}
+
+func (f *FileSystem) createOrReuseFile(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	removedPath, found := f.reusable.takeFile(getFileKind(path))
 	if !found {
 		return f.FS.Create(path, category)
@@ -108,6 +160,20 @@ func (f *FileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 		return nil, errors.Join(err, removed.Close())
 	}
 	return &reusedFile{File: file, resizable: removed, staleEnd: sizeBytes}, nil
+}
+
+// measuredFile reports its final size to the pool.
+type measuredFile struct {
+	vfs.File
+	pool *reusePool
+	kind fileKind
+}
+
+func (f *measuredFile) Close() error {
+	if info, err := f.Stat(); err == nil {
+		f.pool.recordSize(f.kind, info.Size())
+	}
+	return f.File.Close()
 }
 
 // reusedFile holds its former content from writtenBytes to staleEnd.

@@ -57,6 +57,14 @@ func TestNewTableOverwritesARemovedOneOfItsKind(t *testing.T) {
 	}
 }
 
+func TestNewDeltaOverwritesARemovedTableOfItsSize(t *testing.T) {
+	skipWithoutLeases(t)
+	f, removed := newFileSystemWithRemovedTable(t, &fixedUsageFS{host.NewFileSystem(), 2 * minFreeBytes}, func(string) {})
+	require.False(t, os.SameFile(removed, createFile(t, f, "3.delta", host.TableCategory, len(largeContent)/2)))
+	require.False(t, os.SameFile(removed, createFile(t, f, "4.delta", host.TableCategory, len(largeContent)-1)))
+	require.True(t, os.SameFile(removed, createFile(t, f, "5.delta", host.TableCategory, len(largeContent)-1)))
+}
+
 func TestOpenTableIsNotOverwritten(t *testing.T) {
 	var reader *os.File
 	f, removed := newFileSystemWithRemovedTable(t, &fixedUsageFS{vfs.Default, 2 * minFreeBytes}, func(path string) {

@@ -85,7 +85,7 @@ func Start(base vfs.FS, dataDirectory string) *FileSystem {
 func newFileSystem(base vfs.FS, dataDirectory string) *FileSystem {
 	return &FileSystem{
 		FS: base, directory: filepath.Join(dataDirectory, DirectoryName), hasNewFiles: make(chan struct{}, 1),
-		reusable: reusePool{paths: map[fileKind][]string{}, requestedAt: map[fileKind]time.Time{}},
+		reusable: reusePool{demands: map[fileKind]fileDemand{}},
 	}
 }
 
