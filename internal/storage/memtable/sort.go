@@ -12,6 +12,9 @@ const (
 	digitBytes = 8
 	// An insertion sort orders up to maxInsertionCount writes faster than a pass over all buckets.
 	maxInsertionCount = 48
+	// Keys with a common prefix of ten bytes take about typicalPassCount passes.
+	typicalPassCount = 7
+	visitsPerPacing  = 8192
 )
 
 // SortedWrite locates a write in a WriteList.
@@ -24,7 +27,8 @@ type SortedWrite struct {
 var scratchBuffers = sync.Pool{New: func() any { return new([]SortedWrite) }}
 
 // SortWrites returns the last write of each key, in key order. No write may be added meanwhile.
-func (x *writeIndex) SortWrites() []SortedWrite {
+// It calls pace about every 100 µs, with an estimate of the part that it has done, from 0 to 1.
+func (x *writeIndex) SortWrites(pace func(progress float64)) []SortedWrite {
 	writes := x.writes.Load()
 	isSuperseded := make([]bool, writes.count+1)
 	for index := range writes.count {
@@ -39,7 +43,7 @@ func (x *writeIndex) SortWrites() []SortedWrite {
 	scratch := scratchBuffers.Get().(*[]SortedWrite)
 	defer scratchBuffers.Put(scratch)
 	*scratch = slices.Grow((*scratch)[:0], len(sorted))[:len(sorted)]
-	sorter := keySorter{writes: writes, scratch: *scratch}
+	sorter := keySorter{writes: writes, scratch: *scratch, pace: pace}
 	sorter.sortFromOffset(sorted, 0)
 	return sorted
 }
@@ -49,10 +53,22 @@ func (x *writeIndex) SortWrites() []SortedWrite {
 type keySorter struct {
 	writes  *WriteList
 	scratch []SortedWrite
+	pace    func(progress float64)
+	// visitCount is the sum of the items of all passes.
+	visitCount int
+}
+
+// countVisits precedes a pass over itemCount items.
+func (s *keySorter) countVisits(itemCount int) {
+	if s.visitCount/visitsPerPacing != (s.visitCount+itemCount)/visitsPerPacing {
+		s.pace(min(float64(s.visitCount)/float64(typicalPassCount*len(s.scratch)), 1))
+	}
+	s.visitCount += itemCount
 }
 
 // sortFromOffset sorts items whose keys are equal before offset.
 func (s *keySorter) sortFromOffset(items []SortedWrite, offset int) {
+	s.countVisits(len(items))
 	longestBytes := 0
 	for index := range items {
 		key := s.writes.GetKey(items[index].Index)
@@ -84,7 +100,7 @@ func (s *keySorter) sortFromOffset(items []SortedWrite, offset int) {
 
 // sortByDigit distributes items by the highest eight bits in which their digits differ, and then sorts each bucket.
 func (s *keySorter) sortByDigit(items []SortedWrite) {
-	if len(items) <= maxInsertionCount {
+	if s.countVisits(len(items)); len(items) <= maxInsertionCount {
 		for index, item := range items {
 			for ; index > 0 && items[index-1].digit > item.digit; index-- {
 				items[index] = items[index-1]

@@ -36,7 +36,7 @@ func TestWriteIndexMatchesAMap(t *testing.T) {
 				require.Equal(t, writeCount+1, index.findOrdinal(key, computeHash(key), writeCount+1))
 			}
 			var sortedKeys []string
-			for _, write := range index.SortWrites() {
+			for _, write := range index.SortWrites(func(float64) {}) {
 				key := index.writes.Load().GetKey(write.Index)
 				require.Equal(t, expected[key], write.Index)
 				sortedKeys = append(sortedKeys, key)

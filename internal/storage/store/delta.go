@@ -19,6 +19,9 @@ import (
 // loadGroupSize is the number of writes that are loaded into the processor's cache together.
 const loadGroupSize = 32
 
+// The parts of a flush get about the shares of its duration that they have of its work in the main job.
+const progressAfterPages, progressAfterSort, progressAfterLiveRows = 0.06, 0.2, 0.93
+
 // deltaWriter adds rows in key order and retains the first error.
 type deltaWriter struct {
 	table      engine.TableWriter
@@ -63,26 +66,35 @@ func (s *Store) writeDeltaFile(options Options, path string, flush *Flush, pace 
 		// Another replica may have written this delta with an earlier release, and the files must be equal.
 		createTable = engine.CreateSSTable
 	}
+	pace(0)
 	table, err := createTable(options.FS, path)
 	if err != nil {
 		return err
 	}
 	writer := deltaWriter{table: table}
 
-	for _, page := range flush.pages.EncodeRows() {
+	pages := flush.pages.EncodeRows()
+	for index, page := range pages {
+		if index%loadGroupSize == 0 {
+			pace(progressAfterPages * float64(index) / float64(len(pages)))
+		}
 		writer.addRow(keyspacePages, memtable.AliasString(page.Key), page.Value)
 	}
 	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.Rows)) {
 		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.Rows[rowKey])
 	}
-	writes, sorted := flush.memtable.GetWrites(), flush.memtable.SortWrites()
+	writes, sorted := flush.memtable.GetWrites(), flush.memtable.SortWrites(func(progress float64) {
+		pace(progressAfterPages + progress*(progressAfterSort-progressAfterPages))
+	})
 	deletes := sorted[:0] // It overwrites only elements that were added.
 	for start := 0; start < len(sorted); start += loadGroupSize {
-		pace(float64(start) / float64(len(sorted)))
+		pace(progressAfterSort + (progressAfterLiveRows-progressAfterSort)*float64(start)/float64(len(sorted)))
 		deletes = writer.addLiveRows(writes, sorted[start:min(start+loadGroupSize, len(sorted))], deletes)
 	}
 	writer.addRow(keyspaceMetadata, "", flush.metadata.encodeRow(options.Genesis.LedgerID))
-	for group := range slices.Chunk(deletes, loadGroupSize) {
+	for start := 0; start < len(deletes); start += loadGroupSize {
+		pace(progressAfterLiveRows + (1-progressAfterLiveRows)*float64(start)/float64(len(deletes)))
+		group := deletes[start:min(start+loadGroupSize, len(deletes))]
 		writes.LoadWrites(group)
 		for _, write := range group {
 			writer.addEntry(keyspaceTombstones, writes.GetKey(write.Index), writes.GetEntry(write.Index))
