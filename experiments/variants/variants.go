@@ -115,7 +115,7 @@ var variants = []variant{
 		addedPath:    "internal/base/host/slack_linux.go",
 		replacements: []overlay.Replacement{insertAfter(processPath, "go watchProcess()", "reduceTimerSlack()")},
 	},
-	newEditVariant("wide-tiers", "a compaction merges up to 128 runs", "internal/storage/engine/policy.go", "Shape{RunsPerTier: 32,", "Shape{RunsPerTier: 128,"),
+	newEditVariant("narrow-tiers", "a compaction never merges more than 32 runs", "internal/storage/engine/policy.go", "WideRunsPerTier: 128,", ""),
 	{
 		name: "small-upper-steps", description: "the upper tiers of a large store keep small steps, and a step ends early for a waiting tier",
 		addedPath: "internal/storage/engine/small_upper_steps.go",

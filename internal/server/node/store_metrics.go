@@ -24,7 +24,8 @@ func (c storeCollector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("ledgerkv_store_"+name, help, nil, nil), valueType, value)
 	}
 	addMetric("size_bytes", "Size of the store, without the files that only snapshots retain.", prometheus.GaugeValue, float64(metrics.DiskBytes))
-	addMetric("l0_sublevels", "Deltas that wait for compaction. Beyond 64, each one slows the node's writes.", prometheus.GaugeValue, float64(metrics.FirstTierRunCount))
+	addMetric("l0_sublevels", "Deltas that wait for compaction. Beyond 1.5 times l0_normal_sublevels, each one slows the node's writes.", prometheus.GaugeValue, float64(metrics.FirstTierRunCount))
+	addMetric("l0_normal_sublevels", "The most deltas that wait for compaction while it keeps up. It depends on the size of the store and on the rate of scans.", prometheus.GaugeValue, float64(metrics.NormalFirstTierRunCount))
 	addMetric("runs", "Sorted runs of tables.", prometheus.GaugeValue, float64(metrics.RunCount))
 	addMetric("tables", "Table files.", prometheus.GaugeValue, float64(metrics.TableCount))
 	addMetric("unmerged_bytes", "Size of the tables that compactions have yet to merge into the bottom run.", prometheus.GaugeValue, float64(metrics.UnmergedBytes))

@@ -46,9 +46,9 @@ func openBenchmarkEngine(b *testing.B) *Engine {
 		e.fingerprints.demand.RecordKey(buildBenchmarkRow(number).Key)
 	}
 	for run := range *benchmarkRunCount {
-		rows, path := make([]Row, benchmarkRowsPerRun), filepath.Join(directory, fmt.Sprint(run))
-		for index := range rows {
-			rows[index] = buildBenchmarkRow(run*benchmarkRowsPerRun + uint64(index))
+		rows, path := make([]Row, 0, benchmarkRowsPerRun), filepath.Join(directory, fmt.Sprint(run))
+		for index := range uint64(benchmarkRowsPerRun) {
+			rows = append(rows, buildBenchmarkRow(run*benchmarkRowsPerRun+index))
 		}
 		// In filters of equal sizes, the blocks of one key would compete for one set of the processor's cache.
 		for index := range 37 * run {
@@ -163,12 +163,26 @@ func BenchmarkEngine(b *testing.B) {
 			return int(output.size.rowCount)
 		})
 	})
+	evictTables := func() {
+		for _, listed := range view.tables {
+			host.EvictPages(listed.descriptor, 0, 0)
+		}
+	}
+	for _, isCached := range []bool{true, false} {
+		b.Run(fmt.Sprint("short-scan/cached=", isCached), func(b *testing.B) {
+			measureCPUTime(b, "scan", func() int {
+				if !isCached {
+					evictTables()
+				}
+				require.NoError(b, view.NewScanIterator(KeyRange{Start: buildBenchmarkRow(random.Uint64()).Key}, false).Close())
+				return 1
+			})
+		})
+	}
 	batchCount := 0
 	runLookups("uncached", 0, false, func() {
 		if batchCount++; batchCount%1000 == 1 {
-			for _, listed := range view.tables {
-				host.EvictPages(listed.descriptor, 0, 0)
-			}
+			evictTables()
 		}
 	})
 }

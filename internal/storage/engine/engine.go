@@ -72,13 +72,14 @@ type Engine struct {
 
 	fingerprints   fingerprintState
 	unclaimedHints unclaimedHints
+	width          widthSelector
 
 	damage, writeFailure firstError
 
-	// background ends at Close, which waits for workers.
-	background     context.Context
-	stopBackground context.CancelFunc
-	workers        sync.WaitGroup
+	// background ends at Close, which waits for workers, and for the servers that run until then.
+	background       context.Context
+	stopBackground   context.CancelFunc
+	workers, servers sync.WaitGroup
 	// tailMutex serializes balanceTails.
 	tailMutex sync.Mutex
 
@@ -97,6 +98,7 @@ func newEngine(options Options, directory string) *Engine {
 	e := &Engine{options: options, directory: directory}
 	e.background, e.stopBackground = context.WithCancel(context.Background())
 	e.fingerprints.requests = make(chan struct{}, 1)
+	e.width.initialize(options.Shape)
 	e.current.Store(e.newView(layout{}))
 	return e
 }
@@ -113,7 +115,8 @@ func Open(options Options, directory string) (*Engine, error) {
 	}
 	if !options.Deterministic {
 		e.workers.Go(e.resumeBacklog)
-		e.fingerprints.loader.Go(e.serveFingerprintRequests)
+		e.servers.Go(e.serveFingerprintRequests)
+		e.servers.Go(e.serveWidthRequests)
 	}
 	return e, nil
 }
@@ -237,6 +240,7 @@ func (e *Engine) addRun(paths []string) error {
 		return e.commitLayout(next)
 	}
 	next.tiers[0].runs = slices.Insert(next.tiers[0].runs, 0, added)
+	e.selectWidth(added.size.rowBytes)
 	if err := e.commitLayout(next); err != nil {
 		return err
 	}
@@ -276,6 +280,7 @@ func (e *Engine) commitLayout(next layout) error {
 func (e *Engine) publishLayout(next layout) (obsoleteNumbers []uint64) {
 	view := e.newView(next)
 	view.index.copyFilters()
+	e.updateToleratedRunCounts(&view.layout)
 	previous := e.current.Swap(view)
 	// A long scan may keep the previous view, which must not keep the memory of removed tails.
 	previous.index.filters.Store(nil)
@@ -324,8 +329,8 @@ func (e *Engine) Close() error {
 	e.mutex.Lock()
 	e.stopBackground()
 	e.mutex.Unlock()
+	e.servers.Wait()
 	e.workers.Wait()
-	e.fingerprints.loader.Wait()
 	e.current.Swap(e.newView(layout{})).Release()
 	return nil
 }

@@ -102,7 +102,10 @@ type Iterator struct {
 
 // NewIterator returns an Iterator at the first row of keys. The caller closes it before it releases v.
 func (v *View) NewIterator(keys KeyRange) *Iterator {
-	return newIterator(&v.counters.scans, v.runs, keys)
+	v.width.countScan()
+	merged := &Iterator{ctx: &v.counters.scans}
+	merged.addRunsOfScan(v.runs, keys)
+	return merged
 }
 
 func newIterator(ctx context.Context, runs []spanList, keys KeyRange) *Iterator {

@@ -33,7 +33,9 @@ type counters struct {
 // Metrics are an Engine's gauges, and its counters since Open.
 type Metrics struct {
 	TableCount, RunCount, FirstTierRunCount int
-	DiskBytes                               uint64
+	// NormalFirstTierRunCount is the most that FirstTierRunCount reaches while compactions keep up.
+	NormalFirstTierRunCount int
+	DiskBytes               uint64
 	// ObsoleteBytes is the size of the removed tables that an earlier View keeps open.
 	ObsoleteBytes uint64
 	// UnmergedBytes is the size of the tables above the bottom run.
@@ -56,7 +58,7 @@ func (e *Engine) GetMetrics() Metrics {
 	view := e.current.Load()
 	metrics := Metrics{
 		TableCount: len(view.tables), RunCount: len(view.runs), FirstTierRunCount: view.layout.countFirstTierRuns(),
-		SeekCount: e.counters.seekCount.Load(), ShortLivedCompactionBytes: e.counters.shortLivedBytes.Load(),
+		NormalFirstTierRunCount: e.getNormalFirstTierRunCount(), SeekCount: e.counters.seekCount.Load(), ShortLivedCompactionBytes: e.counters.shortLivedBytes.Load(),
 		LookupReadBytes: e.counters.lookups.readBytes.Load(), ScanReadBytes: e.counters.scans.readBytes.Load(),
 		CompactionReadBytes: e.counters.compactions.readBytes.Load(), ObsoleteBytes: uint64(e.counters.obsoleteBytes.Load()),
 	}

@@ -28,8 +28,15 @@ var (
 // The steps of a store of 200 GB take 140 MB, so a lower tier earns its credit only at every eighth ingest.
 // The test has such steps in a smaller store, whose rows compress well, and a simulated clock.
 func TestLargeStepsAreEvenlyPaced(t *testing.T) {
+	narrowShape := DefaultShape
+	narrowShape.WideRunsPerTier = 0
+	t.Run("narrow", func(t *testing.T) { requireEvenPacing(t, narrowShape, *pacingIngestCount) })
+	t.Run("wide", func(t *testing.T) { requireEvenPacing(t, DefaultShape, 3**pacingIngestCount) })
+}
+
+func requireEvenPacing(t *testing.T, shape Shape, ingestCount int) {
 	const rowBytes, rowsPerIngest, ingestInterval, stepBytes = 256 << 10, 70, 1700 * time.Millisecond, 140 << 20
-	keyCount, ingestCount := *pacingKeyCount, *pacingIngestCount
+	keyCount := *pacingKeyCount
 	// A pooled coder has a channel, which no goroutine outside its bubble may use.
 	emptyPools := func() {
 		zstdEncoders, zstdDecoders = sync.Pool{New: zstdEncoders.New}, sync.Pool{New: zstdDecoders.New}
@@ -38,7 +45,7 @@ func TestLargeStepsAreEvenlyPaced(t *testing.T) {
 	defer emptyPools()
 	synctest.Test(t, func(t *testing.T) {
 		options, random, value := newTestOptions(vfs.NewMem()), rand.New(rand.NewPCG(1, 0)), make([]byte, rowBytes)
-		options.Deterministic, options.Shape, options.Governor = false, DefaultShape, pacing.NewGovernor(func() float64 { return 0 })
+		options.Deterministic, options.Shape, options.Governor = false, shape, pacing.NewGovernor(func() float64 { return 0 })
 		options.Shape.MaxStepCount = int64(keyCount) * rowBytes * 4 / 3 / stepBytes
 		options.ShortLivedKeysEnd = []byte("b")
 		e := openTestEngine(t, options)
@@ -81,6 +88,7 @@ func TestLargeStepsAreEvenlyPaced(t *testing.T) {
 				time.Sleep(ingestInterval / 17)
 			}
 			rates = append(rates, float64(mergedCount.Swap(0))/rowsPerIngest)
+			require.Zero(t, e.GetIngestDelay(), "after %d ingests", ordinal+1)
 			maxRunCount = max(maxRunCount, e.GetMetrics().FirstTierRunCount)
 		}
 		slices.Sort(rates)
@@ -91,7 +99,7 @@ func TestLargeStepsAreEvenlyPaced(t *testing.T) {
 		summary := fmt.Sprintf("rows written per ingested row, in one interval: mean %.1f, p50 %.1f, p90 %.1f, p99 %.1f; at most %d runs in the first tier; %d tables",
 			sum/float64(len(rates)), rates[len(rates)/2], rates[len(rates)*9/10], rates[len(rates)*99/100], maxRunCount, e.GetMetrics().TableCount)
 		t.Log(summary)
-		require.LessOrEqual(t, float64(maxRunCount), behindFactor*float64(DefaultShape.RunsPerTier), summary)
+		require.LessOrEqual(t, float64(maxRunCount), behindFactor*float64(max(shape.RunsPerTier, shape.WideRunsPerTier)), summary)
 		require.Less(t, rates[len(rates)-1], 5.0, summary)
 		require.NoError(t, e.Close())
 	})

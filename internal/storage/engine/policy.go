@@ -11,6 +11,8 @@ import (
 type Shape struct {
 	// RunsPerTier is the most runs that a step should merge. A key is in half of a tier's runs on average.
 	RunsPerTier int
+	// WideRunsPerTier, unless 0, replaces RunsPerTier while writes far outweigh scans; see widthSelector.
+	WideRunsPerTier int
 	// StepBytes is about the size of a step's input, and so of a table, in a store of up to MaxStepCount steps.
 	StepBytes int64
 	// MaxStepCount bounds the tables, each of which takes a descriptor and a link per checkpoint. 0 selects 2,048.
@@ -18,10 +20,21 @@ type Shape struct {
 	// BottomRatio is the size of the bottom run over what one sweep merges into it. A sweep writes
 	// that many bytes per merged byte, and superseded rows take 1/(2*BottomRatio) of the bottom run.
 	BottomRatio float64
+
+	// isWide selects WideRunsPerTier.
+	isWide bool
+}
+
+// getWidth returns the most runs that a step should merge now.
+func (s Shape) getWidth() int {
+	if s.isWide {
+		return max(s.WideRunsPerTier, s.RunsPerTier)
+	}
+	return s.RunsPerTier
 }
 
 // DefaultShape is that of a node.
-var DefaultShape = Shape{RunsPerTier: 32, StepBytes: 16 << 20, BottomRatio: 1}
+var DefaultShape = Shape{RunsPerTier: 32, WideRunsPerTier: 128, StepBytes: 16 << 20, BottomRatio: 1}
 
 const (
 	defaultMaxStepCount = 2048
@@ -69,8 +82,10 @@ func (l *layout) sumRowBytesFrom(tierIndex int) (rowBytes int64) {
 	return rowBytes
 }
 
+// getStepBytes grows with a wide first tier, so that each run's part stays large beside the readahead that a step wastes.
 func (l *layout) getStepBytes(shape Shape) int64 {
-	return max(shape.StepBytes, l.sumRowBytesFrom(0)/cmp.Or(shape.MaxStepCount, defaultMaxStepCount))
+	widthFactor := max(min(l.countFirstTierRuns(), shape.WideRunsPerTier)/shape.RunsPerTier, 1)
+	return max(int64(widthFactor)*shape.StepBytes, l.sumRowBytesFrom(0)/cmp.Or(shape.MaxStepCount, defaultMaxStepCount))
 }
 
 func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
@@ -79,12 +94,12 @@ func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
 	for _, complete := range runs {
 		total = total.addSize(complete.size)
 	}
-	plan := tierPlan{meanRunBytes: max(l.weighSize(total)/float64(max(len(runs), 1)), 1), runCount: float64(shape.RunsPerTier), inputPerByte: 1}
+	plan := tierPlan{meanRunBytes: max(l.weighSize(total)/float64(max(len(runs), 1)), 1), runCount: float64(shape.getWidth()), inputPerByte: 1}
 	// Another tier writes each byte once more, so it pays only if it saves more than that.
 	lowerBytes := float64(l.sumRowBytesFrom(tierIndex + 1))
 	if plan.mergesIntoBottom = lowerBytes <= (1+shape.BottomRatio)*plan.runCount*plan.meanRunBytes || tierIndex == maxTierCount-1; plan.mergesIntoBottom {
 		// The space that a small store could save is not worth more than one sweep per this volume.
-		minSweepBytes := float64(shape.StepBytes) * plan.runCount / 2
+		minSweepBytes := float64(shape.StepBytes) * float64(shape.RunsPerTier) / 2
 		plan.runCount = min(plan.runCount, max(max(lowerBytes/shape.BottomRatio, minSweepBytes)/plan.meanRunBytes, 1))
 		plan.inputPerByte += lowerBytes / (plan.runCount * plan.meanRunBytes)
 	} else {
@@ -96,25 +111,32 @@ func (l *layout) planTier(shape Shape, tierIndex int) tierPlan {
 	return plan
 }
 
-// exceedsPlan reports whether a tier has more than factor times its planned runs.
-func (l *layout) exceedsPlan(shape Shape, tierIndex int, factor float64) bool {
-	return float64(len(l.tiers[tierIndex].runs)) > factor*l.getPlannedRunCount(shape, tierIndex)+1
+// exceedsRunCount reports whether a tier has more than runCount runs, and one for rounding.
+func (l *layout) exceedsRunCount(tierIndex int, runCount float64) bool {
+	return float64(len(l.tiers[tierIndex].runs)) > runCount+1
 }
 
 func (l *layout) getPlannedRunCount(shape Shape, tierIndex int) float64 {
-	if plan := l.planTier(shape, tierIndex); plan.mergesIntoBottom {
+	plan := l.planTier(shape, tierIndex)
+	if plan.mergesIntoBottom {
 		return plan.runCount
 	}
-	return float64(shape.RunsPerTier) // Fewer runs are not worth a burst.
+	return max(plan.runCount, float64(shape.RunsPerTier)) // Fewer runs are not worth a burst.
+}
+
+// getToleratedRunCount returns the planned runs of a tier, or those that remain from a wider plan. Only a multiple of it slows commits.
+func (e *Engine) getToleratedRunCount(current *layout, tierIndex int) float64 {
+	return max(current.getPlannedRunCount(e.getShape(), tierIndex), float64(e.width.toleratedRunCounts[tierIndex].Load()))
 }
 
 // grantCredit follows the arrival of rows in a tier. completed is nil unless they complete a run.
 func (e *Engine) grantCredit(tierIndex int, arrived size, completed *run) {
 	current := &e.current.Load().layout
-	plan := current.planTier(e.options.Shape, tierIndex)
+	plan := current.planTier(e.getShape(), tierIndex)
 	arrivedBytes := current.weighSize(arrived)
-	pressure := float64(len(current.tiers[tierIndex].runs)) / plan.runCount
-	urgency := max(pressure-behindFactor, 0) / (urgentFactor - behindFactor)
+	runCount := float64(len(current.tiers[tierIndex].runs))
+	pressure := runCount / plan.runCount
+	urgency := max(runCount/max(plan.runCount, float64(e.width.toleratedRunCounts[tierIndex].Load()))-behindFactor, 0) / (urgentFactor - behindFactor)
 	if completed != nil {
 		// A small run costs a lookup as much as a large one.
 		arrivedBytes += min(urgency, 1) * max(plan.meanRunBytes-current.weighSize(completed.size), 0)
@@ -139,7 +161,11 @@ func (l *layout) computePacedBytes(shape Shape, plan tierPlan, creditBytes float
 
 // countExcessRuns returns how far the first tier is beyond factor times its runs. It never blocks.
 func (e *Engine) countExcessRuns(factor float64) int {
-	return max(e.current.Load().layout.countFirstTierRuns()-int(factor*float64(e.options.Shape.RunsPerTier)), 0)
+	return max(e.current.Load().layout.countFirstTierRuns()-int(factor*float64(e.getNormalFirstTierRunCount())), 0)
+}
+
+func (e *Engine) getNormalFirstTierRunCount() int {
+	return max(e.options.Shape.RunsPerTier, int(e.width.toleratedRunCounts[0].Load()))
 }
 
 func (l *layout) countFirstTierRuns() int {
@@ -148,14 +174,15 @@ func (l *layout) countFirstTierRuns() int {
 
 // countExcessLowerRuns converts the backlog of the worst lower tier to runs of the first. The result ends at that of
 // urgentFactor, because a plan can shrink at once, as after many deletes, and a sweep of a lower tier can take an hour.
-func (l *layout) countExcessLowerRuns(shape Shape) int {
+func (e *Engine) countExcessLowerRuns() int {
+	current := &e.current.Load().layout
 	var excessFactor float64
 	for tierIndex := 1; tierIndex < maxTierCount; tierIndex++ {
-		if runCount := len(l.tiers[tierIndex].runs); runCount > 1 {
-			excessFactor = max(excessFactor, float64(runCount-1)/l.getPlannedRunCount(shape, tierIndex)-behindFactor)
+		if runCount := len(current.tiers[tierIndex].runs); runCount > 1 {
+			excessFactor = max(excessFactor, float64(runCount-1)/e.getToleratedRunCount(current, tierIndex)-behindFactor)
 		}
 	}
-	return int(min(excessFactor, urgentFactor-behindFactor) * float64(shape.RunsPerTier))
+	return int(min(excessFactor, urgentFactor-behindFactor) * float64(e.options.Shape.RunsPerTier))
 }
 
 // GetIngestDelay returns the least time between two ingests. It grows with the backlog, so it slows bulk
@@ -164,5 +191,5 @@ func (e *Engine) GetIngestDelay() time.Duration {
 	if e.options.Deterministic {
 		return 0
 	}
-	return time.Duration(max(e.countExcessRuns(behindFactor), e.current.Load().layout.countExcessLowerRuns(e.options.Shape))) * intervalPerRun
+	return time.Duration(max(e.countExcessRuns(behindFactor), e.countExcessLowerRuns())) * intervalPerRun
 }

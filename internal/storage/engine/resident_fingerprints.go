@@ -1,8 +1,8 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,8 +37,6 @@ type fingerprintState struct {
 	missCountResetAt time.Time
 	// requests has an element if a table may have reached its getMissLimit.
 	requests chan struct{}
-	// loader runs serveFingerprintRequests.
-	loader sync.WaitGroup
 }
 
 // getPrefixes returns the rows for which a new table should have fingerprints.
@@ -87,11 +85,26 @@ func (s *fingerprintState) chooseLoadRate(spareBytesPerSecond float64) float64 {
 // balanceFingerprints keeps those of the newest tables, up to budgetBytes. The caller holds e.tailMutex.
 func (e *Engine) balanceFingerprints(view *View, budgetBytes int64) {
 	e.fingerprints.budgetBytes.Store(budgetBytes)
+	view.dropConsumedFingerprints()
 	for _, listed := range view.tables {
 		if sizeBytes := listed.fingerprints.Load().GetSizeBytes(); sizeBytes <= budgetBytes {
 			budgetBytes -= sizeBytes
 		} else {
 			listed.fingerprints.Store(nil)
+		}
+	}
+}
+
+// dropConsumedFingerprints frees those of the keys that steps have taken from the first tier. Its tables stay
+// until a whole sweep has passed, whereas those of other tiers have narrow key ranges. An older view then reads such a row.
+func (v *View) dropConsumedFingerprints() {
+	for _, complete := range v.layout.tiers[0].runs {
+		for _, part := range complete.spans {
+			whole := part.table.fingerprints.Load()
+			part.table.fingerprints.CompareAndSwap(whole, whole.SelectRanges(func(firstKey, lastKey []byte) bool {
+				remaining := complete.spans.skipBefore(firstKey)
+				return len(remaining) > 0 && bytes.Compare(remaining[0].Start, lastKey) <= 0
+			}))
 		}
 	}
 }

@@ -82,6 +82,24 @@ func TestFingerprintsStayWithinTheMemoryBound(t *testing.T) {
 	}
 }
 
+func TestStepsFreeTheFingerprintsThatTheyConsume(t *testing.T) {
+	e := openTestEngine(t, newFingerprintOptions())
+	seekWithPayloads(t, e, ingestRandomRows(t, e), 0)
+	values := ingestRandomRows(t, e)
+	newest, next := e.current.Load().tables[0], e.current.Load().layout.cloneTiers()
+	wholeBytes := newest.fingerprints.Load().GetSizeBytes()
+
+	consumedCount := fingerprintedRowCount - 100
+	next.tiers[0].removeRange(KeyRange{End: []byte(formatKey(consumedCount))}, 0)
+	require.NoError(t, e.commitLayout(next))
+	require.Less(t, newest.fingerprints.Load().GetSizeBytes(), wholeBytes)
+	for index := consumedCount; index < fingerprintedRowCount; index++ {
+		_, payload := fingerprint.SplitValue(values[index])
+		require.Equal(t, values[index], newest.fingerprints.Load().ConfirmRow([]byte(formatKey(index)), payload))
+	}
+	seekWithPayloads(t, e, values, 0) // A lookup in an older view still finds each row.
+}
+
 func TestEngineReservesTheMemoryThatItNeeds(t *testing.T) {
 	options, reservedBytes := newFingerprintOptions(), int64(0)
 	options.MemoryBytes, options.ReserveMemory = 1, func(neededBytes int64) int64 {

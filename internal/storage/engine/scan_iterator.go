@@ -20,10 +20,9 @@ var errSharedLargeBlock = errors.New("a large block does not hold exactly the ro
 // NewScanIterator is NewIterator for a caller that may not need every value, in either key order. A large
 // value is read only by GetRow, so one that is superseded or skipped costs no read. With isReverse, keys must be bounded.
 func (v *View) NewScanIterator(keys KeyRange, isReverse bool) *Iterator {
+	v.width.countScan()
 	merged := &Iterator{ctx: &v.counters.scans, isReverse: isReverse, defersLargeValues: true}
-	for age, spans := range v.runs {
-		merged.addRun(age, spans, keys)
-	}
+	merged.addRunsOfScan(v.runs, keys)
 	return merged
 }
 

@@ -80,7 +80,7 @@ func (e *Engine) planStep() *step {
 	if cmp.Or(e.background.Err(), e.GetDamage(), e.GetWriteFailure()) != nil {
 		return nil
 	}
-	current, shape := &e.current.Load().layout, e.options.Shape
+	current, shape := &e.current.Load().layout, e.getShape()
 	for tierIndex := range maxTierCount {
 		state, plan := &e.sweeps[tierIndex], current.planTier(shape, tierIndex)
 		if float64(len(current.tiers[tierIndex].runs)) < plan.getMinRunCount(shape) {
@@ -88,7 +88,7 @@ func (e *Engine) planStep() *step {
 			continue
 		}
 		next := &step{engine: e, tierIndex: tierIndex, mergesIntoBottom: plan.mergesIntoBottom, rowFilter: e.rowFilter.Load()}
-		hasBacklog := current.exceedsPlan(shape, tierIndex, 1)
+		hasBacklog := current.exceedsRunCount(tierIndex, current.getPlannedRunCount(shape, tierIndex))
 		if state.creditBytes <= 0 && !hasBacklog || state.isBusy {
 			continue
 		}
@@ -105,11 +105,11 @@ func (e *Engine) planStep() *step {
 		if hasBacklog {
 			state.creditBytes, spareBytesPerSecond = max(state.creditBytes, 0), e.options.Governor.GetSpareRate()
 		}
-		if !e.options.Deterministic && !current.exceedsPlan(shape, tierIndex, urgentFactor) {
+		if toleratedCount := e.getToleratedRunCount(current, tierIndex); !e.options.Deterministic && !current.exceedsRunCount(tierIndex, urgentFactor*toleratedCount) {
 			neededBytesPerSecond := current.computePacedBytes(shape, plan, state.creditBytes) / e.getPacingWindow().Seconds()
 			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacing.BurstBytes)
 			next.limiter.AllowN(time.Now(), pacing.BurstBytes)
-			next.mayYield = !current.exceedsPlan(shape, tierIndex, behindFactor)
+			next.mayYield = !current.exceedsRunCount(tierIndex, behindFactor*toleratedCount)
 		}
 		return next
 	}

@@ -24,6 +24,7 @@ type View struct {
 	index          *rangeIndex
 	counters       *counters
 	fingerprints   *fingerprintState
+	width          *widthSelector
 	hasHashTrees   bool
 	referenceCount atomic.Int64
 	// cached is the result of GetCachedView, and nil in that view itself.
@@ -31,9 +32,9 @@ type View struct {
 }
 
 func (e *Engine) newView(listed layout) *View {
-	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters, fingerprints: &e.fingerprints}
+	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters, fingerprints: &e.fingerprints, width: &e.width}
 	view.index, view.hasHashTrees = buildRangeIndex(view.runs), haveHashTrees(view.tables)
-	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters, fingerprints: view.fingerprints}
+	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters, fingerprints: view.fingerprints, width: view.width}
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {
 		held.referenceCount.Add(1)

@@ -22,11 +22,12 @@ import (
 var (
 	modelKeyCount = flag.Uint64("model-keys", 1_200_000_000, "keys of the store that BenchmarkScaleModel imitates")
 	// The default stands for 7.1 hours at 30,000 per second, which is two sweeps of the bottom run.
-	modelHandoffCount   = flag.Uint64("model-handoffs", 6_000_000, "handoffs that BenchmarkScaleModel measures")
-	modelClusterVersion = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 writes the deltas as sstables")
-	modelDeletes        = flag.Bool("model-deletes", true, "half of the keys are events, of which each handoff deletes the oldest, as in the production profile")
-	modelRunsPerTier    = flag.Int("model-runs-per-tier", engine.DefaultShape.RunsPerTier, "engine.Shape.RunsPerTier")
-	modelBottomRatio    = flag.Float64("model-bottom-ratio", engine.DefaultShape.BottomRatio, "engine.Shape.BottomRatio")
+	modelHandoffCount    = flag.Uint64("model-handoffs", 6_000_000, "handoffs that BenchmarkScaleModel measures")
+	modelClusterVersion  = flag.Int("model-cluster-version", int(ledger.MaxClusterVersion), "1 writes the deltas as sstables")
+	modelDeletes         = flag.Bool("model-deletes", true, "half of the keys are events, of which each handoff deletes the oldest, as in the production profile")
+	modelRunsPerTier     = flag.Int("model-runs-per-tier", engine.DefaultShape.RunsPerTier, "engine.Shape.RunsPerTier")
+	modelWideRunsPerTier = flag.Int("model-wide-runs-per-tier", engine.DefaultShape.WideRunsPerTier, "engine.Shape.WideRunsPerTier")
+	modelBottomRatio     = flag.Float64("model-bottom-ratio", engine.DefaultShape.BottomRatio, "engine.Shape.BottomRatio")
 )
 
 const (
@@ -60,7 +61,7 @@ func BenchmarkScaleModel(b *testing.B) {
 	const valueBytes = 128
 	options := Options{
 		DataDirectory: b.TempDir(), Genesis: &ledger.Genesis{FormatVersion: *modelClusterVersion, SnapshotInterval: ledger.DefaultSnapshotInterval / modelSizeDivisor},
-		Shape:         engine.Shape{RunsPerTier: *modelRunsPerTier, StepBytes: engine.DefaultShape.StepBytes / modelSizeDivisor, BottomRatio: *modelBottomRatio},
+		Shape:         engine.Shape{RunsPerTier: *modelRunsPerTier, WideRunsPerTier: *modelWideRunsPerTier, StepBytes: engine.DefaultShape.StepBytes / modelSizeDivisor, BottomRatio: *modelBottomRatio},
 		Deterministic: true,
 	}
 	keyCount, loadedCount, liveBytes := *modelKeyCount/modelSizeDivisor, uint64(0), 0
@@ -118,7 +119,7 @@ func BenchmarkScaleModel(b *testing.B) {
 		load.applyBatch(b, false)
 	}
 
-	before := load.store.GetMetrics()
+	before, startCPUTime := load.store.GetMetrics(), getProcessCPUTime(b)
 	var maxSpaceRatio float64
 	var baseDurations, otherDurations []time.Duration
 	for endCount := load.count + *modelHandoffCount; load.count < endCount; {
@@ -136,6 +137,7 @@ func BenchmarkScaleModel(b *testing.B) {
 		}
 	}
 	after := load.store.GetMetrics()
+	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(*modelHandoffCount), "cpu-ns/handoff")
 	const readCount = 5000
 	measureRead := func(name string, read func(key []byte) error) {
 		startTime := time.Now()

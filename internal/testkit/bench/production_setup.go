@@ -22,11 +22,13 @@ const (
 	// settleEndDelay exceeds nearly every wait for an arrival, so the load does not thin out before the warm-up.
 	settleEndDelay = 2 * time.Second
 
-	maxSettledSublevels = 40
+	// A first tier is settled within settledSublevelFactor of its normal runs. Earlier releases report none, and plan minNormalSublevels.
+	settledSublevelFactor, minNormalSublevels = 1.25, 32
 
-	debtMetric      = "ledgerkv_store_unmerged_bytes"
-	sublevelsMetric = "ledgerkv_store_l0_sublevels"
-	storeSizeMetric = "ledgerkv_store_size_bytes"
+	debtMetric            = "ledgerkv_store_unmerged_bytes"
+	sublevelsMetric       = "ledgerkv_store_l0_sublevels"
+	normalSublevelsMetric = "ledgerkv_store_l0_normal_sublevels"
+	storeSizeMetric       = "ledgerkv_store_size_bytes"
 )
 
 // prepareCluster loads the state, connects the terminals and establishes the StartMode.
@@ -202,7 +204,8 @@ func (p *production) runUntilSettled(ctx context.Context) error {
 		}
 		debts = append(debts, debt)
 		// The debt of the load is stable too, until the first sweep has passed it.
-		isSettled = isDebtStable(debts) && gauges[sublevelsMetric] <= maxSettledSublevels && gauges["ledgerkv_archive_lag_seconds"] <= gauges["ledgerkv_archive_max_lag_seconds"]
+		isSettled = isDebtStable(debts) && gauges[sublevelsMetric] <= settledSublevelFactor*max(gauges[normalSublevelsMetric], minNormalSublevels) &&
+			gauges["ledgerkv_archive_lag_seconds"] <= gauges["ledgerkv_archive_max_lag_seconds"]
 		isSettled = isSettled && p.hasRetentionSettled(settling.getElapsed(), gauges)
 		if settling.getElapsed() > p.SettleTimeout && !isSettled {
 			p.markInvalid("the compaction debt, the archive's lag or the retention had not settled after --settle-timeout %s", p.SettleTimeout)

@@ -1,0 +1,107 @@
+package engine
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// Wide tiers save one rewrite of each row in most stores above 0.5 GB, and cost each scan a block of up to
+// four times as many runs. A node therefore plans them only while it ingests bytesPerScan for each scan.
+const (
+	// bytesPerScan takes about as much CPU time to rewrite as one scan of the further runs, and a sixth of their disk time if none is cached.
+	bytesPerScan = 64 << 10
+	// Time counts as this many scans a second. Below 2 MiB/s of ingests, a rewrite costs too little to justify slower scans.
+	idleScansPerSecond = 32
+	// The selector forgets half of its history whenever that exceeds maxHistoryBytes.
+	maxHistoryBytes = 2 << 30
+	// Without ingests, the width is selected again after this many scans.
+	scansPerSelection = 1024
+)
+
+// widthSelector chooses between Shape.RunsPerTier and Shape.WideRunsPerTier.
+type widthSelector struct {
+	// scanCount counts the iterators of all views since the last selection. requests has an element after each scansPerSelection.
+	scanCount atomic.Int64
+	requests  chan struct{}
+	isWide    atomic.Bool
+	// toleratedRunCounts has the runs of a wide plan, and after it has narrowed the fewest that the tier has had since. A node
+	// then merges the excess with its spare bandwidth, where it would otherwise delay its ingests and compact without pause.
+	toleratedRunCounts [maxTierCount]atomic.Int64
+
+	// Engine.mutex guards the history. scanBytes is bytesPerScan for each scan.
+	ingestedBytes, scanBytes float64
+	selectedAt               time.Time
+}
+
+// initialize assumes that the tiers may be wide, so that a restart starts no compaction that the earlier process did not need.
+func (w *widthSelector) initialize(shape Shape) {
+	w.requests, w.selectedAt = make(chan struct{}, 1), time.Now()
+	w.ingestedBytes = maxHistoryBytes / 8
+	w.isWide.Store(true)
+	for tierIndex := range maxTierCount {
+		w.toleratedRunCounts[tierIndex].Store(int64(shape.WideRunsPerTier))
+	}
+}
+
+func (w *widthSelector) countScan() {
+	if w.scanCount.Add(1)%scansPerSelection == 0 {
+		select {
+		case w.requests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (w *widthSelector) recordLoad(ingestedBytes int64, elapsed time.Duration) {
+	w.ingestedBytes += float64(ingestedBytes)
+	w.scanBytes += (float64(w.scanCount.Swap(0)) + idleScansPerSecond*elapsed.Seconds()) * bytesPerScan
+	for w.ingestedBytes+w.scanBytes > maxHistoryBytes {
+		w.ingestedBytes, w.scanBytes = w.ingestedBytes/2, w.scanBytes/2
+	}
+	w.isWide.Store(w.ingestedBytes > w.scanBytes)
+}
+
+func (e *Engine) getShape() Shape {
+	shape := e.options.Shape
+	shape.isWide = e.width.isWide.Load()
+	return shape
+}
+
+// selectWidth follows an ingest of ingestedBytes, or none. The caller holds e.mutex.
+func (e *Engine) selectWidth(ingestedBytes int64) {
+	var elapsed time.Duration
+	if !e.options.Deterministic {
+		elapsed, e.width.selectedAt = time.Since(e.width.selectedAt), time.Now()
+	}
+	e.width.recordLoad(ingestedBytes, elapsed)
+}
+
+// updateToleratedRunCounts follows each change of the layout. The caller holds e.mutex.
+func (e *Engine) updateToleratedRunCounts(current *layout) {
+	for tierIndex := range maxTierCount {
+		tolerated, runCount := &e.width.toleratedRunCounts[tierIndex], int64(len(current.tiers[tierIndex].runs))
+		count := min(tolerated.Load(), runCount)
+		if runCount > 0 {
+			count = max(count, int64(math.Ceil(current.planTier(e.getShape(), tierIndex).runCount)))
+		}
+		if count <= int64(e.options.Shape.RunsPerTier) {
+			count = 0
+		}
+		tolerated.Store(count)
+	}
+}
+
+// serveWidthRequests returns at Close. It narrows the tiers of a store that is only scanned.
+func (e *Engine) serveWidthRequests() {
+	for e.waitForTailGate(); e.background.Err() == nil; {
+		select {
+		case <-e.width.requests:
+			e.mutex.Lock()
+			e.selectWidth(0)
+			e.startSteps()
+			e.mutex.Unlock()
+		case <-e.background.Done():
+		}
+	}
+}
