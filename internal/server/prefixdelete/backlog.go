@@ -1,6 +1,7 @@
 package prefixdelete
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -24,6 +27,8 @@ const (
 	retryDelay   = time.Second
 	// A key of the backlog is deleted at most the duration of its policy over passesPerDuration late, plus the time of one pass.
 	passesPerDuration = 8
+	// One step submits between concurrentRequestCount and twice as many transactions, unless few keys are due.
+	concurrentRequestCount = 8
 )
 
 // Replica is what a BacklogWorker needs of an open replica. Each call has its own timeout.
@@ -108,7 +113,7 @@ func (w *BacklogWorker) advancePass(ctx context.Context, state *retention.State,
 		return true, w.startPass(ctx, policy)
 	case !current.IsComplete:
 		current.Conditions = unchanged
-		return true, w.deletePage(ctx, current, policy.Since)
+		return true, w.deleteNextKeys(ctx, current, policy.Since)
 	case !current.hasKeptKey:
 		settings := state.GetSettings()
 		settings.Policies[policyIndex].HasBacklog = false
@@ -146,22 +151,59 @@ func (w *BacklogWorker) startPass(ctx context.Context, policy *retention.Policy)
 	return nil
 }
 
-func (w *BacklogWorker) deletePage(ctx context.Context, current *pass, since ledger.Version) error {
-	page, err := w.Replica.ScanItems(ctx, current.GetScan())
+// deleteNextKeys commits several transactions at once, since one at a time would delete fewer keys than a busy cluster adds.
+func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, since ledger.Version) error {
+	pages, err := w.listDueKeys(ctx, current, since)
 	if err != nil {
 		return err
 	}
-	request := current.BuildRequest(page)
-	if len(request.Writes) > 0 {
-		if isCommitted, err := w.submitRequest(ctx, request); !isCommitted {
-			return err
+	requests, areCommitted := make([]transaction.Request, len(pages)), make([]bool, len(pages))
+	var submissions errgroup.Group
+	for index, page := range pages {
+		if requests[index], areCommitted[index] = current.BuildRequest(page), true; len(requests[index].Writes) > 0 {
+			submissions.Go(func() (err error) {
+				areCommitted[index], err = w.submitRequest(ctx, requests[index])
+				return err
+			})
 		}
 	}
-	current.hasKeptKey = current.hasKeptKey || slices.ContainsFunc(page.Items, func(item transaction.Item) bool { return current.Through < item.ID.Version && item.ID.Version <= since })
-	if current.CompletePage(page, &request); current.IsComplete && current.DeletedCount > 0 {
+	err = submissions.Wait()
+	// The next scan starts at the first transaction that has failed.
+	for index := 0; index < len(pages) && areCommitted[index]; index++ {
+		current.CompletePage(pages[index], &requests[index])
+	}
+	if current.IsComplete && current.DeletedCount > 0 {
 		w.Logger.Info("deleted keys that precede a retention policy", "prefix", current.policy.Prefix, "key_count", current.DeletedCount, "has_more", current.hasKeptKey)
 	}
-	return nil
+	return err
+}
+
+// listDueKeys returns consecutive pages, each for one transaction. They omit the keys that are not due, but for the last that was scanned.
+func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, since ledger.Version) (pages []transaction.Page, _ error) {
+	scan := current.GetScan()
+	pageKeyCount := scan.Limit
+	scan.Limit, scan.MaxBytes = concurrentRequestCount*pageKeyCount, concurrentRequestCount*scan.MaxBytes
+	var items []transaction.Item
+	hasMore := true
+	for scanCount := 0; hasMore && len(items) < scan.Limit && scanCount < passesPerDuration; scanCount++ {
+		page, err := w.Replica.ScanItems(ctx, scan)
+		if err != nil {
+			return nil, err
+		}
+		for index, item := range page.Items {
+			current.hasKeptKey = current.hasKeptKey || current.Through < item.ID.Version && item.ID.Version <= since
+			if item.ID.Version <= current.Through || index == len(page.Items)-1 {
+				// The copy releases the page's values.
+				scan.StartAfter = bytes.Clone(item.Key)
+				items = append(items, transaction.Item{Key: scan.StartAfter, ID: item.ID})
+			}
+		}
+		hasMore = page.HasMore
+	}
+	for ; len(items) > pageKeyCount; items = items[pageKeyCount:] {
+		pages = append(pages, transaction.Page{Items: items[:pageKeyCount], HasMore: true})
+	}
+	return append(pages, transaction.Page{Items: items, HasMore: hasMore}), nil
 }
 
 // submitRequest returns no error for a failed condition.

@@ -64,3 +64,19 @@ func init() {
 		})
 	}
 }
+
+// These mutations change the deletion of the keys that precede a policy.
+func init() {
+	const directory, dueTest = "server/prefixdelete/", "TestBacklogLosesEachKeyOnceItIsDueInLedgerTime"
+	for _, defect := range []struct{ name, test, expectedFailure, file, oldText, newText string }{
+		{"backlog-deletes-later-put", dueTest, "Not equal", "deletion.go", "Kind: transaction.IDEquals", "Kind: transaction.KeyExists"},
+		{"backlog-passes-failed-transaction", dueTest, "Not equal", "backlog.go", " && areCommitted[index]", ""},
+		{"backlog-ends-with-keys", dueTest, "Not equal", "backlog.go", "case !current.hasKeptKey:", "case current.IsComplete:"},
+		{"backlog-ignores-longer-policy", "TestLongerPolicyStopsTheDeletesInFlight", "Not equal", "backlog.go", "current.Conditions = unchanged", ""},
+	} {
+		registerMutations(mutation{
+			name: "cuts/" + defect.name, edits: []overlay.Replacement{replaceText(directory+defect.file, defect.oldText, defect.newText)},
+			packagePath: "./internal/server/prefixdelete", test: defect.test, expectedFailure: defect.expectedFailure,
+		})
+	}
+}
