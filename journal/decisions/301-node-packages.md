@@ -6,7 +6,7 @@
 
 ## Decision
 
-Each job has a package below `internal/server`, and receives only the objects and functions that it uses. `node` has about 2,600 lines, and the largest new package about 1,100.
+Each job has a package below `internal/server`, and receives only the objects and functions that it uses. `node` has about 2,700 lines, and the largest new package about 1,100.
 
 | State that lives | Packages |
 |---|---|
@@ -23,7 +23,7 @@ A script moved and renamed the declarations, so the logic stayed as it was. The 
 
 ## Cost
 
-The split added about 900 lines: imports, option types and comments on exported names. It removed almost none.
+The split added about 850 lines: imports, option types and comments on exported names. It removed almost none.
 
 ## Left as it was
 

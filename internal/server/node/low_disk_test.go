@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,15 +26,23 @@ import (
 type lowDiskFileSystem struct {
 	vfs.FS
 	isLow atomic.Bool
-	// isQueried is set only after the node has created its services.
-	isQueried atomic.Bool
 }
 
 func (f *lowDiskFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if f.isQueried.Store(true); f.isLow.Load() {
+	if f.isLow.Load() {
 		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1000}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
+}
+
+// startLog notices that a node listens, which it does only after it has created its services.
+type startLog struct{ isListening atomic.Bool }
+
+func (l *startLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("msg=listening")) {
+		l.isListening.Store(true)
+	}
+	return len(line), nil
 }
 
 // startSingleNode returns a second maintainer of a ready node with sealed chunks. It runs no work of its own.
@@ -44,15 +53,16 @@ func startSingleNode(t *testing.T) (*maintainer, *lowDiskFileSystem) {
 	}))
 	nodeConfig, err := config.Load(filepath.Join(directory, "node-1", "config.toml"))
 	require.NoError(t, err)
+	log := new(startLog)
 	options := Options{
-		Config: nodeConfig, DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		Config: nodeConfig, DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(log, nil)),
 		PeerListenAddress: "127.0.0.1:0", ClientListenAddress: "127.0.0.1:0",
 	}
 	n, fileSystem, result := new(Node), &lowDiskFileSystem{FS: host.NewFileSystem()}, make(chan error, 1)
 	go func() { result <- n.runOnFileSystem(t.Context(), options, fileSystem) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	require.Eventually(t, func() bool {
-		if !fileSystem.isQueried.Load() || !n.GetStatus().Ready {
+		if !log.isListening.Load() || !n.GetStatus().Ready {
 			return false
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
