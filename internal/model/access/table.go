@@ -22,6 +22,9 @@ type Table struct {
 	// version is a lower bound on the ledger version that the table reflects.
 	version atomic.Uint64
 
+	// changeCount grows, under mutex, before each change of byCredential.
+	changeCount atomic.Uint64
+
 	mutex        sync.RWMutex
 	revision     transaction.Item
 	byName       map[string]*Principal
@@ -75,6 +78,7 @@ func (t *Table) applyItemLocked(item transaction.Item) error {
 	if err != nil {
 		record, err = Record{Name: name, Revoked: true}, fmt.Errorf("principal %.80q of transaction %s: %w", name, item.ID, err)
 	}
+	t.changeCount.Add(1)
 	if previous != nil {
 		for _, credential := range previous.Credentials {
 			if t.byCredential[credential] == previous {
@@ -138,6 +142,24 @@ func (t *Table) FindPrincipal(credentials ...Credential) *Principal {
 		}
 	}
 	return nil
+}
+
+// CachedLookup is the last result of FindCachedPrincipal for one caller. The zero value has none.
+type CachedLookup struct {
+	table       *Table
+	changeCount uint64
+	credentials [2]Credential
+	principal   *Principal
+}
+
+// FindCachedPrincipal is FindPrincipal, but repeats the result in cache if no principal has changed since.
+// Among thousands of principals, the lookup would miss the processor's caches several times.
+func (t *Table) FindCachedPrincipal(cache *CachedLookup, credentials *[2]Credential) *Principal {
+	// The count precedes the lookup, so a change in between makes the next call repeat it.
+	if changeCount := t.changeCount.Load(); cache.table != t || cache.changeCount != changeCount || cache.credentials != *credentials {
+		*cache = CachedLookup{table: t, changeCount: changeCount, credentials: *credentials, principal: t.FindPrincipal(credentials[:]...)}
+	}
+	return cache.principal
 }
 
 // GetPrincipal returns the principal with name, revoked or not, or nil.

@@ -22,6 +22,7 @@ type connection struct {
 	// certificate is nil until a request has used it.
 	certificate *clientCertificate
 	token       hashedToken
+	cache       service.ConnectionCache
 }
 
 // serveConnection answers requests in order. Each response is sent before the next request is read.

@@ -31,7 +31,7 @@ func (s *Server) readCredentials(e *exchange) *service.Error {
 	return nil
 }
 
-// hashedToken is the last token of a connection. It saves the hash only: each request still looks up its principal.
+// hashedToken is the last token of a connection. It says nothing about whether the token is valid.
 type hashedToken struct {
 	token []byte
 	hash  string

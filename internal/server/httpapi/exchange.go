@@ -63,6 +63,7 @@ func acquireExchange(c *connection) *exchange {
 // startCall follows the read of the request's head.
 func (e *exchange) startCall() {
 	e.call.Start(e.connection.Client)
+	e.call.Cache = &e.connection.cache
 	e.response.Reset(jsonContentType)
 	e.response.AddField("X-Content-Type-Options", "nosniff")
 	// Without this, a proxy may answer a later read from its cache (RFC 9111, section 4.2.2).

@@ -152,3 +152,20 @@ func TestWatchSendsNoEventOnceItsPrincipalIsSuperseded(t *testing.T) {
 func (f *fixture) syncPrincipals() {
 	f.sendAs("clerk", "GET", "/v1/kv/own/1", "")
 }
+
+// A gateway sends the requests of several principals on one connection, which caches the last lookup.
+func TestEachRequestOfAConnectionHasItsOwnPrincipal(t *testing.T) {
+	f := startAuthenticatedFixture(t, newTokenRecord("first"), newTokenRecord("other"))
+	connection := f.dialServer()
+	askAs := func(name string) response {
+		return connection.sendHeader("GET /v1/status", "Authorization: Bearer "+getToken(name), "Ledger-Principal: "+name).receiveResponse()
+	}
+	for _, name := range []string{"first", "first", "other", "first"} {
+		require.Equal(t, 200, askAs(name).statusCode, "status of principal %s", name)
+	}
+	require.Equal(t, 401, askAs("later").statusCode)
+	f.applyRecord(newTokenRecord("later"))
+	require.Equal(t, 200, askAs("later").statusCode, "status after a change")
+	f.applyRecord(access.Record{Name: "later", Revoked: true})
+	require.Equal(t, 401, askAs("later").statusCode, "status after a change")
+}

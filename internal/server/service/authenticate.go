@@ -27,7 +27,7 @@ func (s *Service) findPrincipal(call *Call) *access.Principal {
 	if s.getLocalPrincipals != nil && call.operation.Scope == ScopeLocal {
 		table = s.getLocalPrincipals()
 	}
-	return table.FindPrincipal(call.Credentials[:]...)
+	return table.FindCachedPrincipal(&call.getCache().lookup, &call.Credentials)
 }
 
 // authenticateRequest sets call.principal. A known credential costs one table lookup.

@@ -20,6 +20,8 @@ type Call struct {
 	// CredentialFailure is why the request has no valid credential, or nil.
 	CredentialFailure *Error
 	Scope             RequestScope
+	// Cache may be nil. Finish clears it.
+	Cache *ConnectionCache
 	// Trace begins at Start.
 	Trace usage.Trace
 	// GetBufferedBytes returns the memory of the request and of the response so far.
@@ -51,6 +53,21 @@ type Call struct {
 	results  [1]transaction.Result
 }
 
+// ConnectionCache saves the requests of one connection the lookups of their principal. One Call at a time may have it.
+type ConnectionCache struct {
+	lookup access.CachedLookup
+	// account is that of accountOwner.
+	account      *usage.Account
+	accountOwner *access.Principal
+}
+
+func (c *Call) getCache() *ConnectionCache {
+	if c.Cache == nil {
+		c.Cache = &ConnectionCache{}
+	}
+	return c.Cache
+}
+
 // Start begins a request that ends with client. RestartTimeout gives it its deadline.
 func (c *Call) Start(client *admission.Client) {
 	c.client, c.memory = client, client.NewReservation()
@@ -73,7 +90,7 @@ func (c *Call) Finish() {
 	c.operation, c.principal, c.hasAuthorizedKeys = nil, nil, false
 	c.Scope, c.lines, c.expectedPrincipal = RequestScope{}, lineHistory{}, ""
 	c.isCharged, c.chargedBytes, c.clientID, c.requestNumber = false, 0, nil, 0
-	c.keys[0], c.explanations = nil, explanationBudget{}
+	c.keys[0], c.Cache, c.explanations = nil, nil, explanationBudget{}
 	c.SetTask(nil)
 }
 

@@ -22,13 +22,21 @@ type UsageReport struct {
 	usage.Report `json:",inline"`
 }
 
+func (s *Service) getAccount(call *Call) *usage.Account {
+	cache := call.getCache()
+	if cache.accountOwner != call.principal {
+		cache.account, cache.accountOwner = s.usage.GetAccount(call.principal.Name), call.principal
+	}
+	return cache.account
+}
+
 // ApplyRateLimit follows Authorize for a request that is no stream. It exempts the operations
 // without keys, so that a principal over its limit can still be monitored and managed.
 func (s *Service) ApplyRateLimit(call *Call, declaredBytes int) *Error {
 	if call.operation.Scope != ScopeKeys {
 		return nil
 	}
-	if delay := s.usage.AdmitRequests(call.Trace.GetTime(), call.principal, 1, declaredBytes); delay > 0 {
+	if delay := s.getAccount(call).AdmitRequests(call.Trace.GetTime(), call.principal.RateLimit, 1, declaredBytes); delay > 0 {
 		return newRateLimitError(call.principal, delay)
 	}
 	call.isCharged, call.chargedBytes = true, declaredBytes
@@ -38,7 +46,7 @@ func (s *Service) ApplyRateLimit(call *Call, declaredBytes int) *Error {
 // ApplyStreamRateLimit is ApplyRateLimit for a group of lines, each of which is a request.
 func (s *Service) ApplyStreamRateLimit(call *Call, lineCount, sizeBytes int) *Error {
 	for waited := time.Duration(0); ; {
-		delay := s.usage.AdmitRequests(time.Now(), call.principal, lineCount, sizeBytes)
+		delay := s.getAccount(call).AdmitRequests(time.Now(), call.principal.RateLimit, lineCount, sizeBytes)
 		if delay == 0 {
 			return nil
 		}
@@ -64,7 +72,7 @@ func (s *Service) RecordUsage(call *Call, requestCount, refusalCount, sizeBytes 
 	if call.isCharged {
 		unchargedBytes = max(sizeBytes-call.chargedBytes, 0)
 	}
-	s.usage.RecordPrincipal(call.Trace.GetTime(), call.principal, usage.Counts{int64(requestCount), int64(refusalCount), int64(sizeBytes)}, unchargedBytes)
+	s.getAccount(call).RecordRequests(call.Trace.GetTime(), call.principal.RateLimit, usage.Counts{int64(requestCount), int64(refusalCount), int64(sizeBytes)}, unchargedBytes)
 }
 
 func (s *Service) recordReadKeys(call *Call, keys [][]byte) {

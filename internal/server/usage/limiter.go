@@ -28,17 +28,17 @@ func (l *limiter) chargeRequests(age time.Duration, requestCount, sizeBytes int)
 	l.bytesPaidAt = addCost(l.bytesPaidAt, sizeBytes, l.limit.BytesPerSecond)
 }
 
-// AdmitRequests charges requests to the rate limit of principal, and returns 0. If the principal
+// AdmitRequests charges requests to limit, which is that of the principal, and returns 0. If the principal
 // is over its limit, it charges nothing and returns the time until it is not. A changed limit starts without debt.
-func (t *Tracker) AdmitRequests(now time.Time, principal *access.Principal, requestCount, sizeBytes int) (delay time.Duration) {
-	if principal.RateLimit == (access.RateLimit{}) {
+func (a *Account) AdmitRequests(now time.Time, limit access.RateLimit, requestCount, sizeBytes int) (delay time.Duration) {
+	if limit == (access.RateLimit{}) {
 		return 0
 	}
-	age, locked := now.Sub(t.startedAt), t.lockAccount(principal)
-	defer locked.mutex.Unlock()
-	l := &locked.limiter
-	if l.limit != principal.RateLimit {
-		*l = limiter{limit: principal.RateLimit}
+	age, l := now.Sub(a.tracker.startedAt), &a.limiter
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if l.limit != limit {
+		*l = limiter{limit: limit}
 	}
 	if delay = max(l.requestsPaidAt, l.bytesPaidAt) - age - burstDuration; delay >= 0 {
 		return delay + 1

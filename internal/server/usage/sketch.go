@@ -1,7 +1,5 @@
 package usage
 
-import "sync"
-
 const (
 	// Keys that share their first maxKeyBytes count as one.
 	maxKeyBytes = 128
@@ -11,15 +9,17 @@ const (
 
 // sketch finds the heaviest keys of one interval with the algorithm of Misra and Gries, in each bucket by itself.
 // A key is kept if it has over 1/(slotCount+1) of its bucket's weight, which for evenly hashed other keys is 1/2,560 of all.
-type sketch [bucketCount]bucket
+type sketch struct {
+	interval int64
+	buckets  [bucketCount]bucket
+	// slots is parallel to buckets. It is separate, because most keys touch only their bucket.
+	slots [bucketCount][slotCount]slot
+}
 
 type bucket struct {
-	mutex    sync.Mutex
-	interval int64
-	hashes   [slotCount]uint64
+	hashes [slotCount]uint64
 	// A slot with the weight 0 may be taken by another key.
 	weights [slotCount]int64
-	slots   [slotCount]slot
 }
 
 // slot counts the requests for a key since it took the slot.
@@ -30,17 +30,15 @@ type slot struct {
 }
 
 func (s *sketch) addKey(interval int64, key []byte, hash uint64, weight int64, counts Counts) {
-	b := &s[hash%bucketCount]
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.interval < interval {
-		b.interval, b.hashes, b.weights = interval, [slotCount]uint64{}, [slotCount]int64{}
+	if s.interval < interval {
+		s.interval, s.buckets = interval, [bucketCount]bucket{}
 	}
+	b, slots := &s.buckets[hash%bucketCount], &s.slots[hash%bucketCount]
 	lightest := 0
 	for index := range slotCount {
 		if b.hashes[index] == hash {
 			b.weights[index] += weight
-			b.slots[index].counts.addCounts(counts)
+			slots[index].counts.addCounts(counts)
 			return
 		}
 		if b.weights[index] < b.weights[lightest] {
@@ -53,21 +51,18 @@ func (s *sketch) addKey(interval int64, key []byte, hash uint64, weight int64, c
 		b.weights[index] -= lostWeight
 	}
 	if weight > lostWeight {
-		taken := &b.slots[lightest]
+		taken := &slots[lightest]
 		b.hashes[lightest], b.weights[lightest] = hash, weight-lostWeight
 		taken.counts, taken.keyBytes = counts, uint8(copy(taken.key[:], key))
 	}
 }
 
-// raiseBounds raises each count in bounds to that of the key's slot in interval.
-func (s *sketch) raiseBounds(interval int64, bounds map[string]Counts) {
-	for bucketIndex := range s {
-		b := &s[bucketIndex]
-		b.mutex.Lock()
-		isCurrent, hashes, slots := b.interval == interval, b.hashes, b.slots
-		b.mutex.Unlock()
-		for index := range slots {
-			if !isCurrent || hashes[index] == 0 {
+// raiseBounds raises each count in bounds to that of the key's slot.
+func (s *sketch) raiseBounds(bounds map[string]Counts) {
+	for bucketIndex := range s.buckets {
+		slots := &s.slots[bucketIndex]
+		for index, hash := range s.buckets[bucketIndex].hashes {
+			if hash == 0 {
 				continue
 			}
 			key := string(slots[index].key[:slots[index].keyBytes])

@@ -2,7 +2,7 @@
 // principals' rate limits, and logs slow requests.
 //
 // Invariants:
-//   - Recording a request allocates nothing, apart from the first request of a principal.
+//   - Recording a request allocates nothing, apart from the first requests of a principal and of the node.
 //   - Memory is fixed for keys, and one account for each principal, of which a cluster has a bounded number.
 //   - A reported count is never above the true one. Those of principals are exact.
 package usage
@@ -49,26 +49,15 @@ type Tracker struct {
 	startedAt time.Time
 	// startOffset is the time from the start of its interval to startedAt.
 	startOffset time.Duration
-	// accounts maps the name of a principal to its *account.
+	// accounts maps the name of a principal to its *Account.
 	accounts sync.Map
-	seed     maphash.Seed
-	// sketches is indexed by the parity of an interval, and by the Metric that decides which keys it keeps.
-	sketches [2][metricCount]sketch
-}
-
-// account is the state of one principal.
-type account struct {
-	mutex sync.Mutex
-	// counts and intervals are indexed by the parity of an interval.
-	counts    [2]Counts
-	intervals [2]int64
-	limiter   limiter
+	keys     keyCounter
 }
 
 // NewTracker returns a Tracker without requests.
 func NewTracker() *Tracker {
 	now := time.Now()
-	return &Tracker{startedAt: now, startOffset: now.Sub(now.Truncate(intervalDuration)), seed: maphash.MakeSeed()}
+	return &Tracker{startedAt: now, startOffset: now.Sub(now.Truncate(intervalDuration)), keys: keyCounter{seed: maphash.MakeSeed()}}
 }
 
 // getInterval counts from the interval in which the tracker started.
@@ -76,39 +65,43 @@ func (t *Tracker) getInterval(now time.Time) int64 {
 	return int64((max(now.Sub(t.startedAt), 0) + t.startOffset) / intervalDuration)
 }
 
-// lockAccount returns the locked account of principal.
-func (t *Tracker) lockAccount(principal *access.Principal) *account {
-	stored, found := t.accounts.Load(principal.Name)
-	if !found {
-		stored, _ = t.accounts.LoadOrStore(principal.Name, new(account))
-	}
-	locked := stored.(*account)
-	locked.mutex.Lock()
-	return locked
+// Account is a principal's state in one Tracker. A caller may keep it, which saves a lookup per request.
+type Account struct {
+	tracker *Tracker
+
+	mutex sync.Mutex
+	// counts and intervals are indexed by the parity of an interval.
+	counts    [2]Counts
+	intervals [2]int64
+	limiter   limiter
 }
 
-// RecordPrincipal counts answered requests. unchargedBytes is the part of their bytes that the rate limit must still be charged.
-func (t *Tracker) RecordPrincipal(now time.Time, principal *access.Principal, counts Counts, unchargedBytes int) {
-	interval, locked := t.getInterval(now), t.lockAccount(principal)
-	defer locked.mutex.Unlock()
-	if locked.intervals[interval%2] < interval {
-		locked.intervals[interval%2], locked.counts[interval%2] = interval, Counts{}
+// GetAccount returns the same account for every version of a principal.
+func (t *Tracker) GetAccount(principalName string) *Account {
+	stored, found := t.accounts.Load(principalName)
+	if !found {
+		stored, _ = t.accounts.LoadOrStore(principalName, &Account{tracker: t})
 	}
-	locked.counts[interval%2].addCounts(counts)
-	if principal.RateLimit.BytesPerSecond != 0 && principal.RateLimit == locked.limiter.limit {
-		locked.limiter.chargeRequests(now.Sub(t.startedAt), 0, unchargedBytes)
+	return stored.(*Account)
+}
+
+// RecordRequests counts answered requests. unchargedBytes is the part of their bytes that the rate limit must still be charged.
+func (a *Account) RecordRequests(now time.Time, limit access.RateLimit, counts Counts, unchargedBytes int) {
+	interval := a.tracker.getInterval(now)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.intervals[interval%2] < interval {
+		a.intervals[interval%2], a.counts[interval%2] = interval, Counts{}
+	}
+	a.counts[interval%2].addCounts(counts)
+	if limit.BytesPerSecond != 0 && limit == a.limiter.limit {
+		a.limiter.chargeRequests(now.Sub(a.tracker.startedAt), 0, unchargedBytes)
 	}
 }
 
 // RecordKey counts a request for key. It keeps no reference to key.
 func (t *Tracker) RecordKey(now time.Time, key []byte, counts Counts) {
-	key = key[:min(len(key), maxKeyBytes)]
-	interval, hash := t.getInterval(now), maphash.Bytes(t.seed, key)
-	for metric, weight := range counts {
-		if weight > 0 {
-			t.sketches[interval%2][metric].addKey(interval, key, hash, weight, counts)
-		}
-	}
+	t.keys.addKey(t.getInterval(now), key, counts)
 }
 
 // Row is the counts of one principal or key.
@@ -139,7 +132,7 @@ func (t *Tracker) BuildReport(now time.Time, selection Selection) Report {
 	interval, age := t.getInterval(now), now.Sub(t.startedAt)
 	principals, keys := map[string]Counts{}, map[string]Counts{}
 	t.accounts.Range(func(name, stored any) bool {
-		locked, total := stored.(*account), Counts{}
+		locked, total := stored.(*Account), Counts{}
 		locked.mutex.Lock()
 		defer locked.mutex.Unlock()
 		for parity, counts := range locked.counts {
@@ -151,12 +144,7 @@ func (t *Tracker) BuildReport(now time.Time, selection Selection) Report {
 		return true
 	})
 	for counted := max(interval-1, 0); counted <= interval; counted++ {
-		// Each sketch has a lower bound of every count of its keys.
-		bounds := map[string]Counts{}
-		for metric := range metricCount {
-			t.sketches[counted%2][metric].raiseBounds(counted, bounds)
-		}
-		for key, counts := range bounds {
+		for key, counts := range t.keys.computeBounds(counted) {
 			counts.addCounts(keys[key])
 			keys[key] = counts
 		}

@@ -64,7 +64,7 @@ func TestReportCoversTwoIntervals(t *testing.T) {
 	for step, expectedCount := range []int64{1, 2, 2, 2, 1, 0} {
 		now := tracker.startedAt.Add(time.Duration(step) * intervalDuration)
 		if step < 4 {
-			tracker.RecordPrincipal(now, gate, Counts{1, 1, 1}, 0)
+			tracker.GetAccount(gate.Name).RecordRequests(now, gate.RateLimit, Counts{1, 1, 1}, 0)
 			tracker.RecordKey(now, []byte(longKey+"ö"), Counts{1, 1, 1})
 		}
 		expected := Report{Principals: []Row{}, Keys: []Row{}}
@@ -93,13 +93,13 @@ func TestRateLimitHoldsForRequestsAndForBytesInBothDirections(t *testing.T) {
 		tracker, gate, admittedCount := NewTracker(), newPrincipal("gate", testCase.limit), 0
 		var now time.Time
 		for step := range 10_000 {
-			if now = tracker.startedAt.Add(time.Duration(step) * time.Millisecond); tracker.AdmitRequests(now, gate, 1, testCase.requestBytes) == 0 {
-				tracker.RecordPrincipal(now, gate, Counts{}, testCase.responseBytes)
+			if now = tracker.startedAt.Add(time.Duration(step) * time.Millisecond); tracker.GetAccount(gate.Name).AdmitRequests(now, gate.RateLimit, 1, testCase.requestBytes) == 0 {
+				tracker.GetAccount(gate.Name).RecordRequests(now, gate.RateLimit, Counts{}, testCase.responseBytes)
 				admittedCount++
 			}
 		}
 		require.Equal(t, testCase.expectedCount, admittedCount, "requests admitted in 10 s under %+v", testCase.limit)
-		require.Zero(t, tracker.AdmitRequests(now, newPrincipal("gate", access.RateLimit{BytesPerSecond: 2000}), 1, 1), "delay after a change of the limit")
+		require.Zero(t, tracker.GetAccount("gate").AdmitRequests(now, access.RateLimit{BytesPerSecond: 2000}, 1, 1), "delay after a change of the limit")
 	}
 }
 
@@ -125,7 +125,7 @@ func newHandoffRecorder(tracker *Tracker, seed uint64) func() {
 	var terminals []*access.Principal
 	for index := range 800 {
 		terminals = append(terminals, newPrincipal(fmt.Sprint("terminal-", index), access.RateLimit{RequestsPerSecond: 1e9, BytesPerSecond: 1e12}))
-		tracker.RecordPrincipal(time.Now(), terminals[index], Counts{}, 0)
+		tracker.GetAccount(terminals[index].Name).RecordRequests(time.Now(), terminals[index].RateLimit, Counts{}, 0)
 	}
 	random, startedAt := rand.New(rand.NewPCG(seed, 1)), time.Now()
 	container, event := []byte("container/MSCU1234566"), []byte("event/MSCU1234566/0123456789abcdef")
@@ -138,10 +138,10 @@ func newHandoffRecorder(tracker *Tracker, seed uint64) func() {
 		for _, stage := range []Stage{StageAuthorize, StageReceive, StageAdmit, StageCommit, StageRespond} {
 			trace.EndStage(stage)
 		}
-		tracker.AdmitRequests(trace.GetTime(), terminal, 1, 600)
+		tracker.GetAccount(terminal.Name).AdmitRequests(trace.GetTime(), terminal.RateLimit, 1, 600)
 		tracker.RecordKey(trace.GetTime(), container, Counts{Requests: 1, Bytes: 149})
 		tracker.RecordKey(trace.GetTime(), event, Counts{Requests: 1, Bytes: 162})
-		tracker.RecordPrincipal(trace.GetTime(), terminal, Counts{Requests: 1, Bytes: 650}, 50)
+		tracker.GetAccount(terminal.Name).RecordRequests(trace.GetTime(), terminal.RateLimit, Counts{Requests: 1, Bytes: 650}, 50)
 	}
 }
 
