@@ -73,6 +73,14 @@ func (p *Policy) getBucketSpan() time.Duration {
 	return max(p.GetDuration()/bucketsPerDuration, minBucketSpan)
 }
 
+// CountKeys returns the number of live keys that were put after Since.
+func (p *Policy) CountKeys() (keyCount uint64) {
+	for index := range p.buckets {
+		keyCount += p.buckets[index].keyCount
+	}
+	return keyCount
+}
+
 // getDueTime returns when the bucket at index may expire.
 func (p *Policy) getDueTime(index int) ledger.Timestamp {
 	if p.HasBacklog || index >= len(p.buckets) {

@@ -27,8 +27,12 @@ const (
 	retryDelay   = time.Second
 	// A key of the backlog is deleted at most the duration of its policy over passesPerDuration late, plus the time of one pass.
 	passesPerDuration = 8
-	// One step submits between concurrentRequestCount and twice as many transactions, unless few keys are due.
-	concurrentRequestCount = 8
+	// One step deletes the keys of between stepRequestCount and twice as many full transactions, unless few keys are due.
+	stepRequestCount = 8
+	// Full transactions are bulk requests, which a busy leader admits at less than its rate of puts. So a pass uses
+	// small ones whenever it has deleted fewer than minDeletesPerPut keys for each that was added under the prefix.
+	minDeletesPerPut          = 2
+	maxConcurrentRequestCount = 128
 )
 
 // Replica is what a BacklogWorker needs of an open replica. Each call has its own timeout.
@@ -66,6 +70,8 @@ type pass struct {
 	startTime ledger.Timestamp
 	// hasKeptKey is set if a key of the backlog was not yet due.
 	hasKeptKey bool
+	// startKeyCount is the result of Policy.CountKeys at startTime.
+	startKeyCount uint64
 }
 
 // Run returns when ctx ends.
@@ -113,7 +119,7 @@ func (w *BacklogWorker) advancePass(ctx context.Context, state *retention.State,
 		return true, w.startPass(ctx, policy)
 	case !current.IsComplete:
 		current.Conditions = unchanged
-		return true, w.deleteNextKeys(ctx, current, policy.Since)
+		return true, w.deleteNextKeys(ctx, current, policy)
 	case !current.hasKeptKey:
 		settings := state.GetSettings()
 		settings.Policies[policyIndex].HasBacklog = false
@@ -147,18 +153,20 @@ func (w *BacklogWorker) startPass(ctx context.Context, policy *retention.Policy)
 	if w.passes == nil {
 		w.passes = map[policyID]*pass{}
 	}
-	w.passes[id] = &pass{Deletion: Deletion{Prefix: []byte(policy.Prefix), Through: through}, policy: policy.RetentionPolicy, startTime: now}
+	w.passes[id] = &pass{Deletion: Deletion{Prefix: []byte(policy.Prefix), Through: through}, policy: policy.RetentionPolicy, startTime: now, startKeyCount: policy.CountKeys()}
 	return nil
 }
 
 // deleteNextKeys commits several transactions at once, since one at a time would delete fewer keys than a busy cluster adds.
-func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, since ledger.Version) error {
-	pages, err := w.listDueKeys(ctx, current, since)
+func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, policy *retention.Policy) error {
+	due, err := w.listDueKeys(ctx, current, policy.Since)
 	if err != nil {
 		return err
 	}
+	pages := splitPage(due, current.GetScan().Limit, current.startKeyCount+uint64(current.DeletedCount)/minDeletesPerPut < policy.CountKeys())
 	requests, areCommitted := make([]transaction.Request, len(pages)), make([]bool, len(pages))
 	var submissions errgroup.Group
+	submissions.SetLimit(maxConcurrentRequestCount)
 	for index, page := range pages {
 		if requests[index], areCommitted[index] = current.BuildRequest(page), true; len(requests[index].Writes) > 0 {
 			submissions.Go(func() (err error) {
@@ -169,8 +177,12 @@ func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, since
 	}
 	err = submissions.Wait()
 	// The next scan starts at the first transaction that has failed.
-	for index := 0; index < len(pages) && areCommitted[index]; index++ {
-		current.CompletePage(pages[index], &requests[index])
+	for index, hasFailed := 0, false; index < len(pages); index++ {
+		if hasFailed = hasFailed || !areCommitted[index]; !hasFailed {
+			current.CompletePage(pages[index], &requests[index])
+		} else if areCommitted[index] {
+			current.DeletedCount += len(requests[index].Writes)
+		}
 	}
 	if current.IsComplete && current.DeletedCount > 0 {
 		w.Logger.Info("deleted keys that precede a retention policy", "prefix", current.policy.Prefix, "key_count", current.DeletedCount, "has_more", current.hasKeptKey)
@@ -178,17 +190,30 @@ func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, since
 	return err
 }
 
-// listDueKeys returns consecutive pages, each for one transaction. They omit the keys that are not due, but for the last that was scanned.
-func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, since ledger.Version) (pages []transaction.Page, _ error) {
+// splitPage returns at least one page, and each for one transaction.
+func splitPage(whole transaction.Page, maxKeyCount int, needsSmallRequests bool) (pages []transaction.Page) {
+	// The allowance covers the IDs in the conditions, and the condition on the policies.
+	const allowanceCost = 4 * transaction.OperationCost
+	first, cost := 0, allowanceCost
+	for index, item := range whole.Items {
+		keyCost := 2 * (transaction.OperationCost + transaction.Cost(len(item.Key)))
+		if cost += keyCost; index-first == maxKeyCount || needsSmallRequests && cost.IsBulk() {
+			pages, first, cost = append(pages, transaction.Page{Items: whole.Items[first:index], HasMore: true}), index, allowanceCost+keyCost
+		}
+	}
+	return append(pages, transaction.Page{Items: whole.Items[first:], HasMore: whole.HasMore})
+}
+
+// listDueKeys omits the keys that are not due, but for the last of each scan.
+func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, since ledger.Version) (transaction.Page, error) {
 	scan := current.GetScan()
-	pageKeyCount := scan.Limit
-	scan.Limit, scan.MaxBytes = concurrentRequestCount*pageKeyCount, concurrentRequestCount*scan.MaxBytes
+	scan.Limit, scan.MaxBytes = stepRequestCount*scan.Limit, stepRequestCount*scan.MaxBytes
 	var items []transaction.Item
 	hasMore := true
 	for scanCount := 0; hasMore && len(items) < scan.Limit && scanCount < passesPerDuration; scanCount++ {
 		page, err := w.Replica.ScanItems(ctx, scan)
 		if err != nil {
-			return nil, err
+			return page, err
 		}
 		for index, item := range page.Items {
 			current.hasKeptKey = current.hasKeptKey || current.Through < item.ID.Version && item.ID.Version <= since
@@ -200,10 +225,7 @@ func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, since le
 		}
 		hasMore = page.HasMore
 	}
-	for ; len(items) > pageKeyCount; items = items[pageKeyCount:] {
-		pages = append(pages, transaction.Page{Items: items[:pageKeyCount], HasMore: true})
-	}
-	return append(pages, transaction.Page{Items: items, HasMore: hasMore}), nil
+	return transaction.Page{Items: items, HasMore: hasMore}, nil
 }
 
 // submitRequest returns no error for a failed condition.

@@ -144,3 +144,24 @@ func TestLongerPolicyStopsTheDeletesInFlight(t *testing.T) {
 	require.Equal(t, testKeyCount, r.runWorker(newTestWorker(r)))
 	require.True(t, r.state.Policies[0].HasBacklog)
 }
+
+func TestBacklogUsesSmallRequestsWhileKeysArriveFasterThanItDeletesThem(t *testing.T) {
+	r := newMemoryReplica(t)
+	r.setPolicy(time.Minute)
+	r.now += minute
+	worker := newTestWorker(r)
+	_, err := worker.advancePasses(t.Context())
+	require.NoError(t, err)
+	const addedCount = 1000
+	editor := retention.Editor{State: r.state}
+	for index := range addedCount {
+		_, err := editor.ApplyWrite(&ledger.Record{ID: ledger.TransactionID{Version: r.lastID.Version + 1}}, &ledger.Write{Key: fmt.Append(nil, "e/new/", index), Expires: true}, ledger.Hash{})
+		require.NoError(t, err)
+	}
+	r.state = editor.State
+	keyCounts := map[bool]int{}
+	r.beforeRequest = func(request *transaction.Request) { keyCounts[request.EstimateCost().IsBulk()] += len(request.Writes) }
+	require.Zero(t, r.runWorker(worker))
+	require.GreaterOrEqual(t, keyCounts[false], minDeletesPerPut*addedCount)
+	require.NotZero(t, keyCounts[true])
+}

@@ -70,7 +70,7 @@ func init() {
 	const directory, dueTest = "server/prefixdelete/", "TestBacklogLosesEachKeyOnceItIsDueInLedgerTime"
 	for _, defect := range []struct{ name, test, expectedFailure, file, oldText, newText string }{
 		{"backlog-deletes-later-put", dueTest, "Not equal", "deletion.go", "Kind: transaction.IDEquals", "Kind: transaction.KeyExists"},
-		{"backlog-passes-failed-transaction", dueTest, "Not equal", "backlog.go", " && areCommitted[index]", ""},
+		{"backlog-passes-failed-transaction", dueTest, "Not equal", "backlog.go", "hasFailed || !areCommitted[index]", "false"},
 		{"backlog-ends-with-keys", dueTest, "Not equal", "backlog.go", "case !current.hasKeptKey:", "case current.IsComplete:"},
 		{"backlog-ignores-longer-policy", "TestLongerPolicyStopsTheDeletesInFlight", "Not equal", "backlog.go", "current.Conditions = unchanged", ""},
 	} {
