@@ -237,3 +237,27 @@ func TestDeletePrefixObeysItsVersionTheRulesAndTheRights(t *testing.T) {
 	require.Equal(t, "deleted 1 keys\n", runCommand(ctx, t, "delete-prefix", "hold/", "--confirm", "hold/", directory))
 	require.Equal(t, "deleted 2 keys\n", runCommand(ctx, t, "delete-prefix", "container/", "--confirm", "container/", directory))
 }
+
+func TestStandbyFollowsTheCutsAndContinuesThem(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	followed := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	standby, connection := startStandby(ctx, t, followed, localcluster.Options{NodeCount: 1}), connectToCluster(t, followed.GetClientOptions())
+	runCommand(ctx, t, "retention", "set", "event/", "1s", "--confirm", "event/", "--credentials", followed.AdminDirectory)
+	putID := putNumberedKeys(ctx, t, connection, "event/first/", 20)
+	waitUntilEventsExpire(ctx, t, connection)
+	runCommand(ctx, t, "retention", "set", "event/", "1h", "--credentials", followed.AdminDirectory)
+	waitForStandby(ctx, t, putNumberedKeys(ctx, t, connection, "event/second/", 30), standby.Nodes...)
+	reader := connectToNodes(t, followed.AdminDirectory, standby.Nodes...)
+	require.Equal(t, 20, countPrefixKeys(ctx, t, reader, "event/", putID))
+
+	switchToStandby(ctx, t, followed, standby)
+	promoted := connectToNodes(t, standby.AdminDirectory, standby.Nodes...)
+	require.Equal(t, 30, countPrefixKeys(ctx, t, promoted, "event/", client.TransactionID{}))
+	current, err := promoted.GetRetention(ctx)
+	require.NoError(t, err)
+	_, err = promoted.PutRetention(ctx, client.RetentionChange{Prefix: "event/", Duration: time.Second, Confirm: "event/", TransactionID: current.TransactionID})
+	require.NoError(t, err)
+	waitUntilEventsExpire(ctx, t, promoted)
+	require.Equal(t, 20, countPrefixKeys(ctx, t, promoted, "event/", putID))
+}

@@ -52,8 +52,6 @@ A cut waits until that backlog is gone. "Every row at or below the cut is dead" 
 
 All are from a shared 32-core host with a load average of 30 to 230, so none is a timing of the release.
 
-@PROFILE@
-
 Three nodes of `ledgerkv dev`, keys of 17 bytes with 128-byte values, one run each. The times include the start of the command, about 25 ms.
 
 | Operation | 10 keys | 1,000,000 keys |
