@@ -14,9 +14,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The snapshot has about 1 GB, in deltas that each span every key.
+// The snapshot has 4 million keys and about 640 MB.
 func BenchmarkRestoreSnapshot(b *testing.B) {
-	const deltaCount, rowsPerDelta, valueBytes = 24, 250_000, 128
+	const deltaCount, rowsPerDelta, valueBytes = 160, 25_000, 128
 	options := newTestOptions(vfs.Default)
 	options.DataDirectory, options.Shape, options.Deterministic = b.TempDir(), engine.DefaultShape, false
 	source, err := Open(options)
