@@ -47,7 +47,7 @@ func requireEvenPacing(t *testing.T, shape Shape, ingestCount int) {
 		options, random, value := newTestOptions(vfs.NewMem()), rand.New(rand.NewPCG(1, 0)), make([]byte, rowBytes)
 		options.Deterministic, options.Shape, options.Governor = false, shape, pacing.NewGovernor(func() float64 { return 0 })
 		options.Shape.MaxStepCount = int64(keyCount) * rowBytes * 4 / 3 / stepBytes
-		options.ShortLivedKeysEnd = []byte("b")
+		options.ShortLivedKeysEnd, options.MemoryBytes = []byte("b"), 1<<30
 		e := openTestEngine(t, options)
 		var mergedCount atomic.Int64
 		e.SetRowFilter(&RowFilter{IsExpired: func(_, value []byte) bool { return mergedCount.Add(int64(len(value)/rowBytes)) < 0 }})

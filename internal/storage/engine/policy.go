@@ -11,7 +11,7 @@ import (
 type Shape struct {
 	// RunsPerTier is the most runs that a step should merge. A key is in half of a tier's runs on average.
 	RunsPerTier int
-	// WideRunsPerTier, unless 0, replaces RunsPerTier while writes far outweigh scans; see widthSelector.
+	// WideRunsPerTier, unless 0, is the most to which RunsPerTier rises while writes far outweigh scans; see widthSelector.
 	WideRunsPerTier int
 	// StepBytes is about the size of a step's input, and so of a table, in a store of up to MaxStepCount steps.
 	StepBytes int64
@@ -21,16 +21,13 @@ type Shape struct {
 	// that many bytes per merged byte, and superseded rows take 1/(2*BottomRatio) of the bottom run.
 	BottomRatio float64
 
-	// isWide selects WideRunsPerTier.
-	isWide bool
+	// selectedWidth, unless 0, is at most WideRunsPerTier.
+	selectedWidth int
 }
 
 // getWidth returns the most runs that a step should merge now.
 func (s Shape) getWidth() int {
-	if s.isWide {
-		return max(s.WideRunsPerTier, s.RunsPerTier)
-	}
-	return s.RunsPerTier
+	return max(s.selectedWidth, s.RunsPerTier)
 }
 
 // DefaultShape is that of a node.

@@ -129,7 +129,7 @@ func (e *Engine) loadNextFingerprints() bool {
 	defer view.Release()
 	prefixes, freeBytes := e.fingerprints.getPrefixes(), e.reserveMemory(view)
 	for _, listed := range view.tables {
-		freeBytes -= listed.getTailBytes() + listed.fingerprints.Load().GetSizeBytes()
+		freeBytes -= listed.getMemoryBytes()
 	}
 	for _, listed := range view.tables {
 		key := listed.missedKey.Swap(nil)

@@ -102,6 +102,7 @@ func TestStepsFreeTheFingerprintsThatTheyConsume(t *testing.T) {
 
 func TestEngineReservesTheMemoryThatItNeeds(t *testing.T) {
 	options, reservedBytes := newFingerprintOptions(), int64(0)
+	options.Shape.WideRunsPerTier = 0
 	options.MemoryBytes, options.ReserveMemory = 1, func(neededBytes int64) int64 {
 		reservedBytes = max(reservedBytes, neededBytes)
 		return reservedBytes

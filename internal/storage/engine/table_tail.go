@@ -59,6 +59,11 @@ func (t *table) getTailBytes() int64 {
 	return t.fileBytes - t.tailOffset + keyedhash.GetSetBytes(t.hashTree.root.BlockCount)
 }
 
+// getMemoryBytes counts the tail whether it is in memory or not.
+func (t *table) getMemoryBytes() int64 {
+	return t.getTailBytes() + t.fingerprints.Load().GetSizeBytes()
+}
+
 // getFilter returns nil unless the filter is in memory.
 func (t *table) getFilter() bloomFilter {
 	if tail := t.tail.Load(); tail != nil {
@@ -108,12 +113,11 @@ func (e *Engine) reserveMemory(view *View) int64 {
 	if e.options.ReserveMemory == nil {
 		return e.options.MemoryBytes
 	}
-	var neededBytes, maxRowCount int64
+	var maxRowCount int64
 	for _, listed := range view.tables {
-		neededBytes += listed.getTailBytes() + listed.fingerprints.Load().GetSizeBytes()
 		maxRowCount = max(maxRowCount, listed.size.rowCount)
 	}
-	return e.options.ReserveMemory(neededBytes + 2*maxRowCount*fingerprint.EstimatedRowBytes)
+	return e.options.ReserveMemory(e.getNeededBytes(view.measureMemory()) + 2*maxRowCount*fingerprint.EstimatedRowBytes)
 }
 
 // balanceTails keeps the tails of the newest tables in memory, up to the result of reserveMemory.
@@ -125,6 +129,7 @@ func (e *Engine) balanceTails() {
 	view := e.AcquireView()
 	defer view.Release()
 	remainingBytes := e.reserveMemory(view)
+	e.fitWidth(view.measureMemory(), remainingBytes)
 	var workers errgroup.Group
 	workers.SetLimit(min(1+len(view.tables)/tablesPerTailWorker, maxTailWorkerCount))
 	for _, listed := range view.tables {

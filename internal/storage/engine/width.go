@@ -15,6 +15,8 @@ const (
 	idleScansPerSecond = 32
 	// The selector forgets half of its history whenever that exceeds maxHistoryBytes.
 	maxHistoryBytes = 2 << 30
+	// A wide first tier may always take this part of the memory. It takes more only if that displaces nothing, since a missing fingerprint costs a read.
+	minMemoryDivisor = 16
 	// Without ingests, the width is selected again after this many scans.
 	scansPerSelection = 1024
 )
@@ -25,6 +27,8 @@ type widthSelector struct {
 	scanCount atomic.Int64
 	requests  chan struct{}
 	isWide    atomic.Bool
+	// fittingRunCount is the most runs, up to Shape.WideRunsPerTier, for whose tails and fingerprints the memory has room.
+	fittingRunCount atomic.Int64
 	// toleratedRunCounts has the runs of a wide plan, and after it has narrowed the fewest that the tier has had since. A node
 	// then merges the excess with its spare bandwidth, where it would otherwise delay its ingests and compact without pause.
 	toleratedRunCounts [maxTierCount]atomic.Int64
@@ -39,6 +43,7 @@ func (w *widthSelector) initialize(shape Shape) {
 	w.requests, w.selectedAt = make(chan struct{}, 1), time.Now()
 	w.ingestedBytes = maxHistoryBytes / 8
 	w.isWide.Store(true)
+	w.fittingRunCount.Store(int64(shape.WideRunsPerTier))
 	for tierIndex := range maxTierCount {
 		w.toleratedRunCounts[tierIndex].Store(int64(shape.WideRunsPerTier))
 	}
@@ -64,7 +69,9 @@ func (w *widthSelector) recordLoad(ingestedBytes int64, elapsed time.Duration) {
 
 func (e *Engine) getShape() Shape {
 	shape := e.options.Shape
-	shape.isWide = e.width.isWide.Load()
+	if e.width.isWide.Load() {
+		shape.selectedWidth = int(e.width.fittingRunCount.Load())
+	}
 	return shape
 }
 
@@ -75,6 +82,43 @@ func (e *Engine) selectWidth(ingestedBytes int64) {
 		elapsed, e.width.selectedAt = time.Since(e.width.selectedAt), time.Now()
 	}
 	e.width.recordLoad(ingestedBytes, elapsed)
+}
+
+// memoryUse is the size of the tails and the fingerprints of a view.
+type memoryUse struct {
+	firstTierBytes, otherBytes int64
+	// bytesPerPlannedRun is that of a run of the first tier, with a margin for the runs beyond the plan. It is 0 if there is none.
+	bytesPerPlannedRun int64
+}
+
+func (v *View) measureMemory() (use memoryUse) {
+	for _, listed := range v.tables {
+		use.otherBytes += listed.getMemoryBytes()
+	}
+	if runs := v.layout.tiers[0].runs; len(runs) > 0 {
+		for _, listed := range (&layout{tiers: [maxTierCount]tier{{runs: runs}}}).listTables() {
+			use.firstTierBytes += listed.getMemoryBytes()
+		}
+		use.otherBytes -= use.firstTierBytes
+		use.bytesPerPlannedRun = int64(maxCatchUpFactor*float64(use.firstTierBytes)/float64(len(runs))) + 1
+	}
+	return use
+}
+
+// getNeededBytes includes the room to widen the first tier, if the load calls for that.
+func (e *Engine) getNeededBytes(use memoryUse) int64 {
+	if e.width.isWide.Load() {
+		return use.otherBytes + max(use.firstTierBytes, int64(e.options.Shape.WideRunsPerTier)*use.bytesPerPlannedRun)
+	}
+	return use.otherBytes + use.firstTierBytes
+}
+
+// fitWidth takes the bound on the tails and the fingerprints.
+func (e *Engine) fitWidth(use memoryUse, memoryBytes int64) {
+	if use.bytesPerPlannedRun > 0 {
+		availableBytes := max(memoryBytes-use.otherBytes, memoryBytes/minMemoryDivisor)
+		e.width.fittingRunCount.Store(min(availableBytes/use.bytesPerPlannedRun, int64(e.options.Shape.WideRunsPerTier)))
+	}
 }
 
 // updateToleratedRunCounts follows each change of the layout. The caller holds e.mutex.

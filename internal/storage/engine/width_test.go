@@ -40,6 +40,7 @@ const widthKeyCount, widthRowsPerIngest = 6400, 100
 func newWidthFixture(t *testing.T, wideRunsPerTier int) *widthFixture {
 	f := &widthFixture{options: newTestOptions(vfs.NewMem()), random: rand.New(rand.NewPCG(7, 0)), expected: model{}}
 	f.options.Shape = Shape{RunsPerTier: 8, WideRunsPerTier: wideRunsPerTier, StepBytes: 4 << 10, BottomRatio: 1}
+	f.options.MemoryBytes = 1 << 30
 	f.engine = openTestEngine(t, f.options)
 	for index := range widthKeyCount {
 		f.expected[formatKey(index)] = strings.Repeat("v", 40)
@@ -98,7 +99,7 @@ func TestNarrowingDelaysNoIngestAndMergesTheRuns(t *testing.T) {
 	f.engine.width.scanCount.Add(maxHistoryBytes / bytesPerScan)
 	f.engine.sweeps[0].isBusy = true
 	f.ingestDeltas(t, 3, requireNoDelay)
-	require.False(t, f.engine.getShape().isWide)
+	require.Equal(t, f.options.Shape.RunsPerTier, f.engine.getShape().getWidth())
 
 	f.engine.sweeps[0].isBusy = false
 	f.ingestDeltas(t, 32, requireNoDelay)
@@ -106,6 +107,19 @@ func TestNarrowingDelaysNoIngestAndMergesTheRuns(t *testing.T) {
 	require.LessOrEqual(t, metrics.FirstTierRunCount, 10)
 	require.LessOrEqual(t, metrics.NormalFirstTierRunCount, 10)
 	f.requireRows(t)
+}
+
+func TestWideTierDisplacesNoTail(t *testing.T) {
+	f := newWidthFixture(t, 64)
+	f.ingestDeltas(t, 128, func() {})
+	wide := f.engine.GetMetrics()
+	f.engine.options.MemoryBytes = int64(wide.TailBytes) * 4 / 5
+	f.ingestDeltas(t, 32, func() {})
+	f.ingestDeltas(t, 128, func() {
+		metrics := f.engine.GetMetrics()
+		require.Equal(t, metrics.TailBytes, metrics.ResidentTailBytes)
+		require.Less(t, metrics.FirstTierRunCount, wide.FirstTierRunCount)
+	})
 }
 
 func TestScansAloneNarrowTheTiersAfterARestart(t *testing.T) {
