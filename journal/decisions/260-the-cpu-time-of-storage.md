@@ -11,7 +11,7 @@ so trust large differences only. The second run precedes the faster probes and t
 |---|---|---|---|---|
 | Lookups, for a fifth of the handoffs | 9.5 | 7.1 | 3.5 | One read of 12 µs, 130 cache misses, one block |
 | Apply | 4.8 | 3.4 | 1.5 | 16 blocks of SHA-256, one decoding, six cache misses |
-| Of which the request table | 1.2 | 0.5 | | |
+| Of which the request table | 1.2 | 0.7 | | |
 | Flush | 3.8 | 2.5 | 1.2 | SHA-256 and the write of 420 bytes, and a sort |
 | Of which the sort | 0.7 | 0.35 | | |
 | Compaction, per 300 bytes written | 3.0 | 1.7 | 1.0 | A read, a write and SHA-256 |
@@ -26,7 +26,7 @@ The profile is now flat: SHA-256 has 5% of a follower's samples, and no other fu
 | Compactions, the scrub and the archive read large uncached ranges with `O_DIRECT` | 0.33 to 0.39 ns per byte instead of 0.95 to 1.12, in a loop of reads. Kernels without `RWF_DONTCACHE` no longer lose their page cache to them |
 | Filter blocks are prefetched, lie within one cache line, and are reached without two pointers | An absent key in 46 runs: 1.92 to 2.02 µs, then 1.00 to 1.02. In 117 runs: 4.9 to 5.8, then 2.0 to 2.4. Three runs each of `BenchmarkEngine` |
 | `cachestat` precedes `mincore` after a miss | 0.65 to 1.1 µs instead of 1.6 to 2.3, with cold caches. It takes no lock of the address space. It counts pages that are still being read, so it can prove only a miss |
-| A lookup resumes at its data block, and uses a verified index block in place | The search of the indexes fell from 1.3 to about 0.7 µs in the profiles above |
+| A lookup resumes at its data block, and uses a verified index block in place | The search of the indexes fell from 1.3 to about 0.8 µs in the profiles above |
 | The memtable sorts by radix, and a flush prefetches 32 writes at a time | The rows "Flush" above |
 | The request table has one list of new outcomes, and prefetches a batch's clients | The row above |
 | The memtable keeps values in their log entries | 256 bytes fewer are allocated per handoff, by calculation |

@@ -3,6 +3,8 @@ package store
 import (
 	"math/rand/v2"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/pacing"
 )
 
 const (
@@ -10,15 +12,10 @@ const (
 	flushTimeShare = 0.68
 	// A flush starts after a random delay of up to this part of its planned duration.
 	maxStartDelayShare = 0.25
-	// A flush that is late runs at most this many times faster than planned.
-	maxCatchUpFactor = 3
 	// minFlushWritesPerSecond keeps a small flush short.
 	minFlushWritesPerSecond = 100_000
-	minFlushSleep           = time.Millisecond
 	// maxSaturatedFillTime is that of 100,000 transactions a second, at the default snapshot interval.
 	maxSaturatedFillTime = 500 * time.Millisecond
-	// A flush yields to WAL syncs until it is late by this part of its planned duration.
-	maxLatenessDivisor = 6
 )
 
 // flushLoad recognizes a load that paced writeback cannot keep up with, and that would therefore
@@ -47,28 +44,8 @@ func (s *Store) writePacedDelta(path string, flush *Flush) error {
 	return s.writeDeltaFile(options, path, flush, s.newFlushPacer(flush))
 }
 
-// flushSchedule spreads the work of one flush over time. All replicas reach a flush point together, so a majority cannot hide
-// a burst. The start delay keeps those bursts apart that remain: the file's creation, and its syncs at the end.
-type flushSchedule struct {
-	startDelay, duration time.Duration
-	// earliestTime is when the last progress was due, had every delay been recovered at maxCatchUpFactor. It counts from the creation.
-	earliestTime time.Duration
-	progress     float64
-}
-
-// computeDelay takes the time since the schedule's creation. isLate means that the flush must no longer wait for anything.
-func (f *flushSchedule) computeDelay(progress float64, elapsed time.Duration) (delay time.Duration, isLate bool) {
-	plannedTime := f.startDelay + time.Duration(progress*float64(f.duration))
-	if elapsed-plannedTime >= f.duration/maxLatenessDivisor {
-		return 0, true
-	}
-	// A sleep may be overslept, and work may be done in advance of one, by about minFlushSleep.
-	f.earliestTime = max(f.earliestTime+time.Duration((progress-f.progress)*float64(f.duration)/maxCatchUpFactor), elapsed-minFlushSleep)
-	f.progress = progress
-	return max(plannedTime, f.earliestTime) - elapsed, false
-}
-
-// newFlushPacer returns the argument of writeDeltaFile. Pacing ends when the next flush point or a stop waits.
+// newFlushPacer returns the argument of writeDeltaFile. All replicas reach a flush point together, so a majority cannot hide a burst.
+// The start delay keeps those apart that remain: the file's creation, and its syncs. Pacing ends when the next flush point or a stop waits.
 func (s *Store) newFlushPacer(flush *Flush) func(progress float64) {
 	if s.options.Deterministic {
 		return func(float64) {}
@@ -76,11 +53,11 @@ func (s *Store) newFlushPacer(flush *Flush) func(progress float64) {
 	startTime := time.Now()
 	seconds := min(flushTimeShare*startTime.Sub(flush.memtable.CreatedAt).Seconds(), float64(flush.memtable.GetWrites().GetCount())/minFlushWritesPerSecond)
 	duration := time.Duration(seconds * float64(time.Second))
-	schedule := flushSchedule{startDelay: time.Duration(rand.Float64() * maxStartDelayShare * float64(duration)), duration: duration}
+	schedule := pacing.Schedule{StartDelay: time.Duration(rand.Float64() * maxStartDelayShare * float64(duration)), Duration: duration}
 	return func(progress float64) {
 		for !s.isFlushUrgent() {
-			delay, isLate := schedule.computeDelay(progress, time.Since(startTime))
-			if delay < minFlushSleep {
+			delay, isLate := schedule.ComputeDelay(progress, time.Since(startTime))
+			if delay < pacing.MinScheduledSleep {
 				if !isLate {
 					s.options.Governor.YieldToSyncs()
 				}

@@ -140,11 +140,11 @@ func (s *entrySearch) searchTables(lookup *transaction.Lookup, position *searchP
 	}
 }
 
-// seekRow reports whether the table has a row of the key, or has failed. It reads no value that the largeRowIndex lists, and adds those that it lacks.
+// seekRow reports whether the table has a row of the key, or has failed. It reads no value that the LargeRowIndex lists, and adds those that it lacks.
 func (s *entrySearch) seekRow(lookup *transaction.Lookup, space keyspace, candidate *engine.Candidate) bool {
 	largeRows := &s.store.largeRows
-	if row, found := largeRows.findRow(candidate.GetTableNumber(), s.rowKey); found {
-		lookup.Entry, lookup.OmittedBytes, lookup.Err = transaction.Entry{ID: row.id}, row.valueBytes, nil
+	if row, found := largeRows.FindRow(candidate.GetTableNumber(), s.rowKey); found {
+		lookup.Entry, lookup.OmittedBytes, lookup.Err = transaction.Entry{ID: row.ID}, row.ValueBytes, nil
 		return true
 	}
 	likelyValue := lookup.LikelyValue
@@ -160,7 +160,7 @@ func (s *entrySearch) seekRow(lookup *transaction.Lookup, space keyspace, candid
 		lookup.Entry.Value, lookup.Entry.Deleted = nil, true
 	}
 	if len(lookup.Entry.Value) > transaction.MaxSmallValueBytes {
-		largeRows.addRow(candidate.GetTableNumber(), s.rowKey, largeRow{lookup.Entry.ID, len(lookup.Entry.Value)})
+		largeRows.AddRow(candidate.GetTableNumber(), s.rowKey, liverows.LargeRow{ID: lookup.Entry.ID, ValueBytes: len(lookup.Entry.Value)})
 	}
 	return true
 }

@@ -135,7 +135,7 @@ type Store struct {
 	snapshots     *snapshot.Directory
 	database      *engine.Engine
 	scanner       *liverows.Scanner
-	largeRows     largeRowIndex
+	largeRows     liverows.LargeRowIndex
 	spareDeltas   spareDeltaCache
 
 	// Lock order: scrubMutex, databaseMutex, fileHashesMutex, that of scanner, mutex.
