@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"hubbard.example/ledgerkv/internal/base/pipeline"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -67,7 +68,7 @@ func CompareRange(ctx context.Context, sources []Source, versions Range) (*Compa
 	}
 
 	sequences := make([]sequenceChecker, len(sources))
-	err := runPipeline(ctx, submitAll(slices.Sorted(maps.Keys(copiesByFirstVersion))),
+	err := pipeline.Run(ctx, pipeline.SubmitAll(slices.Sorted(maps.Keys(copiesByFirstVersion))),
 		func(ctx context.Context, first ledger.Version) ([]replicaChunk, error) {
 			copies := copiesByFirstVersion[first]
 			for index := range copies {

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -161,12 +162,12 @@ func (h *cutHistory) checkCutIsDue(cut ledger.Cut, now ledger.Timestamp) error {
 }
 
 // findRemoval returns the first record before version end whose cuts remove write, or nil.
-func (h *cutHistory) findRemoval(write sortedWrite, end ledger.Version) (first *cutRecord) {
+func (h *cutHistory) findRemoval(write writesort.Write, end ledger.Version) (first *cutRecord) {
 	for _, known := range h.prefixes {
-		if write.hasFlag(flagDelete) || !bytes.HasPrefix(write.getKey(), known.prefix) {
+		if write.HasFlag(writesort.FlagDelete) || !bytes.HasPrefix(write.GetKey(), known.prefix) {
 			continue
 		}
-		index := sort.Search(len(known.steps), func(index int) bool { return known.steps[index].through >= write.getVersion() })
+		index := sort.Search(len(known.steps), func(index int) bool { return known.steps[index].through >= write.GetVersion() })
 		if index < len(known.steps) && known.steps[index].record.location.Version < end {
 			first, end = known.steps[index].record, known.steps[index].record.location.Version
 		}
@@ -193,10 +194,10 @@ func (v *keyVisitor) endExpiredPut(end ledger.Version) (isExpired bool, _ error)
 		return false, nil
 	}
 	// The deletion index lists no other put, so the key would lose its history.
-	if put.getVersion() > v.base.LastID.Version && !put.hasFlag(flagExpires) {
-		return true, &CheckError{Location: record.location, Err: fmt.Errorf("a cut removes key %.200q, whose put at version %d lacks the flag expires", put.getKey(), put.getVersion())}
+	if put.GetVersion() > v.base.LastID.Version && !put.HasFlag(writesort.FlagExpires) {
+		return true, &CheckError{Location: record.location, Err: fmt.Errorf("a cut removes key %.200q, whose put at version %d lacks the flag expires", put.GetKey(), put.GetVersion())}
 	}
-	record.digest.AddHash(ledger.HashEntry(put.getKey(), put.getVersion(), put.getValue()))
+	record.digest.AddHash(ledger.HashEntry(put.GetKey(), put.GetVersion(), put.GetValue()))
 	record.count++
-	return true, v.checkRules(put.getKey(), record.location.Version)
+	return true, v.checkRules(put.GetKey(), record.location.Version)
 }

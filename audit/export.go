@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/pipeline"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -59,7 +60,7 @@ func (s Source) Export(ctx context.Context, options ExportOptions, output io.Wri
 			slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, prefix) })
 	}}
 	textPool := sync.Pool{New: func() any { return new([]byte) }}
-	return runPipeline(ctx,
+	return pipeline.Run(ctx,
 		func(submit func(*recordBatch) error) error {
 			_, err := s.readSignedBatches(ctx, selector, submit)
 			return err

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 
+	"hubbard.example/ledgerkv/internal/model/rulecheck"
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -78,7 +80,7 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	if startsAtSnapshot && options.State != nil {
 		return ReplayResult{}, errors.New("replay ledger: option From excludes option State")
 	}
-	var baseKeys *runReader
+	var baseKeys *writesort.RunReader
 	if options.State != nil {
 		if baseKeys, err = r.loadState(); err != nil {
 			return ReplayResult{}, err
@@ -89,7 +91,7 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 		return ReplayResult{}, fmt.Errorf("create temporary directory: %w", err)
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
-	r.sorter = newWriteSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
+	r.sorter = writesort.NewSorter(runDirectory, cmp.Or(max(options.MemoryBytes, 0), DefaultReplayMemoryBytes))
 	if startsAtSnapshot {
 		if err := r.loadSnapshot(ctx); err != nil {
 			return ReplayResult{}, err
@@ -109,19 +111,19 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 type replayer struct {
 	source  Source
 	options ReplayOptions
-	sorter  *writeSorter
+	sorter  *writesort.Sorter
 	// snapshot is nil unless the replay starts from one.
 	snapshot *baseSnapshot
 	// base is zero without a saved state or a snapshot. point follows the records that were read.
 	base, point      replayPoint
 	horizons         horizonList
 	cuts             cutHistory
-	probes           probeSource
+	probes           rulecheck.ProbeSource
 	copiedParent     *ledger.Parent
 	transactionCount uint64
 }
 
-func (r *replayer) loadState() (keys *runReader, err error) {
+func (r *replayer) loadState() (keys *writesort.RunReader, err error) {
 	if r.base, keys, err = openSavedState(r.options.State); err != nil {
 		return nil, err
 	}
@@ -139,7 +141,7 @@ func (r *replayer) loadState() (keys *runReader, err error) {
 
 // startAt lets the replay continue from base.
 func (r *replayer) startAt(base replayPoint) {
-	r.base, r.point, r.probes.hasProbeLikeKey = base, base, base.HasProbeLikeKey
+	r.base, r.point, r.probes.HasProbeLikeKey = base, base, base.HasProbeLikeKey
 	r.horizons.addChange(horizonChange{version: base.LastID.Version, horizon: base.Horizon})
 	r.cuts.startAt(base.retentionPoint, base.LastID.Version)
 }

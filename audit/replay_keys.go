@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/model/rulecheck"
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
 // checkedJob is a mergeJob whose writes before validCount follow their predecessors in it. The first has none there.
 type checkedJob struct {
-	*mergeJob
+	*writesort.MergeJob
 	validCount int
 	// startsKey is indexed like writes.
 	startsKey []bool
@@ -23,32 +25,32 @@ type keyVisitor struct {
 	ctx   context.Context
 	visit func(*Entry) error
 	// saved is nil unless the state is saved.
-	saved    *runWriter
-	rules    ruleChecker
-	previous sortedWrite
+	saved    *writesort.RunWriter
+	rules    rulecheck.Checker
+	previous writesort.Write
 	entry    Entry
 	buffer   []byte
 	keyCount uint64
 }
 
 // visitKeys checks each write against its predecessor and the rules, and returns the number of live keys. baseKeys may be nil.
-func (r *replayer) visitKeys(ctx context.Context, baseKeys *runReader, visit func(*Entry) error) (keyCount uint64, err error) {
+func (r *replayer) visitKeys(ctx context.Context, baseKeys *writesort.RunReader, visit func(*Entry) error) (keyCount uint64, err error) {
 	visitor := &keyVisitor{replayer: r, ctx: ctx, visit: visit}
 	if r.options.SaveState != nil {
 		if visitor.saved, err = startSavedState(r.options.SaveState, r.point); err != nil {
 			return 0, fmt.Errorf("save the state: %w", err)
 		}
 	}
-	progress := ReplayProgress{Version: r.point.LastID.Version, TotalBytes: r.sorter.countMergedBytes() + r.options.StateBytes}
+	progress := ReplayProgress{Version: r.point.LastID.Version, TotalBytes: r.sorter.CountMergedBytes() + r.options.StateBytes}
 	reportBytes := func(sizeBytes int64) {
 		progress.MergedBytes = min(progress.MergedBytes+sizeBytes, progress.TotalBytes)
 		r.reportProgress(progress)
 	}
-	if err := r.sorter.reduceRuns(ctx, reportBytes); err != nil {
+	if err := r.sorter.ReduceRuns(ctx, reportBytes); err != nil {
 		return 0, err
 	}
-	err = mergeRuns(ctx, r.sorter, r.sorter.runs, baseKeys, r.checkJob, func(job checkedJob) error {
-		reportBytes(job.inputBytes)
+	err = writesort.MergeRuns(ctx, r.sorter, r.sorter.Runs, baseKeys, r.checkJob, func(job checkedJob) error {
+		reportBytes(job.InputBytes)
 		return visitor.addJob(job)
 	})
 	if err == nil {
@@ -58,18 +60,18 @@ func (r *replayer) visitKeys(ctx context.Context, baseKeys *runReader, visit fun
 		err = r.cuts.checkRemovals()
 	}
 	if err == nil && visitor.saved != nil {
-		if err = visitor.saved.finishRun(); err != nil {
+		if err = visitor.saved.FinishRun(); err != nil {
 			err = fmt.Errorf("save the state: %w", err)
 		}
 	}
 	return visitor.keyCount, err
 }
 
-func (r *replayer) checkJob(job *mergeJob) (checkedJob, error) {
-	checked := checkedJob{mergeJob: job, validCount: min(len(job.writes), 1), startsKey: make([]bool, len(job.writes))}
-	for ; checked.validCount < len(job.writes); checked.validCount++ {
+func (r *replayer) checkJob(job *writesort.MergeJob) (checkedJob, error) {
+	checked := checkedJob{MergeJob: job, validCount: min(len(job.Writes), 1), startsKey: make([]bool, len(job.Writes))}
+	for ; checked.validCount < len(job.Writes); checked.validCount++ {
 		var err error
-		if checked.startsKey[checked.validCount], err = r.checkWrite(job.writes[checked.validCount-1], job.writes[checked.validCount]); err != nil {
+		if checked.startsKey[checked.validCount], err = r.checkWrite(job.Writes[checked.validCount-1], job.Writes[checked.validCount]); err != nil {
 			break // addJob repeats the check, after those of the earlier keys.
 		}
 	}
@@ -77,17 +79,17 @@ func (r *replayer) checkJob(job *mergeJob) (checkedJob, error) {
 }
 
 // checkWrite compares write with the one before it in the sort, which is nil for the first.
-func (r *replayer) checkWrite(previous, write sortedWrite) (startsKey bool, err error) {
-	key, version, linkedVersion := write.getKey(), write.getVersion(), write.getPreviousVersion()
-	startsKey = previous == nil || !bytes.Equal(previous.getKey(), key)
-	if version <= r.base.LastID.Version || r.probes.isProbe(key) {
+func (r *replayer) checkWrite(previous, write writesort.Write) (startsKey bool, err error) {
+	key, version, linkedVersion := write.GetKey(), write.GetVersion(), write.GetPreviousVersion()
+	startsKey = previous == nil || !bytes.Equal(previous.GetKey(), key)
+	if version <= r.base.LastID.Version || r.probes.IsProbe(key) {
 		return startsKey, nil
 	}
 	var previousVersion ledger.Version
 	if !startsKey {
-		previousVersion = previous.getVersion()
+		previousVersion = previous.GetVersion()
 	}
-	exists := !startsKey && !previous.hasFlag(flagDelete) && r.cuts.findRemoval(previous, version) == nil
+	exists := !startsKey && !previous.HasFlag(writesort.FlagDelete) && r.cuts.findRemoval(previous, version) == nil
 	// A write may omit the link to a delete or an expired put at or below the horizon, and a saved state omits those.
 	isLinkExpired := linkedVersion == 0 && !exists && previousVersion <= r.horizons.getHorizonBefore(version) || startsKey && linkedVersion <= r.base.Horizon
 	switch {
@@ -95,10 +97,10 @@ func (r *replayer) checkWrite(previous, write sortedWrite) (startsKey bool, err 
 		err = errors.New("record writes the key more than once")
 	case linkedVersion != previousVersion && !isLinkExpired:
 		err = fmt.Errorf("previous version is %d, replay computed %d", linkedVersion, previousVersion)
-	case write.hasFlag(flagReplaces) != exists:
+	case write.HasFlag(writesort.FlagReplaces) != exists:
 		err = fmt.Errorf("replaces flag is %t, replay computed %t", !exists, exists)
 	case exists:
-		if actual, expected := ledger.Hash(write[write.getKeyEnd():]), ledger.HashEntry(key, previousVersion, previous.getValue()); actual != expected {
+		if actual, expected := ledger.Hash(write[write.GetKeyEnd():]), ledger.HashEntry(key, previousVersion, previous.GetValue()); actual != expected {
 			err = fmt.Errorf("replaced hash is %s, replay computed %s", actual, expected)
 		}
 	}
@@ -106,7 +108,7 @@ func (r *replayer) checkWrite(previous, write sortedWrite) (startsKey bool, err 
 }
 
 func (v *keyVisitor) addJob(job checkedJob) error {
-	for index, write := range job.writes {
+	for index, write := range job.Writes {
 		startsKey, linkErr := job.startsKey[index], error(nil)
 		if index == 0 || index == job.validCount {
 			startsKey, linkErr = v.checkWrite(v.previous, write)
@@ -116,20 +118,20 @@ func (v *keyVisitor) addJob(job checkedJob) error {
 		if startsKey {
 			err = v.finishKey()
 		} else if linkErr == nil {
-			isExpired, err = v.endExpiredPut(write.getVersion())
+			isExpired, err = v.endExpiredPut(write.GetVersion())
 		}
 		if err != nil {
 			return err
 		}
-		switch key := write.getKey(); {
+		switch key := write.GetKey(); {
 		case linkErr != nil:
-			return locateError(v.ctx, v.source, write.getVersion(), fmt.Errorf("write of key %.200q: %w", key, linkErr))
-		case v.probes.isProbe(key):
-			v.rules.addProbe(key, write.getVersion())
-		case startsKey || isExpired || v.previous.hasFlag(flagDelete):
-			v.rules.createdAt = write.getVersion()
-		case write.hasFlag(flagDelete):
-			if err := v.checkRules(key, write.getVersion()); err != nil {
+			return locateError(v.ctx, v.source, write.GetVersion(), fmt.Errorf("write of key %.200q: %w", key, linkErr))
+		case v.probes.IsProbe(key):
+			v.rules.AddProbe(key, write.GetVersion())
+		case startsKey || isExpired || v.previous.HasFlag(writesort.FlagDelete):
+			v.rules.CreatedAt = write.GetVersion()
+		case write.HasFlag(writesort.FlagDelete):
+			if err := v.checkRules(key, write.GetVersion()); err != nil {
 				return err
 			}
 		}
@@ -139,7 +141,7 @@ func (v *keyVisitor) addJob(job checkedJob) error {
 }
 
 func (v *keyVisitor) checkRules(key []byte, lastVersion ledger.Version) error {
-	if version, err := v.rules.findViolation(key, lastVersion); err != nil {
+	if version, err := v.rules.FindViolation(key, lastVersion); err != nil {
 		return locateError(v.ctx, v.source, version, err)
 	}
 	return nil
@@ -148,32 +150,32 @@ func (v *keyVisitor) checkRules(key []byte, lastVersion ledger.Version) error {
 // finishKey takes previous as the last write of its key.
 func (v *keyVisitor) finishKey() error {
 	last := v.previous
-	if last == nil || v.probes.isProbe(last.getKey()) {
+	if last == nil || v.probes.IsProbe(last.GetKey()) {
 		return nil
 	}
 	isExpired, err := v.endExpiredPut(v.point.LastID.Version + 1)
 	if err != nil {
 		return err
 	}
-	isLive := !last.hasFlag(flagDelete) && !isExpired
-	if v.saved != nil && (isLive || last.getVersion() > v.point.Horizon) {
-		saved := ledger.Write{Key: last.getKey(), Delete: !isLive}
+	isLive := !last.HasFlag(writesort.FlagDelete) && !isExpired
+	if v.saved != nil && (isLive || last.GetVersion() > v.point.Horizon) {
+		saved := ledger.Write{Key: last.GetKey(), Delete: !isLive}
 		if isLive {
-			saved.Value = last.getValue()
+			saved.Value = last.GetValue()
 		}
-		v.buffer = appendSortedWrite(v.buffer[:0], last.getID(), &saved)
-		if err := v.saved.addWrite(v.buffer); err != nil {
+		v.buffer = writesort.AppendWrite(v.buffer[:0], last.GetID(), &saved)
+		if err := v.saved.AddWrite(v.buffer); err != nil {
 			return fmt.Errorf("save the state: %w", err)
 		}
 	}
 	if !isLive {
 		return nil
 	}
-	if err := v.checkRules(last.getKey(), v.point.LastID.Version); err != nil {
+	if err := v.checkRules(last.GetKey(), v.point.LastID.Version); err != nil {
 		return err
 	}
 	v.keyCount++
 	// The writes are shared, so the caller gets copies that it may change.
-	v.entry = Entry{Key: append(v.entry.Key[:0], last.getKey()...), Value: append(v.entry.Value[:0], last.getValue()...), TransactionID: last.getID()}
+	v.entry = Entry{Key: append(v.entry.Key[:0], last.GetKey()...), Value: append(v.entry.Value[:0], last.GetValue()...), TransactionID: last.GetID()}
 	return v.visit(&v.entry)
 }

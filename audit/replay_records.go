@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/base/pipeline"
+	"hubbard.example/ledgerkv/internal/model/rulecheck"
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -14,7 +17,7 @@ type recordJob struct {
 	// rulesValue is the value of ledger.RulesKey before the first record, or nil.
 	rulesValue []byte
 
-	runs             []runFile
+	runs             []writesort.RunFile
 	last             Location
 	lastID           ledger.TransactionID
 	copiedParent     *ledger.Parent
@@ -23,7 +26,7 @@ type recordJob struct {
 	snapshots        []snapshotPoint
 	horizons         horizonList
 	retention        retentionRecords
-	probes           probeSource
+	probes           rulecheck.ProbeSource
 	// err follows the snapshots in ledger order.
 	err error
 }
@@ -34,11 +37,11 @@ func (r *replayer) sortRecords(ctx context.Context) (err error) {
 	selector := recordSelector{versions: Range{From: r.base.LastID.Version + 1, To: r.options.To}, start: ledger.Checkpoint{Version: r.base.LastID.Version, Root: r.base.Root}, needsEndRoot: r.options.SaveState != nil}
 	selector.needsEarlyRead = writesRules
 	rulesValue := r.base.Rules
-	err = runLimitedPipeline(ctx, r.sorter.workerCount, func(submit func(*recordJob) error) (err error) {
+	err = pipeline.RunLimited(ctx, r.sorter.WorkerCount, func(submit func(*recordJob) error) (err error) {
 		job := &recordJob{rulesValue: rulesValue}
 		coverage, err = r.source.readSignedBatches(ctx, selector, func(batch *recordBatch) (err error) {
 			job.batches, job.sizeBytes = append(job.batches, batch), job.sizeBytes+batch.sizeBytes
-			if rulesValue, err = findRulesValue(batch, rulesValue); err == nil && job.sizeBytes >= r.sorter.jobBytes {
+			if rulesValue, err = findRulesValue(batch, rulesValue); err == nil && job.sizeBytes >= r.sorter.JobBytes {
 				err = submit(job)
 				job = &recordJob{rulesValue: rulesValue}
 			}
@@ -53,7 +56,7 @@ func (r *replayer) sortRecords(ctx context.Context) (err error) {
 		job.err = job.sortWrites(r.sorter)
 		return job, nil
 	}, r.addRecordJob)
-	r.point.Rules, r.point.Horizon, r.point.HasProbeLikeKey = rulesValue, r.horizons.getHorizonBefore(r.point.LastID.Version+1), r.probes.hasProbeLikeKey
+	r.point.Rules, r.point.Horizon, r.point.HasProbeLikeKey = rulesValue, r.horizons.getHorizonBefore(r.point.LastID.Version+1), r.probes.HasProbeLikeKey
 	if r.point.retentionPoint = r.cuts.retentionPoint; coverage.end.Version != 0 {
 		r.point.Root, r.point.Checkpoint = coverage.end.Root, coverage.keptCheckpoint
 	}
@@ -98,17 +101,17 @@ func findRulesValue(batch *recordBatch, value []byte) ([]byte, error) {
 	return value, err
 }
 
-func (j *recordJob) sortWrites(sorter *writeSorter) (err error) {
+func (j *recordJob) sortWrites(sorter *writesort.Sorter) (err error) {
 	if j.rulesValue != nil {
-		if j.probes.rules, err = ledger.DecodeRules(j.rulesValue); err != nil {
+		if j.probes.Rules, err = ledger.DecodeRules(j.rulesValue); err != nil {
 			return err
 		}
 	}
 	// Encoded writes are slightly larger than their records.
-	maxRunBytes := sorter.jobBytes + sorter.jobBytes/4
+	maxRunBytes := sorter.JobBytes + sorter.JobBytes/4
 	content := make([]byte, 0, min(maxRunBytes, 2*j.sizeBytes))
 	flushRun := func() error {
-		run, err := sorter.writeSortedRun(content)
+		run, err := sorter.WriteSortedRun(content)
 		j.runs, content = append(j.runs, run), content[:0]
 		return err
 	}
@@ -162,9 +165,9 @@ func (j *recordJob) addRecord(content []byte, record *ledger.Record, location Lo
 		return content, err
 	}
 	for index := range record.Writes {
-		content = appendSortedWrite(content, record.ID, &record.Writes[index])
+		content = writesort.AppendWrite(content, record.ID, &record.Writes[index])
 	}
-	return j.probes.appendProbes(content, record)
+	return j.probes.AppendProbes(content, record)
 }
 
 // addRecordJob takes the jobs in ledger order.
@@ -177,7 +180,7 @@ func (r *replayer) addRecordJob(job *recordJob) error {
 	if job.err != nil || job.lastID.Version == 0 {
 		return job.err
 	}
-	if err := r.probes.addKeyKinds(job.probes.hasProbes, job.probes.hasProbeLikeKey); err != nil {
+	if err := r.probes.AddKeyKinds(job.probes.HasProbes, job.probes.HasProbeLikeKey); err != nil {
 		return &CheckError{Location: job.last, Err: err}
 	}
 	if err := r.cuts.addRecords(job.retention); err != nil {
@@ -189,7 +192,7 @@ func (r *replayer) addRecordJob(job *recordJob) error {
 	if job.copiedParent != nil {
 		r.copiedParent = job.copiedParent
 	}
-	r.point.LastID, r.transactionCount, r.sorter.runs = job.lastID, r.transactionCount+job.transactionCount, append(r.sorter.runs, job.runs...)
+	r.point.LastID, r.transactionCount, r.sorter.Runs = job.lastID, r.transactionCount+job.transactionCount, append(r.sorter.Runs, job.runs...)
 	r.point.StateDigest.AddHash(ledger.Hash(job.digestChange))
 	r.reportProgress(ReplayProgress{Version: job.lastID.Version})
 	return nil

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"hubbard.example/ledgerkv/internal/model/rulecheck"
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -22,15 +24,15 @@ func (r *replayer) loadSnapshot(ctx context.Context) (err error) {
 		return fmt.Errorf("%w: %s has none through version %d that enough of the current voters have signed", ErrNoSnapshot, r.source, last)
 	}
 	point := replayPoint{LastID: r.snapshot.ID, Root: r.snapshot.Root}
-	run, err := r.sorter.writeRun(func(output *runWriter) (err error) {
+	run, err := r.sorter.WriteRun(func(output *writesort.RunWriter) (err error) {
 		var encoded []byte
 		var summary *SnapshotSummary
 		summary, point.Horizon, err = r.snapshot.readRows(func(row *SnapshotRow) error {
 			if err := point.addSnapshotRow(row); err != nil {
 				return err
 			}
-			encoded = appendSortedWrite(encoded[:0], row.TransactionID, &ledger.Write{Key: row.Key, Value: row.Value, Delete: row.IsDelete})
-			return cmp.Or(output.addWrite(encoded), ctx.Err())
+			encoded = writesort.AppendWrite(encoded[:0], row.TransactionID, &ledger.Write{Key: row.Key, Value: row.Value, Delete: row.IsDelete})
+			return cmp.Or(output.AddWrite(encoded), ctx.Err())
 		})
 		if err == nil {
 			point.StateDigest = summary.StateDigest
@@ -40,14 +42,14 @@ func (r *replayer) loadSnapshot(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.sorter.runs = append(r.sorter.runs, run)
+	r.sorter.Runs = append(r.sorter.Runs, run)
 	r.startAt(point)
 	return nil
 }
 
 // addSnapshotRow takes what a replay keeps outside the keys from the row that holds it.
 func (p *replayPoint) addSnapshotRow(row *SnapshotRow) error {
-	p.HasProbeLikeKey = p.HasProbeLikeKey || isProbeKey(row.Key)
+	p.HasProbeLikeKey = p.HasProbeLikeKey || rulecheck.IsProbeKey(row.Key)
 	if row.IsDelete {
 		return nil
 	}

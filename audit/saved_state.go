@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -31,18 +32,18 @@ type replayPoint struct {
 }
 
 // openSavedState returns the reader of the last write of each key.
-func openSavedState(input io.Reader) (point replayPoint, keys *runReader, err error) {
-	keys = &runReader{name: savedStateName, input: bufio.NewReaderSize(input, runBufferBytes)}
+func openSavedState(input io.Reader) (point replayPoint, keys *writesort.RunReader, err error) {
+	keys = &writesort.RunReader{Name: savedStateName, Input: bufio.NewReaderSize(input, writesort.RunBufferBytes)}
 	magic := make([]byte, len(savedStateMagic))
-	if _, err := io.ReadFull(keys.input, magic); err != nil || string(magic) != savedStateMagic {
+	if _, err := io.ReadFull(keys.Input, magic); err != nil || string(magic) != savedStateMagic {
 		return point, nil, fmt.Errorf("%s starts with %q, expected %q", savedStateName, magic, savedStateMagic)
 	}
-	content, err := readBlock(keys.input)
+	content, err := writesort.ReadBlock(keys.Input)
 	if err == nil {
 		err = json.Unmarshal(content, &point)
 	}
 	if err == nil && (point.LastID.Version == 0 || point.Checkpoint == nil) {
-		err = errRunDamaged
+		err = writesort.ErrRunDamaged
 	}
 	if err != nil {
 		return point, nil, fmt.Errorf("read %s: %w", savedStateName, err)
@@ -51,13 +52,13 @@ func openSavedState(input io.Reader) (point replayPoint, keys *runReader, err er
 }
 
 // startSavedState returns the writer of the keys, whose finishRun reports every error.
-func startSavedState(output io.Writer, point replayPoint) (*runWriter, error) {
+func startSavedState(output io.Writer, point replayPoint) (*writesort.RunWriter, error) {
 	content, err := json.Marshal(point)
 	if err != nil {
 		return nil, err
 	}
-	keys := newRunWriter(output)
-	_, _ = keys.output.WriteString(savedStateMagic)
-	keys.block = content
-	return keys, keys.flushBlock()
+	keys := writesort.NewRunWriter(output)
+	_, _ = keys.Output.WriteString(savedStateMagic)
+	keys.Block = content
+	return keys, keys.FlushBlock()
 }

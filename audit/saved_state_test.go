@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -135,7 +136,7 @@ func TestSavedStateIsBoundToItsHistory(t *testing.T) {
 	require.ErrorContains(t, err, "the saved state has version 3")
 
 	for offset := range state {
-		for _, damaged := range [][]byte{state[:offset], flipByte(state, offset, 1), append(slices.Clone(state[:offset]), make([]byte, len(state)-offset+blockHeaderBytes)...)} {
+		for _, damaged := range [][]byte{state[:offset], flipByte(state, offset, 1), append(slices.Clone(state[:offset]), make([]byte, len(state)-offset+writesort.BlockHeaderBytes)...)} {
 			_, _, _, err = replayFromState(t, source, damaged, 0, 1<<20)
 			require.ErrorContains(t, err, savedStateName, "offset=%d", offset)
 		}
@@ -150,16 +151,16 @@ func FuzzSavedStateKeys(f *testing.F) {
 	require.NoError(f, err)
 	point, keys, err := openSavedState(bytes.NewReader(state))
 	require.NoError(f, err)
-	require.NoError(f, keys.readNextBlock())
-	f.Add([]byte(slices.Concat(keys.writes...)), []byte(keys.writes[0]))
+	require.NoError(f, keys.ReadNextBlock())
+	f.Add([]byte(slices.Concat(keys.Writes...)), []byte(keys.Writes[0]))
 	f.Fuzz(func(t *testing.T, firstBlock, secondBlock []byte) {
 		var forged bytes.Buffer
 		output, err := startSavedState(&forged, point)
 		require.NoError(t, err)
-		for _, output.block = range [][]byte{firstBlock, secondBlock} {
-			require.NoError(t, output.flushBlock())
+		for _, output.Block = range [][]byte{firstBlock, secondBlock} {
+			require.NoError(t, output.FlushBlock())
 		}
-		require.NoError(t, output.finishRun())
+		require.NoError(t, output.FinishRun())
 		if entries, _, result, err := replayFromState(t, source, forged.Bytes(), 0, 100); err == nil {
 			require.Len(t, entries, int(result.KeyCount))
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 
+	"hubbard.example/ledgerkv/internal/base/pipeline"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -155,7 +156,7 @@ func scanChunksInParallel[Result any](ctx context.Context, files iter.Seq2[chunk
 		err    error
 	}
 	var sequence sequenceChecker
-	return runPipeline(ctx,
+	return pipeline.Run(ctx,
 		func(submit func(chunkFile) error) error {
 			for file, err := range files {
 				if err == nil {

@@ -56,7 +56,7 @@ func init() {
 		{"replica-trusts-cut", "./internal/model/retention", "TestRecordThatContradictsTheStateIsRefused", "model/retention/editor.go", "!e.State.isDueCut(record)", "false"},
 		{"replay-trusts-removed-digest", "./audit", replay, "../audit/cuts.go", "record.digest != record.statedDigest || record.count != record.statedCount", "false"},
 		{"replay-accepts-early-cut", "./audit", replay, "../audit/cuts.go", "; count > 0 && ", "; count < 0 && "},
-		{"replay-accepts-unindexed-put", "./audit", replay, "../audit/cuts.go", "!put.hasFlag(flagExpires)", "false"},
+		{"replay-accepts-unindexed-put", "./audit", replay, "../audit/cuts.go", "!put.HasFlag(writesort.FlagExpires)", "false"},
 	} {
 		registerMutations(mutation{
 			name: "cuts/" + defect.name, edits: []overlay.Replacement{replaceText(defect.file, defect.oldText, defect.newText)},

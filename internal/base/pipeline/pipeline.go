@@ -1,4 +1,5 @@
-package audit
+// Package pipeline processes jobs concurrently, and consumes their results in order.
+package pipeline
 
 import (
 	"context"
@@ -7,21 +8,21 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// runPipeline processes the jobs that produce submits on all cores, and consumes
+// Run processes the jobs that produce submits on all cores, and consumes
 // their results in submission order on one goroutine. It returns the first error
 // in that order, so the outcome does not depend on scheduling. About two jobs
 // per core are in progress or awaiting consumption.
-func runPipeline[Job, Result any](
+func Run[Job, Result any](
 	ctx context.Context,
 	produce func(submit func(Job) error) error,
 	process func(context.Context, Job) (Result, error),
 	consume func(Result) error,
 ) error {
-	return runLimitedPipeline(ctx, 2*runtime.GOMAXPROCS(0), produce, process, consume)
+	return RunLimited(ctx, 2*runtime.GOMAXPROCS(0), produce, process, consume)
 }
 
-// runLimitedPipeline is runPipeline with about jobCount jobs in progress or awaiting consumption.
-func runLimitedPipeline[Job, Result any](
+// RunLimited is Run with about jobCount jobs in progress or awaiting consumption.
+func RunLimited[Job, Result any](
 	ctx context.Context,
 	jobCount int,
 	produce func(submit func(Job) error) error,
@@ -71,8 +72,8 @@ func runLimitedPipeline[Job, Result any](
 	return produceErr
 }
 
-// submitAll returns a producer of jobs for runPipeline.
-func submitAll[Job any](jobs []Job) func(submit func(Job) error) error {
+// SubmitAll returns a producer of jobs for Run.
+func SubmitAll[Job any](jobs []Job) func(submit func(Job) error) error {
 	return func(submit func(Job) error) error {
 		for _, job := range jobs {
 			if err := submit(job); err != nil {

@@ -1,4 +1,4 @@
-package audit
+package writesort
 
 import (
 	"math/rand/v2"
@@ -14,14 +14,14 @@ import (
 func TestOrderOfWritesIsThatOfAComparisonSort(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		writes, alphabet := make([]sortedWrite, random.IntN(1<<random.IntN(12))), []byte{0, 0xff, 1, 'a', 8}[:1+random.IntN(5)]
+		writes, alphabet := make([]Write, random.IntN(1<<random.IntN(12))), []byte{0, 0xff, 1, 'a', 8}[:1+random.IntN(5)]
 		prefixBytes := random.IntN(20)
 		for index, version := range random.Perm(len(writes)) {
 			key := make([]byte, random.IntN(prefixBytes+12))
 			for offset := prefixBytes; offset < len(key); offset++ {
 				key[offset] = alphabet[random.IntN(len(alphabet))]
 			}
-			writes[index] = appendSortedWrite(nil, ledger.TransactionID{Version: ledger.Version(version) << (seed % 50)}, &ledger.Write{Key: key})
+			writes[index] = AppendWrite(nil, ledger.TransactionID{Version: ledger.Version(version) << (seed % 50)}, &ledger.Write{Key: key})
 		}
 		actual := orderWrites(writes)
 		slices.SortFunc(writes, compareWrites)

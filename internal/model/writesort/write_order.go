@@ -1,4 +1,4 @@
-package audit
+package writesort
 
 import (
 	"encoding/binary"
@@ -22,14 +22,14 @@ type orderItem struct {
 }
 
 // orderWrites returns writes in the order of compareWrites.
-func orderWrites(writes []sortedWrite) []sortedWrite {
+func orderWrites(writes []Write) []Write {
 	items := make([]orderItem, 2*len(writes))
 	items, scratch := items[:len(writes)], items[len(writes):]
 	for index := range items {
 		items[index].index = index
 	}
 	orderItems(writes, items, scratch, 0)
-	ordered := make([]sortedWrite, len(writes))
+	ordered := make([]Write, len(writes))
 	for position, item := range items {
 		ordered[position] = writes[item.index]
 	}
@@ -37,9 +37,9 @@ func orderWrites(writes []sortedWrite) []sortedWrite {
 }
 
 // orderItems sorts items, whose keys have the same first offset bytes. scratch is at least as long.
-func orderItems(writes []sortedWrite, items, scratch []orderItem, offset int) {
+func orderItems(writes []Write, items, scratch []orderItem, offset int) {
 	for position, item := range items {
-		items[position].word = getKeyWord(writes[item.index].getKey()[offset:])
+		items[position].word = getKeyWord(writes[item.index].GetKey()[offset:])
 	}
 	sortByWord(items, scratch)
 	for len(items) > 0 {
@@ -54,7 +54,7 @@ func orderItems(writes []sortedWrite, items, scratch []orderItem, offset int) {
 			orderItems(writes, tied, scratch, offset+wordKeyBytes)
 		default:
 			for position, item := range tied {
-				tied[position].word = uint64(writes[item.index].getVersion())
+				tied[position].word = uint64(writes[item.index].GetVersion())
 			}
 			sortByWord(tied, scratch)
 		}
