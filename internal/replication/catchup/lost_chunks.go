@@ -39,8 +39,8 @@ func (r *receiver) passUnservedChunk(ctx context.Context) error {
 	if err := checkPeersAnswer(ctx, r.Peers); err != nil {
 		return err
 	}
-	sources, first := FileSources{r.Peers, r.IsReplaced}, r.chunks.GetLastSealedVersion()+1
-	found, err := sources.findFileHolders(ctx, first)
+	first := r.chunks.GetLastSealedVersion() + 1
+	found, err := FileSources{r.Peers, r.IsReplaced}.findFileHolders(ctx, first)
 	if err != nil {
 		return err
 	} else if len(found.peers) > 0 {
@@ -50,16 +50,26 @@ func (r *receiver) passUnservedChunk(ctx context.Context) error {
 	if !r.chunks.IsOpenChunkEmpty() && !r.startedWithNewStore {
 		return fmt.Errorf("%w: this node has the only records of the chunk that starts at version %d", ErrNoSource, first)
 	}
+	next, err := r.fetchNextHeldHeader(ctx, found.missing.Last+1)
+	if err != nil {
+		return err
+	}
+	r.startStep("skipping the lost versions %d to %d", first, next.GetFirstVersion()-1)
+	return r.chunks.ContinueAfterGap(next)
+}
+
+// fetchNextHeldHeader returns the header of the chunk that starts at first, or after the runs of files from there that no member has.
+func (r *receiver) fetchNextHeldHeader(ctx context.Context, first ledger.Version) (*ledger.ChunkHeader, error) {
 	for {
-		next, headerErr := r.fetchUnauthenticatedHeader(ctx, found.missing.Last+1)
+		header, headerErr := r.fetchUnauthenticatedHeader(ctx, first)
 		if headerErr == nil {
-			r.startStep("skipping the lost versions %d to %d", first, found.missing.Last)
-			return r.chunks.ContinueAfterGap(next)
+			return header, nil
 		}
-		// Another run of missing files may follow.
-		if found, err = sources.findFileHolders(ctx, found.missing.Last+1); err != nil || len(found.peers) > 0 {
-			return headerErr
+		found, err := FileSources{r.Peers, r.IsReplaced}.findFileHolders(ctx, first)
+		if err != nil || len(found.peers) > 0 {
+			return nil, headerErr
 		}
+		first = found.missing.Last + 1
 	}
 }
 
@@ -97,7 +107,7 @@ func (r *receiver) appendChunk(ctx context.Context, found fileHolders, first led
 		name, stream, err := openUnauthenticatedChunk(ctx, peer, first, r.recordReceivedBytes)
 		var next *ledger.ChunkHeader
 		if err == nil && found.isDamaged {
-			next, err = r.fetchUnauthenticatedHeader(ctx, name.LastVersion+1)
+			next, err = r.fetchNextHeldHeader(ctx, name.LastVersion+1)
 		}
 		if err != nil {
 			return err

@@ -137,13 +137,13 @@ func (s *Store) findRootInFile(path string, name ledger.ChunkName, expected ledg
 
 // AppendSealedChunk seals the open chunk with the remaining bytes of source, which is another replica's file name. The
 // node's own records stay as they are. The new bytes are not authenticated, so the caller checks a later root.
-// A malformed result changes nothing, unless next supplies the header of the following chunk.
+// A malformed result changes nothing, unless next supplies the header of the later chunk at which the ledger continues.
 func (s *Store) AppendSealedChunk(name ledger.ChunkName, source io.Reader, next *ledger.ChunkHeader) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
 	openName, last := s.unsealed[0].getOpenName(), s.GetLastID().Version
-	if name.FirstVersion != openName.FirstVersion || name.LastVersion < last || next != nil && next.Tree.GetSize() != name.LastVersion {
+	if name.FirstVersion != openName.FirstVersion || name.LastVersion < last || next != nil && next.Tree.GetSize() < name.LastVersion {
 		return fmt.Errorf("%w: chunk %s does not continue %s, which ends at version %d, or its successor does not follow it", ledger.ErrCorrupt, name, openName, last)
 	}
 	path, err := s.stageCompletedChunk(name, source)
