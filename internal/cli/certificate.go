@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	day             = 24 * time.Hour
 	maxValidityDays = 36500
 	// memberQueryTimeout is short, because a renewal must work while the cluster is down.
 	memberQueryTimeout = 2 * time.Second

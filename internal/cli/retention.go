@@ -14,6 +14,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
+const day = 24 * time.Hour
+
 func newRetentionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retention",

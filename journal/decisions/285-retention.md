@@ -52,6 +52,19 @@ A cut waits until that backlog is gone. "Every row at or below the cut is dead" 
 
 All are from a shared 32-core host with a load average of 30 to 230, so none is a timing of the release.
 
+`bench --local --profile production --keys 400000 --cache-fraction 0 --hold-rule --retention 20s --start loaded --duration 180s`, one run, which passed every check. It offered 30,000 handoffs a second, and
+5.35 million committed, 27,919 a second within the window. The cluster fell seconds behind twice (p50 1.8 s over the run), while other work shared the host and its disk. No run without retention was made
+beside it, so its waits say nothing about retention. The state would otherwise have grown to 5.7 million keys. The figures are the highest of any node in each 10 s.
+
+| From second | 10 | 40 | 70 | 100 | 130 | 170 |
+|---|---|---|---|---|---|---|
+| Keys, thousands | 823 | 724 | 832 | 1,055 | 820 | 632 |
+| Store, MB | 358 | 443 | 527 | 608 | 591 | 608 |
+| Retention lag, s | 7.15 (the backlog) | 0.15 | 0.10 | 0.09 | 0.03 | 0.15 |
+
+The store stayed between 591 and 608 MB for the last 80 s. That is several times its live rows, because it includes the documents, and rows that wait for the horizon and for a sweep. A large state was not measured.
+At 2,000 handoffs a second, one run each with 13 leader kills and with 13 follower wipes passed every check.
+
 Three nodes of `ledgerkv dev`, keys of 17 bytes with 128-byte values, one run each. The times include the start of the command, about 25 ms.
 
 | Operation | 10 keys | 1,000,000 keys |
@@ -70,6 +83,8 @@ Without a policy, `BenchmarkSequencer` took 2.72 to 3.14 µs per request before 
 The backlog, twice. Its first version committed one transaction of 499 deletes at a time. On an overloaded host it removed about 100,000 of a million keys in 140 s, while the cuts waited and the state more than doubled.
 Eight transactions at a time reached 180,000 keys a second on an idle cluster, but only about 550,000 keys in the same loaded run, beside a disk that another benchmark saturated.
 Such transactions are bulk requests, whose guaranteed rate is about 15,000 conditional deletes a second. A pass now switches to small transactions whenever it has deleted fewer than two keys for each that was added.
+In a third such run, again overloaded and with four elections, the million keys took about 100 s. That is still below the rate of the puts, and the state peaked at 4.6 million keys before it fell to 1.9.
+Whether a backlog keeps up with 30,000 puts a second on an idle host is not measured.
 
 I also expected delete by prefix to be the easy half of one mechanism. It is the half that a cut cannot do.
 
