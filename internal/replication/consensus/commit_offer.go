@@ -74,7 +74,8 @@ func (n *Node) OfferCommit() (_ CommitOffer, recipientIDs []ledger.NodeID) {
 		return CommitOffer{}, nil
 	}
 	for _, id := range distantIDs {
-		if n.supportsVersion3(id) && n.detector.IsResponsive(id) && n.detector.GetLinkEstimate(n.getFirstHopID(id)).QueueDelay <= maxOfferQueueDelay {
+		isCurrent := n.supportsVersion3(id) && n.detector.IsResponsive(id) && l.sender.HasSent(id, index)
+		if isCurrent && n.detector.GetLinkEstimate(n.getFirstHopID(id)).QueueDelay <= maxOfferQueueDelay {
 			recipientIDs = append(recipientIDs, id)
 			n.offeredIndex, l.getPacedFollower(id).offeredIndex = index, uint64(index)
 		}

@@ -35,6 +35,8 @@ const (
 	// Below minQueueBytes, that delay may only show a long round trip or a link that was idle.
 	minQueueBytes = 64 << 10
 	maxQueueDelay = 50 * time.Millisecond
+	// Under load, old entries cross a link once per backlogInterval. Larger appends compress better, and need fewer headers and relay orders.
+	backlogInterval = 2 * time.Millisecond
 )
 
 // Options configures a Sender.
@@ -144,7 +146,10 @@ func (s *Sender) Enqueue(message *raftpb.Message) {
 // RecordProposal lets each lagging follower have as many old bytes as the log has gained, so that its lag does not grow.
 func (s *Sender) RecordProposal(payloadBytes int) {
 	for _, follower := range s.streams {
-		follower.creditBytes = min(follower.creditBytes, 0) + payloadBytes
+		if !follower.isCollecting {
+			follower.creditBytes = min(follower.creditBytes, 0)
+		}
+		follower.creditBytes += payloadBytes
 	}
 }
 
@@ -168,6 +173,12 @@ func (s *Sender) RecordHeartbeatResponse(followerID ledger.NodeID, receivedIndex
 func (s *Sender) IsPaced(followerID ledger.NodeID) bool {
 	follower := s.findStream(followerID)
 	return follower != nil && follower.isPaced
+}
+
+// HasSent reports whether the entries through index have left for a follower.
+func (s *Sender) HasSent(followerID ledger.NodeID, index cluster.LogIndex) bool {
+	follower := s.findStream(followerID)
+	return follower != nil && follower.getSentIndex() >= index
 }
 
 // Flush sends what may be sent now.
@@ -195,6 +206,11 @@ func (s *Sender) Flush() {
 
 func (s *Sender) flushStream(follower *stream) {
 	follower.isPaced = false
+	isBacklog := follower.isRemote && follower.relay == nil && follower.hasUnsentEntries() && follower.getSentIndex() < s.round.AppliedIndex && !s.round.IsBacklogUrgent
+	if follower.isCollecting = isBacklog && follower.creditBytes > 0 && s.round.Now.Sub(follower.sentAt) < backlogInterval; follower.isCollecting {
+		follower.isPaced = true
+		return
+	}
 	// Entries that queue for an absent follower would cross the link in one burst at its return, beside its site peer's copy.
 	if follower.isRemote && (follower.needsAppend || follower.hasUnsentEntries()) && !s.options.IsConnected(follower.id) {
 		follower.markUnsent()

@@ -76,8 +76,11 @@ func TestOnlyABacklogThatNoCommitNeedsIsPaced(t *testing.T) {
 	require.Equal(t, minRemoteWindowBytes, l.flushBytes())
 	require.Zero(t, l.flushBytes())
 
-	l.RecordProposal(3 * entryBytes)
-	require.Equal(t, 3*entryBytes, l.flushBytes(), "the bytes that match a proposal")
+	l.RecordProposal(entryBytes)
+	require.Zero(t, l.flushBytes(), "the bytes within the backlog interval")
+	l.RecordProposal(2 * entryBytes)
+	l.round.Now = l.round.Now.Add(backlogInterval)
+	require.Equal(t, 3*entryBytes, l.flushBytes(), "the bytes that match the proposals")
 	l.RecordAcknowledgement(2, 7)
 	require.Equal(t, minRemoteWindowBytes, l.flushBytes(), "the bytes that follow an acknowledgement")
 

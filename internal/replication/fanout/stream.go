@@ -37,6 +37,8 @@ type stream struct {
 
 	// creditBytes is negative after an entry that exceeded it.
 	creditBytes int
+	// isCollecting is set while old entries wait for the backlogInterval, and creditBytes accumulates.
+	isCollecting bool
 	// The window follows the round trips of heartbeats, if isTimed. Those of appends would include their own
 	// transmission and the follower's sync.
 	window  pacing.DelayWindow
