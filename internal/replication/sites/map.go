@@ -97,5 +97,7 @@ func (m *Map) SharesLink(first, second ledger.NodeID) bool {
 	between, isKnown := m.getRoundTrip(first, second)
 	toFirst, _ := m.getRoundTrip(m.options.NodeID, first)
 	toSecond, _ := m.getRoundTrip(m.options.NodeID, second)
-	return isKnown && minDistanceRatio*between.Minimum <= min(toFirst.Minimum, toSecond.Minimum)
+	distance := min(toFirst.Minimum, toSecond.Minimum)
+	// Followers exchange few samples, so their minimum can long outlast a change of the path.
+	return isKnown && minDistanceRatio*between.Minimum <= distance && between.Current <= distance-distance/minDistanceRatio
 }

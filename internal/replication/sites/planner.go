@@ -129,7 +129,7 @@ func (p *Planner) EndSample(voters []Voter, voterCount int, term ledger.Term, no
 	var bestID ledger.NodeID
 	for _, voter := range voters {
 		isAllowed := voter.MayLead && !p.isBackingOff(voter.ID, now) && (hasWrites || p.getPriority(voter.ID) > p.getPriority(p.leaderID))
-		if isAllowed && p.isBetter(p.predictions, voter.ID, p.leaderID) && (bestID == 0 || p.isBetter(p.predictions, voter.ID, bestID)) {
+		if isAllowed && p.justifiesTransfer(voter.ID, p.leaderID) && (bestID == 0 || p.justifiesTransfer(voter.ID, bestID)) {
 			bestID = voter.ID
 		}
 	}
@@ -206,18 +206,23 @@ func (p *Planner) getPriority(id ledger.NodeID) uint8 {
 	return p.sites.GetReport(id).LeaderPriority
 }
 
-// IsBetterSuccessor reports whether first would be a much better leader than second after the present one has failed.
+// IsBetterSuccessor reports whether first would be a better leader than second after the present one has failed.
+// That choice costs no transfer, so it needs no margin beyond minGain.
 func (p *Planner) IsBetterSuccessor(first, second ledger.NodeID) bool {
-	return p.isBetter(p.successorPredictions, first, second)
+	return p.isBetter(p.successorPredictions, first, second, func(w, other waitRange) bool { return other.low-w.low >= minGain })
 }
 
-// isBetter reports whether first is so much better a leader than second that it would justify a transfer.
-func (p *Planner) isBetter(predictions map[ledger.NodeID]prediction, firstID, secondID ledger.NodeID) bool {
+// justifiesTransfer reports whether first is so much better a leader than second that a transfer is worth its cost.
+func (p *Planner) justifiesTransfer(first, second ledger.NodeID) bool {
+	return p.isBetter(p.predictions, first, second, waitRange.isClearlyBelow)
+}
+
+func (p *Planner) isBetter(predictions map[ledger.NodeID]prediction, firstID, secondID ledger.NodeID, isBelow func(w, other waitRange) bool) bool {
 	if firstPriority, secondPriority := p.getPriority(firstID), p.getPriority(secondID); firstPriority != secondPriority {
 		return firstPriority > secondPriority
 	}
 	first, hasFirst := predictions[firstID]
 	second, hasSecond := predictions[secondID]
-	return hasFirst && hasSecond && (first.wait.isClearlyBelow(second.wait) ||
-		first.withoutOffers.isClearlyBelow(second.withoutOffers) && first.wait.low < second.wait.low+minGain)
+	return hasFirst && hasSecond && (isBelow(first.wait, second.wait) ||
+		isBelow(first.withoutOffers, second.withoutOffers) && first.wait.low < second.wait.low+minGain)
 }

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,16 @@ func TestLabelsOrRoundTripsDecideWhoSharesALink(t *testing.T) {
 		}
 		require.Equal(t, test.expected, actual, "%+v", test)
 	}
+}
+
+func TestOutdatedMinimumDoesNotJoinTwoSites(t *testing.T) {
+	m := newTestMap("aabbb", "", 10*time.Millisecond)
+	require.True(t, m.SharesLink(3, 5))
+	for _, pair := range [][2]ledger.NodeID{{3, 5}, {5, 3}} {
+		roundTrips := m.GetReport(pair[0]).RoundTrips
+		roundTrips[slices.IndexFunc(roundTrips, func(other RoundTrip) bool { return other.PeerID == pair[1] })].Current = 10 * time.Millisecond
+	}
+	require.False(t, m.SharesLink(3, 5))
 }
 
 // findTarget returns the first result of EndSample in sampleCount samples on node 1, or 0.

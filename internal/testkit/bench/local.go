@@ -100,6 +100,7 @@ func RunLocal(ctx context.Context, options Options, local LocalOptions) (*Result
 	local.Cluster.UseProxies = local.Fault.needsProxies() || local.Sites != nil && local.Sites.cutsInsideSite()
 	if local.Sites != nil {
 		local.Cluster.Sites = sitenet.NewNetwork(local.Sites.Topology, options.Seed)
+		local.Cluster.Sites.ApplyRoundTrips()
 		// Another binary may not know labels. If it does, it infers the sites from round trips.
 		ownBinary, _ := os.Executable()
 		local.Cluster.LabelsSites = local.Cluster.Binary == ownBinary

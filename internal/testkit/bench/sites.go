@@ -15,8 +15,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// siteRun is the part of a run that concerns sites. The links have their conditions
-// only from the warm-up through the drain, so that the preload and the checks are fast.
+// siteRun is the part of a run that concerns sites. The links have their round trips from the start, as real ones do, and
+// their other conditions only from the warm-up through the drain, so that the preload and the checks are fast.
 type siteRun struct {
 	SiteOptions
 	cluster          *localcluster.Cluster

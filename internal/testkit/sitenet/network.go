@@ -32,6 +32,13 @@ func (n *Network) ApplyConditions() {
 	}
 }
 
+// ApplyRoundTrips gives each path only the round trip of the Topology.
+func (n *Network) ApplyRoundTrips() {
+	for from, to := range n.Topology.ListPaths() {
+		n.paths[from][to].SetConditions(Conditions{RoundTrip: n.Topology.Links[from][to].RoundTrip})
+	}
+}
+
 // RemoveConditions removes every delay and limit.
 func (n *Network) RemoveConditions() {
 	for from, to := range n.Topology.ListPaths() {
