@@ -48,3 +48,5 @@ Across sites the pipeline of three batches is always full, so each batch waited 
 | 2 ms | 21.1, 21.6, 21.9 | 35.8, 36.1, 36.1 | 386 | 226 to 232 |
 | 1 ms | 20.1, 20.4, 19.7 | 32.4, 32.4, 32.3 | 393 | 240 to 245 |
 | 0.5 ms, chosen | 19.1, 19.5, 20.0 | 30.7, 30.7, 31.2 | 420 | 242 to 251 |
+
+A batch thus costs a link about 600 bytes. At 2,000 batches a second that is 10 Mbit/s whatever the load, which a smaller cluster on a narrower link could not afford. The short wait therefore applies only once 12 requests are ready.

@@ -68,4 +68,11 @@ func TestBatchWaitsOnlyForALargePredecessor(t *testing.T) {
 	require.Zero(t, proposeWrites(1))
 	p.now = p.now.Add(maxBatchDelay)
 	require.Equal(t, 1, proposeWrites(0), "a long round trip is not paid twice")
+
+	p.sequencer.SetMajorityDistant(true)
+	p.now = p.now.Add(maxBatchDelay)
+	require.Equal(t, 1, proposeWrites(minPacedRequests))
+	p.now = p.now.Add(distantBatchDelay)
+	require.Zero(t, proposeWrites(minDistantRequests-1), "a small batch across sites")
+	require.Equal(t, 1, proposeWrites(1), "a batch of minDistantRequests across sites")
 }

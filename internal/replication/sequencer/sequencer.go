@@ -55,8 +55,10 @@ const (
 	// trip is not paid twice.
 	pipelineDepth = 3
 	maxBatchDelay = 2 * time.Millisecond
-	// Across sites the pipeline is always full, so every batch waits that long. It also occupies the link in proportion to its size.
-	distantBatchDelay = 500 * time.Microsecond
+	// Across sites the pipeline is always full, so every batch would wait that long. One of minDistantRequests waits only
+	// for distantBatchDelay. A batch adds about 600 bytes to each link, which fewer requests would not be worth.
+	distantBatchDelay  = 500 * time.Microsecond
+	minDistantRequests = 12
 	// A batch costs the cluster as much CPU time as about ten requests. So once batches have
 	// minPacedRequests, the next also waits for its predecessor's commit, within maxBatchDelay.
 	minPacedRequests = 6
@@ -283,7 +285,8 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		if state.advanceCost >= s.getAdvanceLimit() {
 			return now, nil
 		}
-		dueAt, readyCount := state.lastProposedAt.Add(s.getMaxBatchDelay()), state.countUnpacedRequests()
+		readyCount := state.countUnpacedRequests()
+		dueAt := state.lastProposedAt.Add(s.getMaxBatchDelay(readyCount))
 		if state.isPipelineFull() && readyCount < MaxBatchRecords && now.Before(dueAt) {
 			return dueAt, nil
 		}
@@ -317,8 +320,8 @@ func (s *Sequencer) SetMajorityDistant(isDistant bool) {
 	s.isMajorityDistant = isDistant
 }
 
-func (s *Sequencer) getMaxBatchDelay() time.Duration {
-	if s.isMajorityDistant {
+func (s *Sequencer) getMaxBatchDelay(readyCount int) time.Duration {
+	if s.isMajorityDistant && readyCount >= minDistantRequests {
 		return distantBatchDelay
 	}
 	return maxBatchDelay
