@@ -58,7 +58,7 @@ func TestOfferWaitsForTheSyncOfEachCountedVoter(t *testing.T) {
 
 func TestLeaderAloneInItsSiteMakesNoOffer(t *testing.T) {
 	t.Parallel()
-	c, _ := startOfferCluster(t, Config{}, 1, 2, 2)
+	c, _ := startOfferCluster(t, Config{}, 1, 1, 1, 1, 1)
 	c.DropMessages(To(c.Nodes[1:4]...), WithEntries())
 	submission := c.Nodes[4].SubmitRequests(NewRequest("", 0, Put("container", "new")))
 	c.RunFor(4 * offerWindow)
