@@ -15,9 +15,6 @@ func (*readCounter) Done() <-chan struct{}       { return nil }
 func (*readCounter) Err() error                  { return nil }
 func (*readCounter) Value(any) any               { return nil }
 
-// cachedRead is the context of a read that fails with host.ErrNotCached where it would wait for the disk.
-type cachedRead struct{ *readCounter }
-
 // finalRead is the context of a read of rows that are about to be replaced. It adds nothing to the page cache.
 type finalRead struct{ *readCounter }
 

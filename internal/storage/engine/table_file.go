@@ -57,10 +57,6 @@ func (f *tableFile) readFile(ctx context.Context, buffer []byte, offset int64) e
 		switch reader := ctx.(type) {
 		case *ReadBatch:
 			return reader.readRange(f, buffer, offset)
-		case cachedRead:
-			if !f.direct.IsCached(offset, len(buffer)) {
-				return host.ErrNotCached
-			}
 		case finalRead:
 			if host.ReadWithoutCaching(f.descriptor, buffer, offset) {
 				return nil

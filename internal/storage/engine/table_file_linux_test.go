@@ -31,7 +31,7 @@ func TestRandomReadsAreCompleteWhetherCachedOrNot(t *testing.T) {
 	// Each read overlaps the previous one, so its start is cached and its end is not.
 	buffer := make([]byte, 10_000)
 	for offset := 0; offset+len(buffer) <= len(content); offset += 7000 {
-		err := table.ReadAt(cachedRead{&readCounter{}}, buffer, int64(offset))
+		err := table.ReadAt(&ReadBatch{readCounter: &readCounter{}}, buffer, int64(offset))
 		if errors.Is(err, host.ErrNotCached) {
 			err = table.ReadAt(t.Context(), buffer, int64(offset))
 		}

@@ -27,14 +27,11 @@ type View struct {
 	width          *widthSelector
 	hasHashTrees   bool
 	referenceCount atomic.Int64
-	// cached is the result of GetCachedView, and nil in that view itself.
-	cached *View
 }
 
 func (e *Engine) newView(listed layout) *View {
 	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters, fingerprints: &e.fingerprints, width: &e.width}
 	view.index, view.hasHashTrees = buildRangeIndex(view.runs), haveHashTrees(view.tables)
-	view.cached = &View{runs: view.runs, index: view.index, counters: view.counters, fingerprints: view.fingerprints, width: view.width}
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {
 		held.referenceCount.Add(1)
@@ -79,12 +76,6 @@ func OpenView(options Options, directory string, newerPaths ...string) (_ *View,
 	return e.newView(stored), nil
 }
 
-// GetCachedView returns a view whose lookups never wait for the disk. One that would
-// fails with host.ErrNotCached. The result lives as long as v.
-func (v *View) GetCachedView() *View {
-	return v.cached
-}
-
 // Release ends one AcquireView or OpenView.
 func (v *View) Release() {
 	if v.referenceCount.Add(-1) == 0 {
@@ -115,8 +106,6 @@ func (c *Candidate) SeekRow(key, likelyPayload []byte, batch *ReadBatch) (value 
 	var ctx context.Context = &c.view.counters.lookups
 	if batch != nil {
 		batch.readCounter, ctx = &c.view.counters.lookups, batch
-	} else if c.view.cached == nil {
-		ctx = cachedRead{&c.view.counters.lookups}
 	}
 	if c.missedBlock.SizeBytes == 0 {
 		value = c.view.fingerprints.confirmRow(c.table, key, likelyPayload)
