@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -71,7 +72,7 @@ func TestAuditCommandsSucceed(t *testing.T) {
 		{"snapshots a --json", `{"version":3,"transaction_id":"2.3","state_digest":"` + digest + "\"}\n"},
 		{"replay a --to 2", `{"key":"key","value":"value","transaction_id":"2.2"}` + "\n"},
 	} {
-		stdout, _ := runAuditCommand(t, exitSuccess, testCase[0])
+		stdout, _ := runAuditCommand(t, cmdline.ExitSuccess, testCase[0])
 		require.Contains(t, stdout, testCase[1])
 	}
 }
@@ -86,12 +87,12 @@ func TestAuditCommandsReportDamage(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 
 	for _, commandLine := range []string{"verify b --trust trust.json --save-checkpoint kept", "compare a b", "export b", "snapshots b", "replay b"} {
-		_, stderr := runAuditCommand(t, exitFailure, commandLine)
+		_, stderr := runAuditCommand(t, cmdline.ExitFailure, commandLine)
 		require.Regexp(t, `0001\.open", offset \d+, version 4: `, stderr)
 	}
 	require.NoFileExists(t, "kept")
 	for _, commandLine := range []string{"verify b --trust trust.json --json", "compare a b --json"} {
-		stdout, _ := runAuditCommand(t, exitFailure, commandLine)
+		stdout, _ := runAuditCommand(t, cmdline.ExitFailure, commandLine)
 		var report struct {
 			OK    bool
 			Error map[string]any
@@ -131,7 +132,7 @@ func TestAuditCommandsRejectWrongUsage(t *testing.T) {
 		"snapshots a --to 0":                   "--to is 0",
 		"replay a --to 0":                      "--to is 0",
 	} {
-		_, stderr := runAuditCommand(t, exitUsage, commandLine)
+		_, stderr := runAuditCommand(t, cmdline.ExitUsage, commandLine)
 		require.Contains(t, stderr, expectedText)
 	}
 }
@@ -139,7 +140,7 @@ func TestAuditCommandsRejectWrongUsage(t *testing.T) {
 func TestZeroPaddedVersionIsDecimal(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeAuditFixture(t)
-	_, stderr := runAuditCommand(t, exitFailure, "replay a --to 00000000000000000010")
+	_, stderr := runAuditCommand(t, cmdline.ExitFailure, "replay a --to 00000000000000000010")
 	require.Contains(t, stderr, "cannot replay to version 10:")
 }
 
@@ -147,15 +148,15 @@ func TestSavingACheckpointFirstChecksTheOneThatItReplaces(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeAuditFixture(t)
 	const commandLine = "verify a --trust trust.json --save-checkpoint "
-	runAuditCommand(t, exitSuccess, commandLine+"kept")
-	runAuditCommand(t, exitSuccess, commandLine+"kept")
+	runAuditCommand(t, cmdline.ExitSuccess, commandLine+"kept")
+	runAuditCommand(t, cmdline.ExitSuccess, commandLine+"kept")
 	expected, err := os.ReadFile("kept")
 	require.NoError(t, err)
 
 	t.Chdir(t.TempDir())
 	writeAuditFixture(t)
 	require.NoError(t, os.WriteFile("kept", expected, 0o600))
-	runAuditCommand(t, exitFailure, commandLine+"kept")
+	runAuditCommand(t, cmdline.ExitFailure, commandLine+"kept")
 	actual, err := os.ReadFile("kept")
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
@@ -164,7 +165,7 @@ func TestSavingACheckpointFirstChecksTheOneThatItReplaces(t *testing.T) {
 func TestAuditAcceptsFilesFromWindowsAndMacOS(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeAuditFixture(t)
-	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --save-checkpoint kept")
+	runAuditCommand(t, cmdline.ExitSuccess, "verify a --trust trust.json --save-checkpoint kept")
 	for _, path := range []string{"trust.json", "kept"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -175,8 +176,8 @@ func TestAuditAcceptsFilesFromWindowsAndMacOS(t *testing.T) {
 	for _, name := range []string{".DS_Store", "Thumbs.db", "desktop.ini", "._" + ledger.ChunkName{FirstVersion: 1}.String()} {
 		require.NoError(t, os.WriteFile(filepath.Join("a", name), []byte("metadata"), 0o600))
 	}
-	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --checkpoint kept")
-	runAuditCommand(t, exitSuccess, "compare a b")
+	runAuditCommand(t, cmdline.ExitSuccess, "verify a --trust trust.json --checkpoint kept")
+	runAuditCommand(t, cmdline.ExitSuccess, "compare a b")
 }
 
 func TestAuditFailsIfItsReportCannotBeWritten(t *testing.T) {
@@ -185,7 +186,7 @@ func TestAuditFailsIfItsReportCannotBeWritten(t *testing.T) {
 	for _, commandLine := range []string{"verify a --trust trust.json", "compare a b", "snapshots a"} {
 		var stderr strings.Builder
 		status := Run(strings.Fields("audit "+commandLine), strings.NewReader(""), functionWriter(func([]byte) error { return syscall.ENOSPC }), &stderr)
-		require.Equal(t, exitFailure, status, commandLine)
+		require.Equal(t, cmdline.ExitFailure, status, commandLine)
 		require.Contains(t, stderr.String(), syscall.ENOSPC.Error())
 	}
 }
@@ -193,11 +194,11 @@ func TestAuditFailsIfItsReportCannotBeWritten(t *testing.T) {
 func TestAuditVerifyChecksEveryCheckpointFlag(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeAuditFixture(t)
-	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --save-checkpoint first.note")
-	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --save-checkpoint second.note")
+	runAuditCommand(t, cmdline.ExitSuccess, "verify a --trust trust.json --save-checkpoint first.note")
+	runAuditCommand(t, cmdline.ExitSuccess, "verify a --trust trust.json --save-checkpoint second.note")
 	require.NoError(t, os.WriteFile("invalid.note", []byte("invalid"), 0o600))
-	runAuditCommand(t, exitSuccess, "verify a --trust trust.json --checkpoint first.note --checkpoint second.note")
-	runAuditCommand(t, exitFailure, "verify a --trust trust.json --checkpoint invalid.note --checkpoint second.note")
-	runAuditCommand(t, exitFailure, "verify a --trust trust.json --checkpoint first.note --checkpoint invalid.note")
-	runAuditCommand(t, exitUsage, "export a --checkpoint first.note --checkpoint second.note")
+	runAuditCommand(t, cmdline.ExitSuccess, "verify a --trust trust.json --checkpoint first.note --checkpoint second.note")
+	runAuditCommand(t, cmdline.ExitFailure, "verify a --trust trust.json --checkpoint invalid.note --checkpoint second.note")
+	runAuditCommand(t, cmdline.ExitFailure, "verify a --trust trust.json --checkpoint first.note --checkpoint invalid.note")
+	runAuditCommand(t, cmdline.ExitUsage, "export a --checkpoint first.note --checkpoint second.note")
 }

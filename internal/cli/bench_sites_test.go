@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 )
 
 func TestBenchRefusesBadSiteFlags(t *testing.T) {
@@ -27,7 +29,7 @@ func TestBenchRefusesBadSiteFlags(t *testing.T) {
 		"--sites 2+2+1 --profile production":            "--sites supports neither",
 	} {
 		var stdout, stderr strings.Builder
-		require.Equal(t, exitUsage, Run(strings.Fields("bench --local "+flags), nil, &stdout, &stderr), flags)
+		require.Equal(t, cmdline.ExitUsage, Run(strings.Fields("bench --local "+flags), nil, &stdout, &stderr), flags)
 		require.Contains(t, stderr.String(), expectedMessage, flags)
 	}
 }

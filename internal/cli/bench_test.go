@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 )
 
 func TestBenchRefusesBadFlags(t *testing.T) {
@@ -14,7 +16,7 @@ func TestBenchRefusesBadFlags(t *testing.T) {
 		t.Errorf("request %s was sent despite a usage error", request.URL)
 	}))
 	defer server.Close()
-	t.Setenv(endpointsVariable, server.URL)
+	t.Setenv(cmdline.EndpointsVariable, server.URL)
 	for flags, expectedMessage := range map[string]string{
 		"--local --workload ycsb":                        `workload is "ycsb", expected one of`,
 		"--local --rate -1":                              "rate is -1",
@@ -38,7 +40,7 @@ func TestBenchRefusesBadFlags(t *testing.T) {
 	} {
 		var stdout, stderr strings.Builder
 		status := Run(strings.Fields("bench "+flags), nil, &stdout, &stderr)
-		require.Equal(t, exitUsage, status, flags)
+		require.Equal(t, cmdline.ExitUsage, status, flags)
 		require.Contains(t, stderr.String(), expectedMessage, flags)
 		require.Empty(t, stdout.String(), flags)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
@@ -43,7 +43,7 @@ func startMockEndpoint(t *testing.T, respond mockResponder) (url string) {
 
 // useMockEndpoint makes a mock the default of --endpoints.
 func useMockEndpoint(t *testing.T, respond mockResponder) {
-	t.Setenv(endpointsVariable, startMockEndpoint(t, respond))
+	t.Setenv(cmdline.EndpointsVariable, startMockEndpoint(t, respond))
 }
 
 func useFixedResponse(t *testing.T, statusCode int, body string) {
@@ -52,7 +52,7 @@ func useFixedResponse(t *testing.T, statusCode int, body string) {
 
 func runClientCommand(t *testing.T, expectedStatus int, stdin string, arguments ...string) (stdout, stderr string) {
 	t.Helper()
-	require.NotEmpty(t, os.Getenv(endpointsVariable), "a test must not use the default endpoints")
+	require.NotEmpty(t, os.Getenv(cmdline.EndpointsVariable), "a test must not use the default endpoints")
 	var output, diagnostics bytes.Buffer
 	require.Equal(t, expectedStatus, Run(arguments, strings.NewReader(stdin), &output, &diagnostics), diagnostics.String())
 	return output.String(), diagnostics.String()
@@ -73,14 +73,14 @@ func TestWriteCommandsSendConditionsAndValues(t *testing.T) {
 			assert.Contains(t, body, expected)
 			return http.StatusOK, mockCommitted
 		})
-		stdout, _ := runClientCommand(t, exitSuccess, "\xff\n", arguments...)
+		stdout, _ := runClientCommand(t, cmdline.ExitSuccess, "\xff\n", arguments...)
 		require.Equal(t, "committed 3.7\n", stdout)
 	}
 }
 
 func TestRefusalExitsWithFailure(t *testing.T) {
 	useFixedResponse(t, http.StatusConflict, mockRefusal)
-	stdout, stderr := runClientCommand(t, exitFailure, "", "put", "k", "v", "--json", "--client-id", "gate", "--request-number", "9")
+	stdout, stderr := runClientCommand(t, cmdline.ExitFailure, "", "put", "k", "v", "--json", "--client-id", "gate", "--request-number", "9")
 	require.JSONEq(t, strings.TrimSuffix(mockRefusal, "}")+`,"client_id":"gate","request_number":9,"request_number_string":"9"}`, stdout)
 	require.Contains(t, stderr, `key \x1b[2J differs (condition_index=0 outcome=refused)`)
 }
@@ -94,47 +94,32 @@ func TestClientCommandsRejectBadInputWithoutRequest(t *testing.T) {
 		"get", "put k", "put k v --file -", "put k v --if-absent --if-exists", "delete k --if-transaction-id 7",
 		"delete k --client-id gate", "scan --limit -1", "status 7", "get k --timeout 0s", "get k --endpoints no-scheme",
 	} {
-		_, stderr := runClientCommand(t, exitUsage, "", strings.Fields(commandLine)...)
+		_, stderr := runClientCommand(t, cmdline.ExitUsage, "", strings.Fields(commandLine)...)
 		require.Contains(t, stderr, "Examples:")
 	}
-	_, stderr := runClientCommand(t, exitFailure, strings.Repeat("v", transaction.MaxValueBytes+1), "put", "k", "--file", "-")
+	_, stderr := runClientCommand(t, cmdline.ExitFailure, strings.Repeat("v", transaction.MaxValueBytes+1), "put", "k", "--file", "-")
 	require.Contains(t, stderr, "exceeds the limit")
-	_, stderr = runClientCommand(t, exitFailure, `{"writes":[{"key":"k","value":"v"}],"condition":[]}`, "txn")
+	_, stderr = runClientCommand(t, cmdline.ExitFailure, `{"writes":[{"key":"k","value":"v"}],"condition":[]}`, "txn")
 	require.Contains(t, stderr, `unknown field "/condition"`)
-	_, stderr = runClientCommand(t, exitFailure, "\n", "txn")
+	_, stderr = runClientCommand(t, cmdline.ExitFailure, "\n", "txn")
 	require.Contains(t, stderr, "no transaction")
 }
 
 func TestGetPrintsExactBytesOrJSON(t *testing.T) {
 	const item = `{"key":"k","value_base64":"G/8=","transaction_id":"2.5","read_at":"3.7"}`
 	useFixedResponse(t, http.StatusOK, item)
-	stdout, _ := runClientCommand(t, exitSuccess, "", "get", "k")
+	stdout, _ := runClientCommand(t, cmdline.ExitSuccess, "", "get", "k")
 	require.Equal(t, "\x1b\xff", stdout)
-	stdout, _ = runClientCommand(t, exitSuccess, "", "get", "k", "--json")
+	stdout, _ = runClientCommand(t, cmdline.ExitSuccess, "", "get", "k", "--json")
 	require.JSONEq(t, item, stdout)
 
 	useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
 		assert.Equal(t, "consistency=session&min_transaction_id=3.7", request.URL.RawQuery)
 		return http.StatusNotFound, `{"error":{"code":"not_found","message":"no such key"},"read_at":"3.7"}`
 	})
-	stdout, stderr := runClientCommand(t, exitFailure, "", "get", "k", "--min-transaction-id", "3.7")
+	stdout, stderr := runClientCommand(t, cmdline.ExitFailure, "", "get", "k", "--min-transaction-id", "3.7")
 	require.Empty(t, stdout)
 	require.Contains(t, stderr, "not_found")
-}
-
-func TestTerminalOutputHasNoControlCharacters(t *testing.T) {
-	const text = "é\n\x1b[2J\r\u009b\u202e\U000e0001"
-	var output bytes.Buffer
-	printer := newResultPrinter(&output, false)
-	printer.isTerminal = true
-	printer.printValue(client.Item{Value: []byte(text + "\xff")})
-	require.NoError(t, printer.finishOutput(nil))
-	require.Equal(t, "é\n"+`\x1b[2J\r\u009b\u202e\U000e0001\xff`+"\n", output.String())
-
-	output.Reset()
-	printer.printJSON(text)
-	require.NoError(t, printer.finishOutput(nil))
-	require.Equal(t, `"é\n\u001b[2J\r\u009b\u202e\udb40\udc01"`+"\n", output.String())
 }
 
 func TestScanReadsEveryPage(t *testing.T) {
@@ -146,9 +131,9 @@ func TestScanReadsEveryPage(t *testing.T) {
 		}
 		return http.StatusOK, `{"items":[{"key":"a\t1","value":"v w","transaction_id":"2.5"}],"has_more":true,"read_at":"3.7"}`
 	})
-	stdout, _ := runClientCommand(t, exitSuccess, "", "scan", "a")
+	stdout, _ := runClientCommand(t, cmdline.ExitSuccess, "", "scan", "a")
 	require.Equal(t, "\"a\\t1\"\t2.5\tv w\na2\t2.6\t\"\\xff\"\n", stdout)
-	stdout, _ = runClientCommand(t, exitSuccess, "", "scan", "a", "--limit", "1", "--json")
+	stdout, _ = runClientCommand(t, cmdline.ExitSuccess, "", "scan", "a", "--limit", "1", "--json")
 	require.JSONEq(t, `{"key":"a\t1","value":"v w","transaction_id":"2.5","read_at":"3.7"}`, stdout)
 }
 
@@ -165,21 +150,21 @@ func TestTxnPrintsOneResultPerTransaction(t *testing.T) {
 		}
 		return http.StatusOK, response
 	})
-	stdout, _ := runClientCommand(t, exitSuccess, "\ufeff"+unconditional, "txn", "--json")
+	stdout, _ := runClientCommand(t, cmdline.ExitSuccess, "\ufeff"+unconditional, "txn", "--json")
 	require.JSONEq(t, mockCommitted, stdout)
-	stdout, _ = runClientCommand(t, exitSuccess, strings.Repeat(unconditional, 2500), "txn")
+	stdout, _ = runClientCommand(t, cmdline.ExitSuccess, strings.Repeat(unconditional, 2500), "txn")
 	require.Equal(t, strings.Repeat("committed 3.7\n", 2500), stdout)
 
-	stdout, stderr := runClientCommand(t, exitFailure, unconditional+conditional+unconditional, "txn")
+	stdout, stderr := runClientCommand(t, cmdline.ExitFailure, unconditional+conditional+unconditional, "txn")
 	require.Regexp(t, `^committed 3.7\ncondition_failed: .*\ncommitted 3.7\n$`, stdout)
 	require.Contains(t, stderr, "2 of 3 transactions")
-	stdout, stderr = runClientCommand(t, exitFailure, unconditional+unconditional+"{]\n"+unconditional, "txn")
+	stdout, stderr = runClientCommand(t, cmdline.ExitFailure, unconditional+unconditional+"{]\n"+unconditional, "txn")
 	require.Equal(t, "committed 3.7\ncommitted 3.7\n", stdout)
 	require.Contains(t, stderr, "decode transaction 3")
 }
 
 func TestStatusOfTransaction(t *testing.T) {
-	for status, expectedStatus := range map[string]int{"committed": exitSuccess, "invalid": exitFailure} {
+	for status, expectedStatus := range map[string]int{"committed": cmdline.ExitSuccess, "invalid": cmdline.ExitFailure} {
 		useFixedResponse(t, http.StatusOK, fmt.Sprintf(`{"transaction_id":"3.7","status":%q}`, status))
 		stdout, _ := runClientCommand(t, expectedStatus, "", "status", "3.7")
 		require.Equal(t, status+" 3.7\n", stdout)

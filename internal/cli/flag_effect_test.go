@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 )
 
 // visitCommands calls visit with every command that has no subcommand, and the words that select it.
@@ -36,8 +38,8 @@ func runForDiagnostics(arguments ...string) (status int, stderr string) {
 func TestNoFlagDropsOrChangesItsValue(t *testing.T) {
 	visitCommands(newRootCommand(), func(command *cobra.Command, path []string) {
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
-			value, description := flag.Value.(*strictValue), strings.Join(path, " ")+" --"+flag.Name
-			if !slices.Contains(emptyValueFlagNames, flag.Name) && !value.overridesEnvironment() {
+			value, description := flag.Value.(*cmdline.StrictValue), strings.Join(path, " ")+" --"+flag.Name
+			if !slices.Contains(cmdline.EmptyValueFlagNames, flag.Name) && !value.OverridesEnvironment() {
 				require.ErrorContains(t, command.Flags().Set(flag.Name, ""), "is empty", description)
 			}
 			first, isKnown := map[string]string{"int": "010", "uint64": "010", "string": "10", "duration": "10s", "bool": "true", "ID": "10.1"}[value.Type()]
@@ -83,7 +85,7 @@ func TestFlagWithoutEffectIsRefused(t *testing.T) {
 		"get a --credentials DIR --min-transaction-id 0.0":    "names no transaction",
 	} {
 		status, stderr := runForDiagnostics(strings.Fields(strings.ReplaceAll(commandLine, "DIR", directory))...)
-		require.Equal(t, exitUsage, status, commandLine)
+		require.Equal(t, cmdline.ExitUsage, status, commandLine)
 		require.Contains(t, strings.SplitN(stderr, "\n", 2)[0], expectedMessage, commandLine)
 	}
 }
@@ -110,7 +112,7 @@ func TestConnectionFlagsReachEveryRequest(t *testing.T) {
 	require.NoError(t, os.WriteFile(tokenPath, []byte("secret"), 0o600))
 	require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	status, stderr := runForDiagnostics("init", "--output-dir", clusterDirectory, "--name", "a", "--member", "1,127.0.0.1:1,127.0.0.1:2")
-	require.Equal(t, exitSuccess, status, stderr)
+	require.Equal(t, cmdline.ExitSuccess, status, stderr)
 
 	addition := " --cluster-dir " + clusterDirectory + " --peer-address 127.0.0.1:3 --client-address 127.0.0.1:4"
 	requiredArguments := map[string]string{
@@ -141,11 +143,11 @@ func TestConnectionFlagsReachEveryRequest(t *testing.T) {
 	}
 	checkCommands(flags)
 	for name, value := range settings {
-		t.Setenv(getFlagVariable(name), value)
+		t.Setenv(cmdline.GetFlagVariable(name), value)
 	}
 	checkCommands(nil)
 
 	status, stderr = runForDiagnostics("get", "a", "--ca-file", authorityPath, "--endpoints", "http://"+server.Listener.Addr().String())
-	require.Equal(t, exitUsage, status)
+	require.Equal(t, cmdline.ExitUsage, status)
 	require.Contains(t, stderr, "--ca-file applies only with https")
 }

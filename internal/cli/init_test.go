@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 	"hubbard.example/ledgerkv/internal/server/config"
 )
 
@@ -22,7 +23,7 @@ func TestInitWritesClusterOnce(t *testing.T) {
 	const commandLine = "init --name rotterdam --insecure --chunk-size 1MiB --snapshot-interval 100" +
 		" --member 1,db1:7500,db1:7400 --member 2,db2:7500,db2:7400 --output-dir"
 	exitStatus, stdout, stderr := runSetupCommand(commandLine, directory)
-	require.Equal(t, exitSuccess, exitStatus, stderr)
+	require.Equal(t, cmdline.ExitSuccess, exitStatus, stderr)
 	require.Contains(t, stdout, "ledgerkv serve --config '"+directory+"/node-2/config.toml' --data-dir '"+directory+"/node-2/data'\n")
 
 	nodeConfig, err := config.Load(filepath.Join(directory, "node-2", "config.toml"))
@@ -32,7 +33,7 @@ func TestInitWritesClusterOnce(t *testing.T) {
 	require.EqualValues(t, 100, nodeConfig.Genesis.SnapshotInterval)
 
 	exitStatus, _, stderr = runSetupCommand(commandLine, directory)
-	require.Equal(t, exitFailure, exitStatus)
+	require.Equal(t, cmdline.ExitFailure, exitStatus)
 	require.Contains(t, stderr, "never overwritten")
 }
 
@@ -56,7 +57,7 @@ func TestInitRefusesInvalidFlags(t *testing.T) {
 		"--insecure --member 1,a:1,a:2 --snapshot-interval 2": "snapshot interval is 2, expected at least 3",
 	} {
 		exitStatus, _, stderr := runSetupCommand("init --name test "+flags, "--output-dir", directory)
-		require.Equal(t, exitUsage, exitStatus, flags)
+		require.Equal(t, cmdline.ExitUsage, exitStatus, flags)
 		require.Contains(t, stderr, expected)
 		require.NoDirExists(t, directory)
 	}

@@ -7,15 +7,23 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hubbard.example/ledgerkv/internal/cli/operatorcmd"
+	"hubbard.example/ledgerkv/internal/cli/testcmd"
 	"hubbard.example/ledgerkv/internal/testkit/bench"
 )
 
-// addOperatorCommands adds the commands that run, change or measure a cluster. Their files have the build tag unix.
+// addOperatorCommands adds the commands that run, change or measure a cluster. Their packages import the server, which does not build for Windows.
 func addOperatorCommands(root *cobra.Command) {
-	root.AddCommand(newDevCommand(), newInitCommand(), newServeCommand(), newRejoinCommand(), newForceRejoinCommand())
-	root.AddCommand(newMemberCommand(), newUpgradeCommand(), newPrincipalCommand(), newRenewCertificateCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newStandbyCommand(), newFleetCommand())
-	root.AddCommand(newBenchCommand(), newSoakCommand(), newChaosCommand())
+	root.AddCommand(
+		operatorcmd.NewDevCommand(), operatorcmd.NewInitCommand(), operatorcmd.NewServeCommand(), operatorcmd.NewRejoinCommand(),
+		operatorcmd.NewForceRejoinCommand(), operatorcmd.NewMemberCommand(), operatorcmd.NewUpgradeCommand(), operatorcmd.NewPrincipalCommand(),
+		operatorcmd.NewRenewCertificateCommand(), operatorcmd.NewBackupCommand(), operatorcmd.NewRestoreCommand(), operatorcmd.NewRecoverCommand(),
+		operatorcmd.NewStandbyCommand(),
+	)
+	root.AddCommand(testcmd.NewBenchCommand(), testcmd.NewSoakCommand(), testcmd.NewChaosCommand())
+	fleet := operatorcmd.NewFleetCommand()
+	fleet.AddCommand(testcmd.NewFleetBenchCommand())
+	root.AddCommand(fleet)
 }
 
 func isNonZero(value string) bool {

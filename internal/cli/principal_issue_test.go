@@ -22,6 +22,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/provision"
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 	"hubbard.example/ledgerkv/internal/network/pki"
 )
 
@@ -61,7 +62,7 @@ func useMockPrincipal(t *testing.T, statusCode int, response string) (initial cl
 
 func TestRotationDropsTheOldCredentialOnlyAfterPrintingTheToken(t *testing.T) {
 	for _, format := range []string{"--json=false", "--json"} {
-		for writeErr, expectedStatus := range map[error]int{nil: exitSuccess, syscall.ENOSPC: exitFailure} {
+		for writeErr, expectedStatus := range map[error]int{nil: cmdline.ExitSuccess, syscall.ENOSPC: cmdline.ExitFailure} {
 			initial, listCredentials := useMockPrincipal(t, http.StatusOK, mockCommitted)
 			writeCount := 0
 			stdout := functionWriter(func(content []byte) error {
@@ -96,7 +97,7 @@ func TestSecretIsKeptUnlessEveryNodeWouldRefuseTheChange(t *testing.T) {
 	} {
 		useMockPrincipal(t, test.statusCode, `{"error":{"code":"`+string(test.code)+`","message":"refused"},"outcome":"not_submitted"}`)
 		directory := filepath.Join(t.TempDir(), "new")
-		runClientCommand(t, exitFailure, "", "principal", test.command, "admin", "--output-dir", directory, "--timeout", "2s")
+		runClientCommand(t, cmdline.ExitFailure, "", "principal", test.command, "admin", "--output-dir", directory, "--timeout", "2s")
 		_, err := os.Stat(filepath.Join(directory, client.TokenFileName))
 		require.Equal(t, test.isKept, err == nil, "%+v", test)
 	}
@@ -132,7 +133,7 @@ func TestRotationRefusesAnUnusableCertificate(t *testing.T) {
 		initial, listCredentials := useMockPrincipal(t, http.StatusOK, mockCommitted)
 		status, stderr := runForDiagnostics("principal", "rotate", "admin", "--pin-cert", writePEMFile(t, content))
 		require.Equal(t, []client.Credential{initial}, listCredentials(), "the credentials changed: %s", expectedMessage)
-		require.Equal(t, exitFailure, status)
+		require.Equal(t, cmdline.ExitFailure, status)
 		require.Contains(t, stderr, expectedMessage)
 	}
 }
@@ -142,7 +143,7 @@ func TestSecondClientAuthorityFlagIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	content := string(authority.EncodeCertificates())
 	status, stderr := runForDiagnostics("init", "--client-ca", writePEMFile(t, content), "--client-ca", writePEMFile(t, content))
-	require.Equal(t, exitUsage, status)
+	require.Equal(t, cmdline.ExitUsage, status)
 	require.Contains(t, stderr, "takes one value")
 }
 
@@ -153,11 +154,11 @@ func TestOnlyAdminKeepsItsOwnCredential(t *testing.T) {
 	for _, test := range []struct {
 		token, otherPrefix string
 		expectedStatus     int
-	}{{oldToken, "gate/", exitFailure}, {newToken, "gate/", exitSuccess}, {oldToken, "", exitSuccess}} {
+	}{{oldToken, "gate/", cmdline.ExitFailure}, {newToken, "gate/", cmdline.ExitSuccess}, {oldToken, "", cmdline.ExitSuccess}} {
 		other := client.Principal{Name: "other", Grants: []client.Grant{{Prefix: test.otherPrefix, Rights: admin.Grants[0].Rights}}, Credentials: []client.Credential{{TokenSHA256: "other"}}}
 		useMockEndpoint(t, func(request *http.Request, _ string) (int, string) {
 			if request.Method == http.MethodPut {
-				assert.Equal(t, exitSuccess, test.expectedStatus, "the credentials changed")
+				assert.Equal(t, cmdline.ExitSuccess, test.expectedStatus, "the credentials changed")
 				return http.StatusOK, mockCommitted
 			}
 			var response any = admin
@@ -172,7 +173,7 @@ func TestOnlyAdminKeepsItsOwnCredential(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(test.token), 0o600))
 		status, stderr := runForDiagnostics("principal", "update", "admin", "--drop-old-credentials", "--token-file", path)
 		require.Equal(t, test.expectedStatus, status, stderr)
-		require.Equal(t, status == exitFailure, strings.Contains(stderr, "is the only admin"), stderr)
+		require.Equal(t, status == cmdline.ExitFailure, strings.Contains(stderr, "is the only admin"), stderr)
 	}
 }
 
@@ -222,7 +223,7 @@ func TestAdminKeepsAccessUnlessAnotherAdminHasAToken(t *testing.T) {
 				return http.StatusOK, string(encoded)
 			})
 			status, stderr := runForDiagnostics(append(strings.Fields("principal "+arguments), "--token-file", tokenPath)...)
-			require.Equal(t, isRefused, status != exitSuccess, "%s: %s", arguments, stderr)
+			require.Equal(t, isRefused, status != cmdline.ExitSuccess, "%s: %s", arguments, stderr)
 			require.Equal(t, isRefused, strings.Contains(stderr, "is the only admin"), "%s: %s", arguments, stderr)
 		}
 	}
@@ -267,7 +268,7 @@ func TestOnlyAdminCannotPinItsCertificateToANonAdmin(t *testing.T) {
 				return http.StatusOK, string(encoded)
 			})
 			status, stderr := runForDiagnostics(append(strings.Fields("principal "+arguments), "--credentials", directory)...)
-			require.Equal(t, isRefused, status != exitSuccess, "%s: %s", arguments, stderr)
+			require.Equal(t, isRefused, status != cmdline.ExitSuccess, "%s: %s", arguments, stderr)
 			require.Equal(t, isRefused, strings.Contains(stderr, "is the only admin"), "%s: %s", arguments, stderr)
 		}
 	}
@@ -279,7 +280,7 @@ func TestInterruptedPinCanBeRepeated(t *testing.T) {
 	_, listCredentials := useMockPrincipal(t, http.StatusGatewayTimeout, `{"error":{"code":"timeout","message":"no result"},"outcome":"unknown"}`)
 	for range 2 {
 		status, stderr := runForDiagnostics("principal", "rotate", "admin", "--keep-current", "--pin-cert", writePEMFile(t, string(pair.Certificate)), "--timeout", "2s")
-		require.NotEqual(t, exitSuccess, status)
+		require.NotEqual(t, cmdline.ExitSuccess, status)
 		require.Contains(t, stderr, "repeat this command")
 		require.Len(t, listCredentials(), 2)
 	}

@@ -1,4 +1,4 @@
-// Package cli implements the ledgerkv command, with one file per subcommand.
+// Package cli assembles the ledgerkv command from the packages below it, runs it and chooses its exit status.
 // Results go to standard output and diagnostics to standard error.
 package cli
 
@@ -9,40 +9,15 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"hubbard.example/ledgerkv/internal/base/buildinfo"
+	"hubbard.example/ledgerkv/internal/cli/auditcmd"
+	"hubbard.example/ledgerkv/internal/cli/clientcmd"
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 )
-
-// The exit statuses.
-const (
-	exitSuccess  = 0
-	exitFailure  = 1
-	exitUsage    = 2
-	exitDegraded = 3
-)
-
-// usageError marks a failure that a different command line would avoid.
-type usageError struct{ error }
-
-// degradedError marks a finding that needs attention but is no failure.
-type degradedError struct{ error }
-
-func newUsageError(format string, arguments ...any) error {
-	return usageError{fmt.Errorf(format, arguments...)}
-}
-
-// refuseMissingSubcommand is the RunE of a command that only groups others.
-func refuseMissingSubcommand(command *cobra.Command, _ []string) error {
-	var names []string
-	for _, subcommand := range command.Commands() {
-		names = append(names, subcommand.Name())
-	}
-	return newUsageError("missing subcommand: expected one of %s", strings.Join(names, ", "))
-}
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -52,11 +27,15 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newDeletePrefixCommand(), newScanCommand(), newTxnCommand(), newImportCommand(), newStatusCommand())
-	root.AddCommand(newHistoryCommand(), newWatchCommand(), newReceiptCommand(), newCheckpointCommand(), newTopCommand())
-	root.AddCommand(newRuleCommand(), newRetentionCommand(), newAuditCommand())
+	root.AddCommand(
+		clientcmd.NewGetCommand(), clientcmd.NewPutCommand(), clientcmd.NewAddCommand(), clientcmd.NewDeleteCommand(),
+		clientcmd.NewDeletePrefixCommand(), clientcmd.NewScanCommand(), clientcmd.NewTxnCommand(), clientcmd.NewImportCommand(),
+		clientcmd.NewStatusCommand(), clientcmd.NewHistoryCommand(), clientcmd.NewWatchCommand(), clientcmd.NewReceiptCommand(),
+		clientcmd.NewCheckpointCommand(), clientcmd.NewTopCommand(), clientcmd.NewRuleCommand(), clientcmd.NewRetentionCommand(),
+		auditcmd.NewAuditCommand(),
+	)
 	addOperatorCommands(root)
-	makeFlagsStrict(root)
+	cmdline.MakeFlagsStrict(root)
 	return root
 }
 
@@ -69,7 +48,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	output := &checkedOutput{Writer: stdout}
+	output := &cmdline.CheckedOutput{Writer: stdout}
 	root.SetOut(output)
 	root.SetErr(stderr)
 	// Cobra's own errors are untyped; all of them precede the start of a command.
@@ -81,19 +60,19 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	}
 
 	command, err := root.ExecuteContextC(ctx)
-	if writeErr := output.getError(); writeErr != nil && !errors.Is(err, writeErr) {
+	if writeErr := output.GetError(); writeErr != nil && !errors.Is(err, writeErr) {
 		fmt.Fprintf(stderr, "%s: the output is incomplete: %v\n", command.CommandPath(), errors.Join(writeErr, err))
-		return exitFailure
+		return cmdline.ExitFailure
 	}
 	if err == nil {
-		return exitSuccess
+		return cmdline.ExitSuccess
 	}
 	fmt.Fprintf(stderr, "%s: %v\n", command.CommandPath(), err)
-	if errors.As(err, new(degradedError)) {
-		return exitDegraded
+	if errors.As(err, new(cmdline.DegradedError)) {
+		return cmdline.ExitDegraded
 	}
-	if started && !errors.As(err, new(usageError)) {
-		return exitFailure
+	if started && !errors.As(err, new(cmdline.UsageError)) {
+		return cmdline.ExitFailure
 	}
 	fmt.Fprintf(stderr, "\nUsage:\n  %s\n", command.UseLine())
 	if command.HasAvailableSubCommands() {
@@ -102,5 +81,5 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if command.Example != "" {
 		fmt.Fprintf(stderr, "\nExamples:\n%s\n", command.Example)
 	}
-	return exitUsage
+	return cmdline.ExitUsage
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -63,12 +64,12 @@ func startMockMembers(t *testing.T, name string, mocks ...mockMember) string {
 }
 
 func useMockMembers(t *testing.T, mocks ...mockMember) {
-	t.Setenv(endpointsVariable, startMockMembers(t, "ledger", mocks...))
+	t.Setenv(cmdline.EndpointsVariable, startMockMembers(t, "ledger", mocks...))
 }
 
 func TestStatusShowsEveryMember(t *testing.T) {
 	useMockMembers(t, mockMember{role: "follower", version: 205}, mockMember{role: "leader", version: 210}, mockMember{role: "recovering", version: 110}, mockMember{role: "down"})
-	stdout, _ := runClientCommand(t, exitSuccess, "", "status")
+	stdout, _ := runClientCommand(t, cmdline.ExitSuccess, "", "status")
 	for _, expected := range []string{
 		`1 +\S+ +follower +3 +3.205 +5 +agrees +0.1.0 +ready; no link to 4\n`,
 		`2 +\S+ +leader +3 +3.210 +0 +reference `,
@@ -83,17 +84,17 @@ func TestStatusShowsEveryMember(t *testing.T) {
 func TestStatusFailsOnDivergenceOrWithoutLeader(t *testing.T) {
 	// The fork lies beyond the version that all three nodes have.
 	useMockMembers(t, mockMember{role: "leader", version: 210}, mockMember{role: "follower", version: 205, forkVersion: 203}, mockMember{role: "follower", version: 7})
-	stdout, stderr := runClientCommand(t, exitFailure, "", "status", "--json")
+	stdout, stderr := runClientCommand(t, cmdline.ExitFailure, "", "status", "--json")
 	require.Contains(t, stdout, `"ledger":"differ"`)
 	require.Contains(t, stderr, "roots of nodes 2 and 1 differ at version 205")
 
 	useMockMembers(t, mockMember{role: "candidate", version: 205}, mockMember{role: "follower", version: 205, ledgerID: "other"})
-	_, stderr = runClientCommand(t, exitFailure, "", "status")
+	_, stderr = runClientCommand(t, cmdline.ExitFailure, "", "status")
 	require.Contains(t, stderr, `node 2 has ledger_id "other"`)
 	require.Contains(t, stderr, "no responding node is a ready leader")
 
 	useMockMembers(t, mockMember{role: "down"})
-	_, stderr = runClientCommand(t, exitFailure, "", "status")
+	_, stderr = runClientCommand(t, cmdline.ExitFailure, "", "status")
 	require.Contains(t, stderr, "no node responds")
 }
 
@@ -107,18 +108,18 @@ func TestFleetStatusReportsWorstCluster(t *testing.T) {
 		require.Regexp(t, expectedRow, stdout)
 	}
 	first := startMockMembers(t, "a", leader, follower)
-	t.Setenv(endpointsVariable, first)
-	addCluster("a", first, exitSuccess, `a +ok +1 +2/2 +3.50000 +10 +2 agree +0.1.0 +1 +-\n\n1 clusters: 1 ok`)
-	addCluster("copy", first, exitDegraded, `copy +degraded .* belong to cluster "a"`)
-	addCluster("b", startMockMembers(t, "b", leader, mockMember{role: "follower", version: 5}), exitDegraded, `b +degraded .* node 2 lags by 49995`)
-	addCluster("c", startMockMembers(t, "c", leader, mockMember{role: "follower", version: 9, forkVersion: 9}), exitFailure, `c +diverged .* differ at version 9`)
-	addCluster("d", startMockMembers(t, "d", leader, follower, mockMember{role: "hung"}), exitFailure, `d +degraded +1 +2/3 .* 2 agree +0.1.0 +1 +node 3 is unreachable: no response`)
+	t.Setenv(cmdline.EndpointsVariable, first)
+	addCluster("a", first, cmdline.ExitSuccess, `a +ok +1 +2/2 +3.50000 +10 +2 agree +0.1.0 +1 +-\n\n1 clusters: 1 ok`)
+	addCluster("copy", first, cmdline.ExitDegraded, `copy +degraded .* belong to cluster "a"`)
+	addCluster("b", startMockMembers(t, "b", leader, mockMember{role: "follower", version: 5}), cmdline.ExitDegraded, `b +degraded .* node 2 lags by 49995`)
+	addCluster("c", startMockMembers(t, "c", leader, mockMember{role: "follower", version: 9, forkVersion: 9}), cmdline.ExitFailure, `c +diverged .* differ at version 9`)
+	addCluster("d", startMockMembers(t, "d", leader, follower, mockMember{role: "hung"}), cmdline.ExitFailure, `d +degraded +1 +2/3 .* 2 agree +0.1.0 +1 +node 3 is unreachable: no response`)
 
-	runClientCommand(t, exitUsage, "", "fleet", "status", path+".missing")
+	runClientCommand(t, cmdline.ExitUsage, "", "fleet", "status", path+".missing")
 }
 
 func TestStatusShowsArchiveFailure(t *testing.T) {
 	useFixedResponse(t, http.StatusOK, `{"node_id":1,"role":"leader","term":2,"ready":true,"archive":{"failure":"no such directory"}}`)
-	stdout, _ := runClientCommand(t, exitSuccess, "", "status")
+	stdout, _ := runClientCommand(t, cmdline.ExitSuccess, "", "status")
 	require.Contains(t, stdout, "ready; archive failure: no such directory")
 }

@@ -18,6 +18,6 @@ func init() {
 	register("covers-unexamined-records", "audit", "signatures.go", "examinedVersion := reader.coverage.lastVersion", "examinedVersion := ^ledger.Version(0)", "TestCoverageEndsAtTheLastExaminedRecord", "Not equal")
 	register("skips-earlier-kept-checkpoint", "audit", "signed_reader.go", "r.kept.Version+1 < files[0].name.FirstVersion {", "false {", "TestKeptCheckpointBeforeTheFirstChunkFails", "An error is expected")
 	register("skips-later-kept-checkpoint", "audit", "signed_reader.go", " && chunk.end.Version >= r.kept.Version {", " {", "TestKeptCheckpointAppliesToEveryRange", "Should be true")
-	register("drops-credential-before-printing", "internal/cli", "principal_issue.go", `dropsCurrent && secrets.Token != ""`, "false", "TestRotationDropsTheOldCredentialOnlyAfterPrintingTheToken", "does not contain")
+	register("drops-credential-before-printing", "internal/cli", "operatorcmd/principal_issue.go", `dropsCurrent && secrets.Token != ""`, "false", "TestRotationDropsTheOldCredentialOnlyAfterPrintingTheToken", "does not contain")
 	register("ignores-second-root", "ledger", "fork.go", "exists && root != other[size]", "exists && false", "TestReceiptAndKeptCheckpointThatProveAForkFail", "size 5")
 }

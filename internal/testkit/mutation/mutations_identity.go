@@ -40,7 +40,7 @@ func init() {
 		{"unconverted-entry-executes", sequencer, "TestUnconvertedOutboxEntryNeverExecutesAtVersion3", "replies by origin", evaluate, "&& !request.Reserved && transaction", "&& request.Reserved && transaction"},
 		{"line-overtakes-unconverted-entry", "./internal/server/service", "TestNoLineOvertakesAnUnconvertedEntry", "count of committed lines",
 			"server/service/stream.go", "if end < requestCount &&", "if false &&"},
-		{"void-receipt-is-committed", process, ordered, "verdict on a void record", "cli/receipt.go", "isVoid := isTransaction &&", "isVoid := false &&"},
+		{"void-receipt-is-committed", process, ordered, "verdict on a void record", "cli/clientcmd/receipt.go", "isVoid := isTransaction &&", "isVoid := false &&"},
 		{"legacy-entry-keeps-its-key", process, upgrade, "results of a copy", "server/service/identity.go", "request.ClientID = transaction.FormatLegacySessionID(opening)", ""},
 		{"version-2-makes-no-claim", process, upgrade, "code of a second principal at version 2", version2, "if len(claims) == 0 {", "if len(claims) >= 0 {"},
 		{"version-2-ignores-after", process, upgrade, "code of an order across requests", version2, "case request.Order.After != 0 &&", "case false &&"},

@@ -1,0 +1,136 @@
+package auditcmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"hubbard.example/ledgerkv/audit"
+	"hubbard.example/ledgerkv/internal/cli/cmdline"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// extractionConcurrency chunks are downloaded and decompressed at a time.
+const extractionConcurrency = 8
+
+func newAuditExtractCommand() *cobra.Command {
+	var flags *archiveFlags
+	var versions audit.Range
+	var selection *rangeFlags
+	command := &cobra.Command{
+		Use:   "extract OUTPUT_DIR --archive LOCATION",
+		Short: "Copy an archive or a backup into an ordinary ledger directory",
+		Long: `Copy an archive or a backup into an ordinary ledger directory.
+
+OUTPUT_DIR must not exist, and appears once it is complete. It receives the
+decompressed chunks that hold the selected versions. The sealed ones equal a
+node's files. The command checks no signature: verify the directory afterwards.`,
+		Example: `  ledgerkv audit extract ledger --archive s3://ledgers/ports
+  ledgerkv audit extract part --archive /mnt/archive/ledgers --from 500000 --to 900000`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory := filepath.Clean(arguments[0])
+			if flags.location == "" {
+				return cmdline.NewUsageError("--archive is required: the location of the archive or the backup")
+			} else if _, err := os.Lstat(directory); err == nil {
+				return cmdline.NewUsageError("OUTPUT_DIR %q exists, expected the name of a new directory", directory)
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			source, err := flags.openArchive(command.Context(), "", nil)
+			if err != nil {
+				return err
+			}
+			if err := selection.resolveChunkRange(command.Context(), audit.Source{Archive: source}, audit.SignatureOptions{}); err != nil {
+				return explainAuditError(err)
+			}
+			names, _, err := source.ListChunkRange(versions)
+			if err != nil {
+				return err
+			}
+			if names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool {
+				return name.IsSealed() && name.LastVersion < versions.From || versions.To != 0 && name.FirstVersion > versions.To
+			}); len(names) == 0 {
+				return fmt.Errorf("%s has no chunk with the selected versions", source.GetLocation())
+			}
+			if err := checkChunksAreConsecutive(names, versions); err != nil {
+				return fmt.Errorf("%s: %w", source.GetLocation(), err)
+			}
+			if err := extractChunks(command.Context(), source, names, directory); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "extracted %s through %s to %s\n", names[0], names[len(names)-1], directory)
+			return err
+		},
+	}
+	flags = addArchiveFlags(command)
+	selection = addRangeFlags(command, &versions)
+	command.Flag("archive").Usage = "`LOCATION` of the archive or the backup"
+	command.Flag("ledger-id").Usage = "`ID` of the ledger in the archive (default: the only one)"
+	command.Flag("to").Usage = strings.Replace(command.Flag("to").Usage, "signed ", "", 1)
+	return command
+}
+
+// checkChunksAreConsecutive fails at a gap or an overlap, and if a given end of versions is in no chunk.
+func checkChunksAreConsecutive(names []ledger.ChunkName, versions audit.Range) error {
+	next := min(cmp.Or(versions.From, names[0].FirstVersion), names[0].FirstVersion)
+	for _, name := range names {
+		if name.FirstVersion > next {
+			return fmt.Errorf("no chunk holds versions %d to %d; select the versions on one side with --from or --to", next, name.FirstVersion-1)
+		} else if name.FirstVersion < next {
+			return fmt.Errorf("chunk %s overlaps the chunk that ends at version %d", name, next-1)
+		}
+		next = name.LastVersion + 1
+	}
+	if names[len(names)-1].IsSealed() && versions.To >= next {
+		return fmt.Errorf("no chunk holds versions %d to %d; lower --to", next, versions.To)
+	}
+	return nil
+}
+
+// extractChunks renames a temporary directory, because a partial one would pass for a shorter ledger.
+func extractChunks(ctx context.Context, source audit.Archive, names []ledger.ChunkName, directory string) error {
+	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), filepath.Base(directory)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(extractionConcurrency)
+	for _, name := range names {
+		group.Go(func() error {
+			if groupContext.Err() != nil {
+				return groupContext.Err()
+			} else if err := extractChunk(source, name, temporaryDirectory); err != nil {
+				return fmt.Errorf("extract chunk %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	if err = group.Wait(); err == nil {
+		err = os.Rename(temporaryDirectory, directory)
+	}
+	return errors.Join(err, os.RemoveAll(temporaryDirectory))
+}
+
+func extractChunk(source audit.Archive, name ledger.ChunkName, directory string) error {
+	content, err := source.OpenChunk(name)
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(filepath.Join(directory, name.String()))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close())
+}

@@ -1,0 +1,2 @@
+// Package testcmd has the subcommands that measure a cluster and inject faults.
+package testcmd
