@@ -40,23 +40,24 @@ type replicaReport struct {
 
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "verify CLUSTER_DIRECTORY NODE_ID DATA_DIRECTORY REPORT_FILE", Short: "Read every record and every row of a stopped node", Args: cobra.ExactArgs(4)}
+	skipsRows := command.Flags().Bool("skip-rows", false, "trust the manifest of the newest snapshot, which saves minutes after a short run")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		startTime := time.Now()
 		settings, err := loadNodeConfig(arguments[0], arguments[1])
 		if err != nil {
 			return err
 		}
-		report, err := verifyReplica(command.Context(), settings, arguments[2])
+		report, err := verifyReplica(command.Context(), settings, arguments[2], *skipsRows)
 		if err != nil {
 			return err
 		}
-		command.Printf("verified %d transactions and %d keys in %s\n", report.Transactions.Count, report.KeyCount, time.Since(startTime).Round(time.Second))
+		command.Printf("verified %d transactions in %s; %d keys: %s\n", report.Transactions.Count, time.Since(startTime).Round(time.Second), report.KeyCount, report.Statement)
 		return writeJSONFile(arguments[3], report)
 	}
 	return command
 }
 
-func verifyReplica(ctx context.Context, settings *config.Config, directory string) (*replicaReport, error) {
+func verifyReplica(ctx context.Context, settings *config.Config, directory string, skipsRows bool) (*replicaReport, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	source := audit.Source{Directory: filepath.Join(directory, datadir.LedgerDirectoryName)}
 	if settings.Archive != nil {
@@ -71,7 +72,7 @@ func verifyReplica(ctx context.Context, settings *config.Config, directory strin
 	var manifest snapshot.Manifest
 	var recordedDigests map[ledger.TransactionID]string
 	group.Go(func() (err error) {
-		manifest, err = report.hashNewestSnapshot(settings.Genesis, snapshots)
+		manifest, err = report.hashNewestSnapshot(settings.Genesis, snapshots, skipsRows)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -90,7 +91,7 @@ func verifyReplica(ctx context.Context, settings *config.Config, directory strin
 }
 
 // hashNewestSnapshot fails unless the rows have the digest and the key count of the manifest that it returns.
-func (r *replicaReport) hashNewestSnapshot(genesis *ledger.Genesis, path string) (manifest snapshot.Manifest, err error) {
+func (r *replicaReport) hashNewestSnapshot(genesis *ledger.Genesis, path string, skipsRows bool) (manifest snapshot.Manifest, err error) {
 	options := statewriter.GetStoreOptions("", genesis)
 	options.WorkerCount = runtime.GOMAXPROCS(0)
 	directory := snapshot.NewDirectory(vfs.Default, path)
@@ -101,12 +102,16 @@ func (r *replicaReport) hashNewestSnapshot(genesis *ledger.Genesis, path string)
 	if manifest, err = directory.ReadManifest(contents.Manifests[len(contents.Manifests)-1]); err != nil {
 		return manifest, err
 	}
+	if r.KeyCount = manifest.KeyCount; skipsRows {
+		r.Statement = fmt.Sprintf("unread rows with the recorded digest %s at %s", manifest.StateDigest, manifest.TransactionID)
+		return manifest, nil
+	}
 	reader, err := store.OpenSnapshot(options, path, manifest.TransactionID.Version)
 	if err != nil {
 		return manifest, err
 	}
 	statement, err := reader.ComputeStatementInParallel(nil)
-	r.Statement, r.KeyCount = statement.String(), manifest.KeyCount
+	r.Statement = statement.String()
 	return manifest, errors.Join(err, reader.Close())
 }
 
