@@ -45,6 +45,7 @@ func newLoadCommand() *cobra.Command {
 	rate := flags.Int("rate", defaults.Rate, "handoffs per second")
 	terminalCount := flags.Int("terminals", defaults.TerminalCount, "connections for --rate")
 	readRate := flags.Int("read-rate", 2000, "linearizable gets per second, from a twentieth as many connections")
+	attemptTimeout := flags.Duration("attempt-timeout", bench.DefaultAttemptTimeout, "wait for one node; raise it if the reconnects after a stall overload the generator")
 	heapGiB := flags.Int64("heap-gib", 12, "fixed size of the heap, mapped in advance, since a virtual machine stalls on new pages; 0 lets it grow")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := readStatePlan(arguments[0])
@@ -55,7 +56,7 @@ func newLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		driver, err := bench.NewPlainDriver(credentials, bench.DefaultAttemptTimeout)
+		driver, err := bench.NewPlainDriver(credentials, *attemptTimeout)
 		if err != nil {
 			return err
 		}
