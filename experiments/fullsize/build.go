@@ -50,7 +50,7 @@ func newBuildCommand() *cobra.Command {
 			return err
 		}
 		builder := &nodeBuilder{genesis: settings.Genesis, directory: arguments[2], state: bench.NewInitialState(plan.getOptions())}
-		builder.layout = planLayout(builder.state.GetKeyCount(), plan.DeltaRowCount, plan.ValueBytes+rowOverheadBytes)
+		builder.layout = planLayout(builder.state.GetKeyCount(), plan.DeltaRowCount, plan.MaxRunsPerTier, plan.ValueBytes+rowOverheadBytes)
 		if err := builder.writeStore(command.Context()); err != nil {
 			return err
 		}

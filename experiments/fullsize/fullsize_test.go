@@ -34,9 +34,10 @@ func runCommand(ctx context.Context, arguments ...string) (string, error) {
 func TestLayoutHasEachKeyOnceAndTheTiersOfItsSize(t *testing.T) {
 	// The ratio of keys to a delta's rows is that of the full size.
 	const keyCount, deltaRowCount = 1_200_064, 100
-	planned, rowCounts := planLayout(keyCount, deltaRowCount, 4096), make([]int, keyCount)
+	planned, rowCounts := planLayout(keyCount, deltaRowCount, 32, 4096), make([]int, keyCount)
 	require.Len(t, planned.tiers, 3)
 	require.InDelta(t, 60, len(planned.listRuns()), 3)
+	require.Len(t, planLayout(keyCount, deltaRowCount, 128, 4096).tiers, 2)
 	bottomRowCount := 0
 	for _, listed := range planned.listRuns() {
 		previous := -1

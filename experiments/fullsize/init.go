@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/testkit/bench"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -31,7 +33,8 @@ type statePlan struct {
 	Values     bench.ValueSet `json:"values"`
 	ValueBytes int            `json:"value_size"`
 	// DeltaRowCount is the number of rows in a run of the first tier.
-	DeltaRowCount int `json:"delta_rows"`
+	DeltaRowCount  int `json:"delta_rows"`
+	MaxRunsPerTier int `json:"runs_per_tier"`
 }
 
 func readStatePlan(clusterDirectory string) (statePlan, error) {
@@ -52,6 +55,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar((*string)(&plan.Values), "values", string(bench.ValuesPadded), "padded or random")
 	flags.IntVar(&plan.ValueBytes, "value-size", 148, "bytes per value; a key has 19 on average")
 	flags.IntVar(&plan.DeltaRowCount, "delta-rows", 100_000, "rows per run of the first tier")
+	flags.IntVar(&plan.MaxRunsPerTier, "runs-per-tier", engine.DefaultShape.WideRunsPerTier, "most runs in a tier; the default is that of a node that scans little")
 	flags.StringVar(&options.Archive.Location, "archive", "", "location of the archive")
 	flags.StringVar(&options.Archive.LocalRetention, "local-retention", "", "size of the chunks that a node keeps")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
@@ -62,10 +66,8 @@ func newInitCommand() *cobra.Command {
 			}
 			options.Members = append(options.Members, member)
 		}
-		if err := plan.getOptions().Validate(); err != nil {
-			return err
-		}
-		if err := bench.CheckRange("delta-rows", plan.DeltaRowCount, 1, plan.KeyCount); err != nil {
+		if err := errors.Join(plan.getOptions().Validate(), bench.CheckRange("delta-rows", plan.DeltaRowCount, 1, plan.KeyCount),
+			bench.CheckRange("runs-per-tier", plan.MaxRunsPerTier, engine.DefaultShape.RunsPerTier, engine.DefaultShape.WideRunsPerTier)); err != nil {
 			return err
 		}
 		if options.Parent, err = describeParent(bench.NewInitialState(plan.getOptions())); err != nil {

@@ -48,12 +48,12 @@ type table struct {
 	rowCount, rowBytes int
 }
 
-// planLayout gives each tier the fewest equal runs that the engine's policy would.
-func planLayout(keyCount, deltaRowCount, rowBytes int) *layout {
+// planLayout uses the fewest tiers of at most maxRunsPerTier runs, as the engine's policy does.
+func planLayout(keyCount, deltaRowCount, maxRunsPerTier, rowBytes int) *layout {
 	planned := &layout{keyCount: keyCount, bottom: &run{endPosition: keyCount}, owners: make([]*run, keyCount/deltaRowCount)}
 	// The last tier's runs together are as large as the bottom run, and half of their rows remain.
 	growth := float64(len(planned.owners)) * 2 / 3
-	tierCount := int(math.Ceil(math.Log(growth/2) / math.Log(float64(engine.DefaultShape.RunsPerTier))))
+	tierCount := int(math.Ceil(math.Log(growth/2) / math.Log(float64(maxRunsPerTier))))
 	freeResidues, residuesPerRun := rand.New(rand.NewPCG(1, 1)).Perm(len(planned.owners)), 1
 	for range tierCount {
 		runs := make([]*run, int(math.Pow(growth, 1/float64(tierCount))))
