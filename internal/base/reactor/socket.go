@@ -70,14 +70,14 @@ func NewSocket(connection net.Conn) *Socket {
 	return s
 }
 
-// Register, unless it has succeeded before, moves a TCP connection from the runtime's poller to that of the workers, and clears its deadlines. Only Close
+// Register moves a TCP connection from the runtime's poller to that of the workers, and clears its deadlines. Only Close
 // may overlap it. onPeerClose, unless nil, is called once when the peer has closed at least its sending side;
 // it must neither block nor close a socket. A failure, as on systems other than Linux, costs that call and speed.
 func (s *Socket) Register(onPeerClose func(isReset bool)) {
 	connection, isTCP := s.Conn.(*net.TCPConn)
 	s.lifetime.Lock()
 	defer s.lifetime.Unlock()
-	if !isTCP || s.isRegistered() || s.isClosed || getReactor().poller == nil {
+	if !isTCP || s.isClosed || getReactor().poller == nil {
 		return
 	}
 	s.onPeerClose = onPeerClose

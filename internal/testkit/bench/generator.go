@@ -182,7 +182,6 @@ func (g *generator) connectLoadTerminals(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(connectConcurrency)
 	for _, t := range g.loadTerminals {
-		t.mayUseTask = options.Rate > 0
 		group.Go(func() error {
 			t.connection.Reconnect(ctx)
 			return context.Cause(ctx)
@@ -201,8 +200,12 @@ func getMeanInterval(terminalCount, rate int) time.Duration {
 // reconnectHalf makes every second terminal reconnect as soon as it has no outstanding request.
 func (g *generator) reconnectHalf() {
 	for _, t := range g.loadTerminals {
-		if !t.staysConnected() {
-			t.requestReconnect()
+		if t.staysConnected() {
+			continue
+		}
+		select {
+		case t.reconnectRequests <- struct{}{}:
+		default:
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -82,15 +81,12 @@ type plainConnection struct {
 	route          route
 	attemptTimeout time.Duration
 	socket         net.Conn // nil while disconnected
-	// transport is beneath socket. task, unless nil, is the caller of all methods.
-	transport *reactor.Socket
-	task      *reactor.Task
-	reader    *bufio.Reader
-	writer    *bufio.Writer
-	request   fasthttp.Request
-	response  fasthttp.Response
-	buffer    []byte
-	page      Page
+	reader         *bufio.Reader
+	writer         *bufio.Writer
+	request        fasthttp.Request
+	response       fasthttp.Response
+	buffer         []byte
+	page           Page
 }
 
 // NewConnection implements Driver.
@@ -153,7 +149,6 @@ func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout ti
 			}
 			return c.route.failureCount, nil
 		}
-		c.task.Detach()
 		changedNode, err := c.route.prepareRetry(ctx, err, c.socket != nil)
 		if err != nil {
 			return c.route.failureCount, err
@@ -165,10 +160,8 @@ func (c *plainConnection) sendWithRetries(ctx context.Context, attemptTimeout ti
 }
 
 func (c *plainConnection) startAttempt(timeout time.Duration) (deadline time.Time) {
-	if c.socket == nil {
-		if c.task.Detach(); c.route.tlsConfigs != nil {
-			waitForHandshakeCapacity()
-		}
+	if c.socket == nil && c.route.tlsConfigs != nil {
+		waitForHandshakeCapacity()
 	}
 	return time.Now().Add(timeout)
 }
@@ -203,23 +196,10 @@ func (c *plainConnection) ensureConnected(ctx context.Context, deadline time.Tim
 	if time.Sleep(2 * c.delay); c.route.tlsConfigs != nil {
 		time.Sleep(2 * c.delay)
 	}
-	c.socket, c.transport, err = c.route.dialNode(ctx, deadline)
-	c.setTask(c.task)
+	c.socket, err = c.route.dialNode(ctx, deadline)
 	c.reader.Reset(c.socket)
 	c.writer.Reset(c.socket)
 	return err
-}
-
-// setTask lets task wait for answers without a thread. nil returns the connection to any goroutine.
-func (c *plainConnection) setTask(task *reactor.Task) {
-	if c.task = task; c.socket == nil {
-		return
-	}
-	if task != nil {
-		c.transport.Register(nil)
-	}
-	c.transport.SetReader(task)
-	c.transport.SetWriter(task)
 }
 
 func (c *plainConnection) Reconnect(ctx context.Context) {

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
 
@@ -63,20 +62,14 @@ func (r *route) getAddress() string {
 	return r.addresses[r.position]
 }
 
-// dialNode also returns the socket beneath the connection, which is not registered.
-func (r *route) dialNode(ctx context.Context, deadline time.Time) (net.Conn, *reactor.Socket, error) {
+func (r *route) dialNode(ctx context.Context, deadline time.Time) (net.Conn, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", r.getAddress())
-	if err != nil {
-		return nil, nil, err
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", r.getAddress())
+	if err != nil || r.tlsConfigs == nil {
+		return socket, err
 	}
-	socket := reactor.NewSocket(connection)
-	if r.tlsConfigs == nil {
-		return socket, socket, nil
-	}
-	connection, err = runHandshake(ctx, socket, r.tlsConfigs[r.position])
-	return connection, socket, err
+	return runHandshake(ctx, socket, r.tlsConfigs[r.position])
 }
 
 // tlsSocket closes without the TLS alert, which can block on a paused node.

@@ -52,7 +52,7 @@ func (d *PlainDriver) StreamTransactions(ctx context.Context, terminalIndex int,
 }
 
 func (s *stream) runConnection(ctx context.Context) error {
-	socket, _, err := s.route.dialNode(ctx, time.Now().Add(s.timeout))
+	socket, err := s.route.dialNode(ctx, time.Now().Add(s.timeout))
 	if err != nil {
 		return retryableError{error: err}
 	}

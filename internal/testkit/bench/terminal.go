@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -40,12 +39,6 @@ func (p *phase) getEndTime() time.Duration {
 	return cmp.Or(time.Duration(p.earlyEndTime.Load()), p.endTime)
 }
 
-func (p *phase) recordLag(scheduledTime time.Duration) {
-	if p.writes.findInterval(scheduledTime) != nil {
-		p.schedulingLag.recordDuration(p.getElapsed() - scheduledTime)
-	}
-}
-
 // terminal is one client: a connection, a schedule and a history.
 type terminal struct {
 	keys       *keyspace
@@ -71,10 +64,6 @@ type terminal struct {
 	// the last one in session, through sentCount, have no outcome yet.
 	requests  []request
 	sentCount uint64
-
-	// mayUseTask is set for a terminal that has small requests and is idle most of the time. task is nil unless it runs as one.
-	mayUseTask bool
-	task       atomic.Pointer[reactor.Task]
 
 	timer             *time.Timer
 	reconnectRequests chan struct{}
@@ -105,8 +94,6 @@ func (t *terminal) runPhase(ctx context.Context) (err error) {
 	defer cancel()
 	if t.streamer != nil {
 		err = t.runPipelined(ctx)
-	} else if plain, isPlain := t.connection.(*plainConnection); isPlain && t.mayUseTask && plain.delay == 0 {
-		err = t.runAsTask(ctx, plain)
 	} else {
 		err = t.runSequential(ctx)
 	}
@@ -118,19 +105,6 @@ func (t *terminal) runPhase(ctx context.Context) (err error) {
 	}
 	t.recordAbandonedOperations()
 	return nil
-}
-
-// runAsTask is runSequential on the reactor. Waking a goroutine for each arrival and each answer
-// takes a third more CPU time, which the nodes on the same host then lack.
-func (t *terminal) runAsTask(ctx context.Context, connection *plainConnection) (err error) {
-	task := reactor.NewTask(reactor.Normal, func(*reactor.Task) { err = t.runSequential(ctx) })
-	t.task.Store(task)
-	connection.setTask(task)
-	defer context.AfterFunc(ctx, task.Wake)()
-	task.Run()
-	connection.setTask(nil)
-	t.task.Store(nil)
-	return err
 }
 
 func (t *terminal) runSequential(ctx context.Context) error {
@@ -210,7 +184,11 @@ func (t *terminal) waitForArrival(ctx context.Context) (time.Duration, error) {
 	if ctx.Err() != nil {
 		return 0, ctx.Err()
 	}
-	t.reconnectIfRequested(ctx)
+	select {
+	case <-t.reconnectRequests:
+		t.connection.Reconnect(ctx)
+	default:
+	}
 	now := t.phase.getElapsed()
 	scheduledTime := now
 	if t.arrivals.meanInterval > 0 {
@@ -219,65 +197,22 @@ func (t *terminal) waitForArrival(ctx context.Context) (time.Duration, error) {
 	if scheduledTime >= t.phase.getEndTime() {
 		return 0, errWorkloadDone
 	}
-	if now >= scheduledTime {
-		return scheduledTime, nil
-	}
-	if task := t.task.Load(); task != nil {
-		t.suspendUntil(ctx, task, scheduledTime)
-	} else {
-		t.blockUntil(ctx, scheduledTime)
-	}
-	if ctx.Err() != nil {
-		return 0, ctx.Err()
-	}
-	return scheduledTime, nil
-}
-
-// blockUntil returns at scheduledTime or when ctx ends, and reconnects on request meanwhile.
-func (t *terminal) blockUntil(ctx context.Context, scheduledTime time.Duration) {
-	for now := t.phase.getElapsed(); now < scheduledTime; now = t.phase.getElapsed() {
+	for now < scheduledTime {
 		t.timer.Reset(scheduledTime - now)
 		select {
 		case <-t.timer.C:
-			t.phase.recordLag(scheduledTime)
-			return
+			if t.phase.writes.findInterval(scheduledTime) != nil {
+				t.phase.schedulingLag.recordDuration(t.phase.getElapsed() - scheduledTime)
+			}
+			return scheduledTime, nil
 		case <-t.reconnectRequests:
 			t.connection.Reconnect(ctx)
+			now = t.phase.getElapsed()
 		case <-ctx.Done():
-			return
+			return 0, ctx.Err()
 		}
 	}
-}
-
-// suspendUntil is blockUntil for a task.
-func (t *terminal) suspendUntil(ctx context.Context, task *reactor.Task, scheduledTime time.Duration) {
-	getArrivalTimer().scheduleWake(task, t.phase.startTime.Add(scheduledTime))
-	for ctx.Err() == nil && t.phase.getElapsed() < scheduledTime {
-		if task.Suspend(); t.phase.getElapsed() >= scheduledTime {
-			t.phase.recordLag(scheduledTime)
-			return
-		}
-		t.reconnectIfRequested(ctx)
-	}
-}
-
-// requestReconnect makes the terminal reconnect as soon as it has no outstanding request. Any goroutine may call it.
-func (t *terminal) requestReconnect() {
-	select {
-	case t.reconnectRequests <- struct{}{}:
-	default:
-	}
-	if task := t.task.Load(); task != nil {
-		task.Wake()
-	}
-}
-
-func (t *terminal) reconnectIfRequested(ctx context.Context) {
-	select {
-	case <-t.reconnectRequests:
-		t.connection.Reconnect(ctx)
-	default:
-	}
+	return scheduledTime, nil
 }
 
 // finishRequest checks and records the outcome of the oldest unanswered request.
