@@ -137,7 +137,7 @@ func newEditVariant(name, description, filePath, oldText, newText string) varian
 
 func newServerVariant(name, library, method string) variant {
 	return variant{name: name, description: library + " serves POST /v1/transactions", addedPath: "internal/server/httpapi/library_servers.go", replacements: []overlay.Replacement{
-		insertAfter("internal/server/httpapi/connection.go", "timeout = s.limits.idleTimeout {", "if c.startsWithTransaction() { s."+method+"(c); return }"),
+		insertAfter("internal/server/httpapi/connection.go", "c.WaitForRequest(s.limits.idleTimeout) {", "if c.startsWithTransaction() { s."+method+"(c); return }"),
 	}}
 }
 

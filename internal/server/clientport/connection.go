@@ -44,18 +44,21 @@ type Connection struct {
 	secured tlsSocket
 }
 
-// WaitForRequest states that no request is in progress, and reports whether another has begun within timeout.
-// It is false after the start of a shutdown, except for the first request.
-func (c *Connection) WaitForRequest(timeout time.Duration) bool {
+// WaitForRequest states that no request is in progress, and returns nil once another has begun within timeout.
+// After the start of a shutdown it returns net.ErrClosed, except for the first request.
+func (c *Connection) WaitForRequest(timeout time.Duration) error {
 	// The deadline precedes the state, so it never replaces that of endIfInState.
 	_ = c.SetReadDeadline(time.Now().Add(timeout)) // The read reports a closed connection.
 	c.state.CompareAndSwap(stateActive, stateIdle)
 	state := c.state.Load()
 	if state == stateEnded || state == stateIdle && c.port.shutdownContext.Err() != nil {
-		return false
+		return net.ErrClosed
 	}
 	_, err := c.Input.Peek(1)
-	return err == nil && c.state.CompareAndSwap(state, stateActive)
+	if !c.state.CompareAndSwap(state, stateActive) {
+		return net.ErrClosed
+	}
+	return err
 }
 
 // endIfInState makes WaitForRequest, or the handshake, fail at once.

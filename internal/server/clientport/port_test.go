@@ -71,7 +71,7 @@ func dialPort(t *testing.T, address string) *net.TCPConn {
 
 // echoLines takes each line for a request.
 func echoLines(connection *Connection) {
-	for connection.WaitForRequest(time.Hour) {
+	for connection.WaitForRequest(time.Hour) == nil {
 		line, _ := connection.Input.ReadBytes('\n')
 		_, _ = connection.Write(line)
 	}

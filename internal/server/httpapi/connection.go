@@ -28,7 +28,13 @@ type connection struct {
 // serveConnection answers requests in order. Each response is sent before the next request is read.
 func (s *Server) serveConnection(accepted *clientport.Connection) {
 	c := &connection{Connection: accepted}
-	for timeout := s.limits.transferTimeout; c.WaitForRequest(timeout); timeout = s.limits.idleTimeout {
+	err := c.WaitForRequest(s.limits.transferTimeout)
+	if isTimeout(err) {
+		_ = c.SetWriteDeadline(time.Now().Add(s.limits.transferTimeout))
+		refuseConnection(c, convertTransferError(err), true)
+		c.DiscardInput()
+	}
+	for ; err == nil; err = c.WaitForRequest(s.limits.idleTimeout) {
 		e := acquireExchange(c)
 		err := s.serveRequest(e)
 		isLast, hasUnreadInput, unreadBytes := e.response.IsLast, e.hasUnreadInput, e.request.Body.CountUnreadBytes()
@@ -99,8 +105,14 @@ func (s *Server) sendBodyStream(e *exchange) (err error) {
 
 // refusePlaintext answers a client that speaks HTTP to a port with TLS.
 func refusePlaintext(socket net.Conn) {
+	refuseConnection(socket, service.NewError(service.CodeInvalidRequest, "this port requires TLS; use an https:// URL").SetPart(service.PartHTTP), false)
+}
+
+// refuseConnection sends failure to a client from which no request has been read.
+func refuseConnection(output io.Writer, failure *service.Error, hasOutcome bool) {
 	var body encoder
-	body.writeError(service.NewError(service.CodeInvalidRequest, "this port requires TLS; use an https:// URL").SetPart(service.PartHTTP), false)
-	response := http1.Response{StatusCode: http.StatusBadRequest, ContentType: jsonContentType, IsLast: true}
-	_ = response.Write(socket, new(http1.Request), body.Buf) // The connection is closed next.
+	body.writeError(failure, hasOutcome)
+	response := http1.Response{StatusCode: httpStatuses[failure.Code], ContentType: jsonContentType, IsLast: true}
+	response.AddField(headerContentTypeOptions, "nosniff")
+	_ = response.Write(output, new(http1.Request), body.Buf) // The connection is closed next.
 }

@@ -13,7 +13,10 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const jsonContentType = "application/json"
+const (
+	jsonContentType          = "application/json"
+	headerContentTypeOptions = "X-Content-Type-Options"
+)
 
 // exchange is the state of one request and its response.
 type exchange struct {
@@ -65,7 +68,7 @@ func (e *exchange) startCall() {
 	e.call.Start(e.connection.Client)
 	e.call.Cache = &e.connection.cache
 	e.response.Reset(jsonContentType)
-	e.response.AddField("X-Content-Type-Options", "nosniff")
+	e.response.AddField(headerContentTypeOptions, "nosniff")
 	// Without this, a proxy may answer a later read from its cache (RFC 9111, section 4.2.2).
 	if e.isGetOrHead() {
 		e.response.AddField("Cache-Control", "no-store")

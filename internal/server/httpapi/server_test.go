@@ -65,6 +65,7 @@ func TestTransferTimeout(t *testing.T) {
 	f := startFixture(t, func(_ *memoryBackend, limits *testLimits) { limits.transferTimeout = 500 * time.Millisecond })
 	stalledBody := f.dialServer().sendHeader("PUT /v1/kv/a", "Content-Length: 10").sendText("12")
 	stalledHeader := f.dialServer().sendText("PUT /v1/kv/a HT")
+	f.dialServer().receiveResponse().requireError(408, "request_timeout", "not_submitted", "timeout")
 	stalledBody.receiveResponse().requireError(408, "request_timeout", "not_submitted", "timeout")
 	stalledHeader.receiveResponse().requireError(408, "request_timeout", "not_submitted", "timeout")
 }
