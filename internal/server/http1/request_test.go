@@ -156,17 +156,37 @@ func TestBodyWithLengthContinuesAfterATimeout(t *testing.T) {
 }
 
 func TestMemoryDoesNotGrowWithTheFields(t *testing.T) {
-	text := putStart + strings.Repeat("a:\r\n", 2000) + "\r\n"
-	source := strings.NewReader(text)
-	input := bufio.NewReaderSize(source, testBufferBytes)
-	var request Request
-	require.Zero(t, testing.AllocsPerRun(10, func() {
-		source.Reset(text)
-		if err := request.ReadHead(input); err != nil {
-			t.Fatal(err)
+	fields := strings.Repeat("a:\r\n", 2000)
+	for name, text := range map[string]string{
+		"header fields":      putStart + fields + "\r\n",
+		"fields and a body":  putStart + "Content-Length: 1\r\n" + fields + "\r\nv",
+		"announced trailers": putStart + "Content-Length: 0\r\nTrailer: " + strings.Repeat("a,", 2000) + "a\r\n\r\n",
+		"trailer fields":     chunkedStart + "0\r\n" + fields + "\r\n",
+	} {
+		source := strings.NewReader(text)
+		input := bufio.NewReaderSize(source, testBufferBytes)
+		var request Request
+		content := make([]byte, 1)
+		allocationCount := testing.AllocsPerRun(10, func() {
+			source.Reset(text)
+			if err := request.ReadHead(input); err != nil {
+				t.Fatal(name, err)
+			}
+			var err error
+			for err == nil {
+				_, err = request.Body.Read(content)
+			}
+			if !errors.Is(err, io.EOF) {
+				t.Fatal(name, err)
+			}
+		})
+		// Only the list of trailer names allocates, and the input buffer's size bounds it.
+		if len(request.Body.trailerNames) == 0 {
+			require.Zero(t, allocationCount, name)
 		}
-	}))
-	require.LessOrEqual(t, cap(request.Header.head), testBufferBytes)
+		require.LessOrEqual(t, cap(request.Header.head), testBufferBytes, name)
+		require.LessOrEqual(t, cap(request.Body.trailerNames), testBufferBytes, name)
+	}
 }
 
 // The reference is net/http: if both accept a request, they must agree on its fields, its body and its end.
