@@ -32,7 +32,7 @@ type VerifyOptions struct {
 	ReportProgress func(verifiedChunkCount, totalChunkCount int)
 }
 
-func (o *VerifyOptions) validate() error {
+func (o *VerifyOptions) checkOptions() error {
 	switch {
 	case o.Genesis == nil || (o.Resume && o.Checkpoint == nil):
 		return errors.New("verify ledger: option Genesis is required, and option Resume requires option Checkpoint")
@@ -129,7 +129,7 @@ type VerifyResult struct {
 // Verify checks every byte of the ledger, on all cores. A failed check
 // is returned as a *CheckError. Success authenticates the records through SignedVersion only.
 func (s Source) Verify(ctx context.Context, options VerifyOptions) (*VerifyResult, error) {
-	if err := options.validate(); err != nil {
+	if err := options.checkOptions(); err != nil {
 		return nil, err
 	}
 	genesis := options.Genesis

@@ -113,7 +113,7 @@ func (c *Client) exchangeMessages(ctx context.Context, a *attempt, r *request, d
 			return response{}, err
 		}
 	}
-	stopWatching := context.AfterFunc(ctx, a.connection.close)
+	stopWatching := context.AfterFunc(ctx, a.connection.closeSocket)
 	if !a.sent {
 		err = c.sendAttempt(a, r)
 	}
@@ -156,7 +156,7 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 	if result.keepAlive && (result.statusCode != http.StatusUnauthorized || isNameAnswered) && !needsOtherNode {
 		c.pool.putConnection(a.connection, now)
 	} else if a.connection != nil {
-		a.connection.close()
+		a.connection.closeSocket()
 	}
 	a.connection, a.membersHeader, a.successionHeader = nil, result.members, result.succession
 

@@ -112,7 +112,7 @@ type Client struct {
 
 // New validates options and returns a Client. It opens no connection.
 func New(options Options) (*Client, error) {
-	if err := options.validate(); err != nil {
+	if err := options.checkOptions(); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	balancer, err := newBalancer(options.Endpoints, options.PreferredEndpoint)
@@ -143,7 +143,7 @@ func New(options Options) (*Client, error) {
 	return c, nil
 }
 
-func (o *Options) validate() error {
+func (o *Options) checkOptions() error {
 	switch {
 	case len(o.Endpoints) == 0:
 		return errors.New("Options.Endpoints is empty")
@@ -181,7 +181,7 @@ func (c *Client) GetClientID() string {
 // and later calls fail with ErrClosed.
 func (c *Client) Close() {
 	c.endLifetime()
-	c.pool.close()
+	c.pool.closePool()
 	if c.discovery != nil {
 		c.discovery.waitForSave()
 	}

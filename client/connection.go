@@ -122,7 +122,7 @@ func (c *connection) isCertificateAccepted() bool {
 	return discovery.checkCertificateURIs(secured.ConnectionState().PeerCertificates[0].URIs) == nil
 }
 
-func (c *connection) close() {
+func (c *connection) closeSocket() {
 	socket := c.socket
 	// The alert that closes a TLS connection can block for seconds on a paused node.
 	if secured, ok := socket.(*tls.Conn); ok {

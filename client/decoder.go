@@ -227,7 +227,7 @@ func (b *transactionBody) convertToTransaction() (Transaction, error) {
 			return Transaction{}, fmt.Errorf("writes[%d] needs exactly one of value, value_base64, add and delete", index)
 		}
 	}
-	if failure := transaction.validate(); failure != nil {
+	if failure := transaction.checkTransaction(); failure != nil {
 		return Transaction{}, errors.New(failure.Message)
 	}
 	return transaction, nil

@@ -49,7 +49,7 @@ func TestPausedAddressIsNotDialledTwice(t *testing.T) {
 	dialExpectedHost := func(expectedHost string) *connection {
 		link, err := dialEndpoint(t.Context(), target, &c.options)
 		require.NoError(t, err)
-		t.Cleanup(link.close)
+		t.Cleanup(link.closeSocket)
 		require.Equal(t, net.JoinHostPort(expectedHost, port), link.socket.RemoteAddr().String())
 		return link
 	}

@@ -78,7 +78,7 @@ func (c *Client) Import(ctx context.Context, input io.Reader, options ImportOpti
 	if err != nil {
 		return result, err
 	}
-	defer func() { err = errors.Join(err, spool.close()) }()
+	defer func() { err = errors.Join(err, spool.closeFile()) }()
 	checkAdditionSupport := sync.OnceValue(func() error { return c.checkAdditionSupport(ctx) })
 	for row, err := range readImportRows(input, options, &run.result.PrincipalChangeCount) {
 		if err = cmp.Or(err, ctx.Err(), row.checkRights(&own.Principal)); err == nil && row.Transaction.hasAddition() {

@@ -108,7 +108,7 @@ func convertImportRow(row importfile.Row, options ImportOptions) (converted Tran
 	if converted.RequestID.Session != "" {
 		return converted, errors.New("a row cannot have a session; give it a client_id, or no request ID")
 	}
-	if failure := converted.validate(); failure != nil {
+	if failure := converted.checkTransaction(); failure != nil {
 		return converted, errors.New(failure.Message)
 	}
 	return converted, converted.checkLimits()

@@ -48,7 +48,7 @@ func createImportSpool(name string) (*importSpool, error) {
 	return spool, nil
 }
 
-func (s *importSpool) close() error {
+func (s *importSpool) closeFile() error {
 	defer func() { _ = os.Remove(s.file.Name()) }()
 	return s.file.Close()
 }

@@ -16,7 +16,7 @@ import (
 func TestImportClientIDIsStable(t *testing.T) {
 	spool, err := createImportSpool("name")
 	require.NoError(t, err)
-	defer func() { require.NoError(t, spool.close()) }()
+	defer func() { require.NoError(t, spool.closeFile()) }()
 	const rows = `{"key":"a","value":"é"} {"key":"b","delete":true}
 		{"client_id":"gate","request_number":7,"conditions":[{"key":"a","transaction_id":"2.3"}],"writes":[{"key":"a","value":"x"}]}`
 	for row, err := range ReadImportRows(strings.NewReader(rows), ImportOptions{IfAbsent: true}) {

@@ -70,7 +70,7 @@ func (f membersFile) loadMembers() (saved savedMembers, isUsable bool) {
 		err = json.Unmarshal(content, &saved)
 	}
 	if err == nil {
-		err = saved.validate()
+		err = saved.checkMembers()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ledgerkv: ignoring the saved members", "path", f.path, "error", err)
@@ -78,7 +78,7 @@ func (f membersFile) loadMembers() (saved savedMembers, isUsable bool) {
 	return saved, err == nil && slices.Equal(saved.Endpoints, f.endpoints) && (f.ledgerID == "" || f.ledgerID == saved.LedgerID || slices.Contains(saved.PredecessorIDs, f.ledgerID))
 }
 
-func (m *savedMembers) validate() error {
+func (m *savedMembers) checkMembers() error {
 	_, isValid := cluster.ParseAdvertisement(cluster.NewAdvertisement(m.Revision, m.Addresses).FormatHeader())
 	switch {
 	case m.FormatVersion != membersFormatVersion:

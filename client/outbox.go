@@ -133,7 +133,7 @@ func (o *Outbox) Append(entries ...OutboxEntry) (lastSequence uint64, err error)
 }
 
 func (e *OutboxEntry) encodeRecord() (outboxRecord, error) {
-	switch failure := e.Transaction.validate(); {
+	switch failure := e.Transaction.checkTransaction(); {
 	case failure != nil:
 		return outboxRecord{}, failure
 	case e.Transaction.RequestID.Number != 0:

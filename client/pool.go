@@ -30,7 +30,7 @@ func (p *connectionPool) takeConnection(target *endpoint) *connection {
 		if idle == nil || idle.isCertificateAccepted() {
 			return idle
 		}
-		idle.close()
+		idle.closeSocket()
 	}
 }
 
@@ -51,7 +51,7 @@ func (p *connectionPool) putConnection(idle *connection, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.closed {
-		idle.close()
+		idle.closeSocket()
 		return
 	}
 	idle.lastUsed = now
@@ -115,12 +115,12 @@ func (p *connectionPool) closeMatchingLocked(matches func(*connection) bool) {
 		if !matches(idle) {
 			return false
 		}
-		idle.close()
+		idle.closeSocket()
 		return true
 	})
 }
 
-func (p *connectionPool) close() {
+func (p *connectionPool) closePool() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.closed = true

@@ -96,7 +96,7 @@ func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)
 // Send queues a transaction, and blocks while the queue is full. If it returns
 // an error, the transaction is not sent. It is safe for concurrent use.
 func (s *Stream) Send(transaction Transaction) error {
-	if failure := cmp.Or(transaction.validate(), s.client.completeCallerRequestID(&transaction.RequestID)); failure != nil {
+	if failure := cmp.Or(transaction.checkTransaction(), s.client.completeCallerRequestID(&transaction.RequestID)); failure != nil {
 		return failure
 	}
 	s.mutex.Lock()

@@ -87,7 +87,7 @@ func validateKey(key string) error {
 	return nil
 }
 
-func (t *Transaction) validate() *Error {
+func (t *Transaction) checkTransaction() *Error {
 	refuse := func(format string, arguments ...any) *Error {
 		failure := newError(ErrInvalidRequest, format, arguments...)
 		failure.Outcome = OutcomeRefused

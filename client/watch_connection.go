@@ -119,7 +119,7 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 	if err != nil {
 		return newConnectionError(target, err)
 	}
-	context.AfterFunc(ctx, link.close)
+	context.AfterFunc(ctx, link.closeSocket)
 
 	query := url.Values{"prefix": w.options.Prefixes, "timeout": {watchStartTimeout.String()}}
 	if failure := setIDOrTime(query, "after", w.options.After, w.options.AfterTime); failure != nil {

@@ -59,7 +59,7 @@ func (c *Client) Delete(ctx context.Context, key string, conditions ...Condition
 // sendTransaction assigns a request ID if there is none, and waits until the
 // transaction has minStatus, which is StatusPending or StatusCommitted.
 func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, minStatus TransactionStatus) (resultBody, *Error) {
-	if failure := transaction.validate(); failure != nil {
+	if failure := transaction.checkTransaction(); failure != nil {
 		return resultBody{}, failure
 	}
 	r := request{target: transactionsPath, contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx)}

@@ -170,7 +170,7 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("member count is %d, expected 1 to %d", len(g.Members), maxMemberCount)
 	}
 	if g.Parent != nil {
-		if err := g.Parent.validate(g); err != nil {
+		if err := g.Parent.checkLink(g); err != nil {
 			return err
 		}
 	}

@@ -49,7 +49,7 @@ type Parent struct {
 	IsComplete bool `json:"complete,omitempty"`
 }
 
-func (p *Parent) validate(child *Genesis) error {
+func (p *Parent) checkLink(child *Genesis) error {
 	switch {
 	case !ledgerIDPattern.MatchString(p.LedgerID) || p.LedgerID == child.LedgerID:
 		return fmt.Errorf("parent ledger ID is %.80q, expected the 32 lowercase hexadecimal digits of another ledger", p.LedgerID)

@@ -115,12 +115,12 @@ func TestRefusedCredentialsAreCountedAndLogged(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t)
 	options := c.loadOptions(c.AdminDirectory, c.Nodes[0])
-	stranger := options
-	stranger.Token = strings.Repeat("wrong", 10)
+	unauthenticatedOptions := options
+	unauthenticatedOptions.Token = strings.Repeat("wrong", 10)
 	startTime := time.Now()
 	for range 100 {
 		waitUntil(c.ctx, t, "the token is refused", func() bool {
-			code, _ := c.sendAs(stranger, "GET", "/v1/kv/key", "")
+			code, _ := c.sendAs(unauthenticatedOptions, "GET", "/v1/kv/key", "")
 			return code == http.StatusUnauthorized
 		})
 	}
@@ -132,5 +132,5 @@ func TestRefusedCredentialsAreCountedAndLogged(t *testing.T) {
 	lineCount := strings.Count(string(log), "refused access")
 	require.GreaterOrEqual(t, lineCount, 20)
 	require.LessOrEqual(t, lineCount, 21+int(time.Since(startTime).Seconds()))
-	require.NotContains(t, string(log), stranger.Token)
+	require.NotContains(t, string(log), unauthenticatedOptions.Token)
 }

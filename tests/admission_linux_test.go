@@ -19,7 +19,7 @@ import (
 )
 
 // bench fails if the node exits, or if any answer is wrong.
-func TestNodeWithTheLowestLimitsSurvivesHeavyNeighbours(t *testing.T) {
+func TestNodeWithTheLowestLimitsSurvivesHeavyBackgroundWorkloads(t *testing.T) {
 	output := runCommand(newContext(t), t, "bench", "--local", "--json", "--data-dir", t.TempDir(), "--nodes", "1", "--chunk-size", "64KiB", "--open-files", "1024", "--memory-budget", "768MiB",
 		"--terminals", "10", "--keys", "100", "--rate", "0", "--warmup", "0s", "--duration", "2s",
 		"--neighbour", "history=1100", "--neighbour", "maximal-transactions", "--neighbour", "wide-transactions=20")
@@ -28,7 +28,7 @@ func TestNodeWithTheLowestLimitsSurvivesHeavyNeighbours(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte("{"+fields), &result))
 	require.Positive(t, result.Writes.SuccessCount)
 	require.Zero(t, result.Writes.UnknownCount)
-	history := result.Neighbours.Workloads[0]
+	history := result.Background.Workloads[0]
 	require.Positive(t, history.OverloadedCount+history.FailedCount, "the readers did not reach a limit")
 }
 

@@ -1,6 +1,6 @@
 # A stalled leader's request for an election cancelled its only possible transfer
 
-**Found by** a model developer, in the simulator only. `TestLeaderIsReplacedWhileRequestsWaitInVain` failed when an additional message changed its schedule.
+**Found by** a model developer, in the simulator only. `TestLeaderIsReplacedWhileRequestsTimeOut` failed when an additional message changed its schedule.
 
 **How it showed.** With one of three nodes down, a leader whose reads stalled still led 10 s after it had started a transfer.
 

@@ -8,6 +8,6 @@ A model tester found this on commit 1ef112a. The case is `tests/cases/04-electio
 
 **Fix.** The [stall monitor](leader_that_cannot_replicate_is_not_replaced.md) replaces the leader after 5 s.
 
-**Tests.** `TestLeaderIsReplacedWhileRequestsWaitInVain/syncs_stall_and_a_link_is_cut`.
+**Tests.** `TestLeaderIsReplacedWhileRequestsTimeOut/syncs_stall_and_a_link_is_cut`.
 
 **Cost.** That of the linked fix.

@@ -48,7 +48,7 @@ func GetAdminDirectory(clusterDirectory string) string {
 	return filepath.Join(clusterDirectory, adminDirectoryName)
 }
 
-func (o *CertificateOptions) validate() error {
+func (o *CertificateOptions) checkOptions() error {
 	for _, host := range o.ExtraHosts {
 		if net.ParseIP(host) == nil && !config.IsHostName(strings.TrimPrefix(host, "*.")) {
 			return fmt.Errorf("host is %.300q, expected a DNS name or an IP address without a port", host)
@@ -111,7 +111,7 @@ func (o *CertificateOptions) createAuthority(genesis *ledger.Genesis) (*pki.Auth
 // replaces node.crt and node.key in the existing nodeDirectory. If they are
 // missing there, it also copies ca.crt and first-admin.json from clusterDirectory.
 func WriteNodeCertificate(clusterDirectory, nodeDirectory, ledgerID string, member config.Member, options CertificateOptions) error {
-	if err := options.validate(); err != nil {
+	if err := options.checkOptions(); err != nil {
 		return err
 	}
 	authorityPath := cmp.Or(options.AuthorityPath, filepath.Join(clusterDirectory, pki.AuthorityFileName))

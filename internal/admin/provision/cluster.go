@@ -64,7 +64,7 @@ const minInitialSnapshotInterval = 3
 // It overwrites nothing: an existing cluster gives fs.ErrExist. The outer
 // trust.json is written last, so its presence means that every file is durable.
 func WriteCluster(outputDirectory string, options ClusterOptions) error {
-	if err := errors.Join(options.Certificates.validate(), options.Archive.Validate()); err != nil {
+	if err := errors.Join(options.Certificates.checkOptions(), options.Archive.Validate()); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	options.Members = slices.Clone(options.Members)

@@ -129,11 +129,11 @@ func (g *governor) applyTimerSlackLocked() {
 // watchProcess never returns. It also covers work that does not call ObserveLoad.
 func watchProcess() {
 	var releaser memoryReleaser
-	var crowding crowdingMeter
-	crowding.sampleHost()
+	var contention contentionMeter
+	contention.sampleHost()
 	for now := range time.Tick(watchInterval) {
 		ObserveLoad(now)
-		crowding.sampleHost()
+		contention.sampleHost()
 		g := serverGovernor.Load()
 		g.mutex.Lock()
 		g.applyTimerSlackLocked()

@@ -26,15 +26,15 @@ const (
 	benchStreamTerminalCount = 20
 	// benchGCPercent makes collections in the generator rare, since they delay its sends.
 	benchGCPercent = 400
-	// A collection during a burst of handshakes delays about 1,000 requests. With faults or neighbours, a large machine
+	// A collection during a burst of handshakes delays about 1,000 requests. With faults or background workloads, a large machine
 	// therefore gets an untouched allocation, which raises the heap's goal by five times its size. See journal/decisions/126.
 	benchBallastBytes = 768 << 20
 	// handshakeProcessorCount computes the TLS handshakes of the terminals that a fault disconnects.
 	handshakeProcessorCount = 8
 	// observerProcessorCount decodes the events of --watchers and the pages of --history-rate.
 	observerProcessorCount = 3
-	// neighbourProcessorCount builds and reads the large bodies of --neighbour.
-	neighbourProcessorCount = 6
+	// backgroundProcessorCount builds and reads the large bodies of --neighbour.
+	backgroundProcessorCount = 6
 	// soakProcessorCount verifies the chunks that sealed since the last check, in parallel.
 	soakProcessorCount = 4
 )
@@ -179,9 +179,9 @@ func (f *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	f.localOnly.DurationVar(&local.Cluster.SyncDelay, "sync-delay", 0, "delay added to each sync of each local node")
 	f.localOnly.IntVar(&local.WatcherCount, "watchers", 0, "watchers beside the load: one of every key, the others of a two-letter container or event prefix each")
 	f.localOnly.IntVar(&local.HistoryRate, "history-rate", 0, "reads per second of the newest 100 entries of one of the 1,000 most popular containers")
-	f.localOnly.StringArrayVar(&local.Neighbours.Specifications, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+cmdline.JoinChoices(bench.ListNeighbours()))
-	f.localOnly.BoolVar(&local.Neighbours.TakesTurns, "neighbour-turns", false, "divide --duration between the load alone and each neighbour, and report the terminals' waits per turn")
-	f.localOnly.DurationVar(&local.Neighbours.IdleDuration, "neighbour-idle", 0, "after the load, run each neighbour alone for this long, and compare its rates")
+	f.localOnly.StringArrayVar(&local.Background.Specifications, "neighbour", nil, "heavy requests beside the load, as `NAME`[=CLIENTS]; repeatable; one of "+cmdline.JoinChoices(bench.ListBackgroundWorkloads()))
+	f.localOnly.BoolVar(&local.Background.TakesTurns, "neighbour-turns", false, "divide --duration between the load alone and each neighbour, and report the terminals' waits per turn")
+	f.localOnly.DurationVar(&local.Background.IdleDuration, "neighbour-idle", 0, "after the load, run each neighbour alone for this long, and compare its rates")
 	f.localOnly.IntVar(&local.NodeCoreCount, "node-cores", 0, "pin each local node to this many cores of its own, and the generator to the others; needs taskset")
 	f.localOnly.IntVar(&local.Cluster.DescriptorLimit, "open-files", 0, "open-file limit of each local node (default: that of this process)")
 	f.localOnly.StringVar(&local.Cluster.MemoryBudget, "memory-budget", "", "memory_budget of each local node, as a `size` (default: that of init)")
@@ -264,7 +264,7 @@ func (f *benchFlags) newTarget(cluster client.Options) (target bench.Target, err
 func (f *benchFlags) getProcessorCount() int {
 	const closedLoopRate, ratePerProcessor = 200_000, 20_000
 	count := 3 + (cmp.Or(f.options.Rate, closedLoopRate)+f.options.ReadRate)/ratePerProcessor
-	hasHandshakeBursts := f.local.Cluster.UseTLS && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || f.local.Neighbours.HasConnectionBursts())
+	hasHandshakeBursts := f.local.Cluster.UseTLS && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || f.local.Background.HasConnectionBursts())
 	if f.driver == "client" || hasHandshakeBursts || f.local.Production != nil || f.local.NeedsProxies() {
 		// Hedges, handshakes and scan pages arrive in bursts, and link proxies run in this process.
 		count *= 3
@@ -275,8 +275,8 @@ func (f *benchFlags) getProcessorCount() int {
 	if f.local.WatcherCount > 0 || f.local.HistoryRate > 0 {
 		count += observerProcessorCount
 	}
-	if len(f.local.Neighbours.Specifications) > 0 {
-		count += neighbourProcessorCount
+	if len(f.local.Background.Specifications) > 0 {
+		count += backgroundProcessorCount
 	}
 	if f.isSoak {
 		count += soakProcessorCount
@@ -299,7 +299,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 }
 
 func (f *benchFlags) runAndReport(command *cobra.Command, run func(*cobra.Command) (*bench.Result, error)) error {
-	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && f.local.Production == nil && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || len(f.local.Neighbours.Specifications) > 0) {
+	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) >= mainJobCoreCount && !f.isSoak && f.local.Production == nil && (f.local.Fault != bench.FaultNone || f.local.Sites != nil || len(f.local.Background.Specifications) > 0) {
 		defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 	}
 	host.LimitProcessors(f.getProcessorCount())

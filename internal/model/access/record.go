@@ -46,7 +46,7 @@ func ComputeHash(data []byte) string {
 	return hex.EncodeToString(hash[:])
 }
 
-func (c Credential) validate() error {
+func (c Credential) checkCredential() error {
 	hash := c.TokenSHA256 + c.CertificateSHA256
 	switch {
 	case (hash == "") == (c.CommonName == ""), c.TokenSHA256 != "" && c.CertificateSHA256 != "":
@@ -113,7 +113,7 @@ func (r *Record) Validate() error {
 		}
 	}
 	for index, credential := range r.Credentials {
-		if err := credential.validate(); err != nil {
+		if err := credential.checkCredential(); err != nil {
 			return fmt.Errorf("credentials[%d]: %w", index, err)
 		}
 	}

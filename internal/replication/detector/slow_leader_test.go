@@ -12,8 +12,8 @@ import (
 func TestStalledDiskTimeoutGrowsWithTheTransfersOfEarlierLeaders(t *testing.T) {
 	const step = 100 * time.Millisecond
 	for _, test := range []struct {
-		transferCount          ledger.Term
-		calmDuration, expected time.Duration
+		transferCount               ledger.Term
+		faultFreeDuration, expected time.Duration
 	}{{0, 0, time.Second}, {1, 0, 4 * time.Second}, {5, 0, 16 * time.Second}, {5, 5 * time.Minute, time.Second}} {
 		d := newThreeNodeDetector(2)
 		for term := range test.transferCount {
@@ -22,7 +22,7 @@ func TestStalledDiskTimeoutGrowsWithTheTransfersOfEarlierLeaders(t *testing.T) {
 				d.RecordMessage(2, term+1, Report{Flags: FlagStalledDisk})
 			}
 		}
-		electedAt := startTime.Add(test.calmDuration)
+		electedAt := startTime.Add(test.faultFreeDuration)
 		d.StartRound(electedAt, 0)
 		d.SetLeader(10, 1)
 		for monitor := d.NewSlownessMonitor(); monitor.CheckProgress(Progress{CommitIndex: 1, SyncedIndex: 1}) != StalledDisk; {

@@ -9,7 +9,7 @@ import (
 // A lightly loaded cluster spends most of its CPU time on the messages and syncs of small batches. Where many
 // share a host, that work delays all of them by more than larger batches would. So on a crowded host a replica
 // spaces its batches and messages by a pacing interval. It follows the commit latency, which keeps it short
-// where the crowding does no harm. journal/decisions/135-pacing-on-a-crowded-host.md has the gain of each part.
+// where the contention does no harm. journal/decisions/135-pacing-on-a-crowded-host.md has the gain of each part.
 const (
 	pacingLatencyFactor = 3
 	maxPacingInterval   = 20 * time.Millisecond

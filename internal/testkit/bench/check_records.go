@@ -42,7 +42,7 @@ func newRecordMatcher(recorded *history) *recordMatcher {
 // findWriter returns false for a record that no terminal is expected to have sent.
 func (m *recordMatcher) findWriter(record *ledger.Record) (writer writerID, found bool, err error) {
 	if record.Kind != ledger.KindTransaction || string(record.Principal) == ledger.RetentionPrincipal || bytes.HasPrefix(record.ClientID, m.datasetClientPrefix) ||
-		len(record.Writes) > 0 && (transaction.IsSystemKey(record.Writes[0].Key) || bytes.HasPrefix(record.Writes[0].Key, []byte(neighbourKeyPrefix))) {
+		len(record.Writes) > 0 && (transaction.IsSystemKey(record.Writes[0].Key) || bytes.HasPrefix(record.Writes[0].Key, []byte(backgroundKeyPrefix))) {
 		return 0, false, nil
 	}
 	sessionIndex, found := m.sessionsByClientID[string(record.ClientID)]

@@ -33,7 +33,7 @@ type LocalOptions struct {
 	Sites *SiteOptions
 	// WatcherCount and HistoryRate, in pages per second, add readers of the ledger beside the load.
 	WatcherCount, HistoryRate int
-	Neighbours                NeighbourOptions
+	Background                BackgroundOptions
 	// Production selects the production profile. It needs Options.DeletesEvents.
 	Production *ProductionOptions
 
@@ -58,10 +58,10 @@ func (o LocalOptions) Validate() error {
 	if (o.Fault == FaultRollingUpgrade) != (o.OldBinary != "") {
 		return fmt.Errorf("--fault is %s and --old-binary is %q, expected --old-binary with exactly --fault %s", o.Fault, o.OldBinary, FaultRollingUpgrade)
 	}
-	_, neighbourErr := parseNeighbours(o.Neighbours.Specifications)
+	_, backgroundErr := parseBackgroundWorkloads(o.Background.Specifications)
 	return errors.Join(
-		neighbourErr,
-		CheckRange("neighbour-idle", o.Neighbours.IdleDuration, 0, maxDuration),
+		backgroundErr,
+		CheckRange("neighbour-idle", o.Background.IdleDuration, 0, maxDuration),
 		CheckRange("node-cores", o.NodeCoreCount, 0, math.MaxInt16),
 		CheckRange("open-files", o.Cluster.DescriptorLimit, 0, math.MaxInt32),
 		checkChoice("fault", o.Fault, FaultKinds),
@@ -166,9 +166,9 @@ func runOnFreshCluster(ctx context.Context, options Options, local LocalOptions)
 	if local.WatcherCount > 0 || local.HistoryRate > 0 {
 		target.observers = &observers{cluster: cluster.GetClientOptions(), watcherCount: local.WatcherCount, historyRate: local.HistoryRate}
 	}
-	if len(local.Neighbours.Specifications) > 0 {
+	if len(local.Background.Specifications) > 0 {
 		options.KeyPrefix = cmp.Or(options.KeyPrefix, "main/")
-		if target.neighbours, err = prepareNeighbours(ctx, cluster, local.Neighbours); err != nil {
+		if target.background, err = prepareBackgroundLoad(ctx, cluster, local.Background); err != nil {
 			return nil, err
 		}
 	}

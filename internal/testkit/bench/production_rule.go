@@ -9,8 +9,8 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-// holdKeyPrefix is that of a neighbour, so the checks of the main load skip the holds.
-const holdKeyPrefix = neighbourKeyPrefix + "hold/"
+// holdKeyPrefix is that of a background workload, so the checks of the main load skip the holds.
+const holdKeyPrefix = backgroundKeyPrefix + "hold/"
 
 // addHoldRule makes every handoff depend on a rule. Its holds sort between the prefixes
 // of the containers but belong to none, so the leader checks each handoff and refuses none.

@@ -21,8 +21,8 @@ type Result struct {
 	Reads  *Statistics `json:"reads,omitempty"`
 	// Observers is nil without watchers and history reads.
 	Observers *ObserverResult `json:"observers,omitempty"`
-	// Neighbours is nil without heavy workloads beside the load.
-	Neighbours *NeighbourResult `json:"neighbours,omitempty"`
+	// Background is nil without heavy workloads beside the load.
+	Background *BackgroundResult `json:"neighbours,omitempty"`
 	// Soak is nil unless RunSoak gave the result.
 	Soak *SoakResult `json:"soak,omitempty"`
 	// Sites is nil unless the nodes were in several sites.
@@ -173,8 +173,8 @@ func (r *Result) GetSummary() []SummaryRow {
 	if r.Production != nil {
 		rows = append(rows, r.Production.getSummary()...)
 	}
-	if r.Neighbours != nil {
-		rows = append(rows, r.Neighbours.getSummary()...)
+	if r.Background != nil {
+		rows = append(rows, r.Background.getSummary()...)
 	}
 	addRow(r.PeakArchiveLag > 0, "archive lag", "peak %.1f s, including the loading of keys", r.PeakArchiveLag/1e3)
 	addRow(r.NodeCPUMicroseconds > 0, "node CPU", "%.1f µs per %s, all nodes together", r.NodeCPUMicroseconds, unit)

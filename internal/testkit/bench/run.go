@@ -36,10 +36,10 @@ type Target struct {
 
 	// activity is set by RunDuring.
 	activity Activity
-	// sites, observers and neighbours are set by RunLocal.
+	// sites, observers and background are set by RunLocal.
 	sites      *siteRun
 	observers  *observers
-	neighbours *neighbours
+	background *backgroundLoad
 	// soak is set by RunSoak.
 	soak *soak
 	// production is set by RunLocal for the production profile.
@@ -161,8 +161,8 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 	if target.observers != nil {
 		group.Go(func() error { return target.observers.runPhase(groupContext, load, measured) })
 	}
-	if target.neighbours != nil {
-		group.Go(func() error { return target.neighbours.runPhase(groupContext, options, measured) })
+	if target.background != nil {
+		group.Go(func() error { return target.background.runPhase(groupContext, options, measured) })
 	}
 	if target.Fault != nil {
 		group.Go(func() (err error) {
@@ -184,9 +184,9 @@ func measureLoad(ctx context.Context, load *generator, target Target) (*Result, 
 		costs, _ := computeCosts(increases, float64(writes.SuccessCount), len(target.MetricsSource.Endpoints))
 		result.Costs = &costs
 	}
-	if target.neighbours != nil {
+	if target.background != nil {
 		var err error
-		if result.Neighbours, err = target.neighbours.finishResult(ctx, target.GetUsage); err != nil {
+		if result.Background, err = target.background.finishResult(ctx, target.GetUsage); err != nil {
 			return nil, err
 		}
 	}

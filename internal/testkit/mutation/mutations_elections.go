@@ -6,7 +6,7 @@ func init() {
 	const (
 		walPackage = "./internal/storage/wal"
 		stall      = "replication/detector/stall.go"
-		stalls     = "TestLeaderIsReplacedWhileRequestsWaitInVain/"
+		stalls     = "TestLeaderIsReplacedWhileRequestsTimeOut/"
 	)
 	registerMutations(
 		newSimulationMutation("elections/idle-node-is-starved", "TestNodeWithoutLoadIsNotStarved", "an idle node with late rounds",

@@ -73,8 +73,8 @@ type Config struct {
 	TimerDelay time.Duration
 	// MaxContactInterval, unless zero, gives the failure detector the timing of a busy cluster.
 	MaxContactInterval time.Duration
-	// Crowding is the result of host.GetContention on every node.
-	Crowding float64
+	// HostContention is the result of host.GetContention on every node.
+	HostContention float64
 	// SpikeProbability is the share of samples that are up to 100 times longer.
 	SpikeProbability float64
 	// UnsyncedSurvivalProbability is the share of unsynced sectors that a power loss keeps.

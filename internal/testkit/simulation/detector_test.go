@@ -161,8 +161,8 @@ func TestLargeRequestsInTransitAreNotRelayed(t *testing.T) {
 func TestLongPauseDoesNotSlowTheNextFailover(t *testing.T) {
 	t.Parallel()
 	s := startLoadScript(t, Config{})
-	for _, calmDuration := range []time.Duration{5 * time.Second, time.Second} {
-		s.RunFor(calmDuration)
+	for _, faultFreeDuration := range []time.Duration{5 * time.Second, time.Second} {
+		s.RunFor(faultFreeDuration)
 		s.pauseNodes(100*time.Millisecond, s.GetLeader())
 	}
 	s.requireElectionCount(2)

@@ -115,7 +115,7 @@ func (p *process) getReplicaOptions() replica.Options {
 		HasSpaceForWAL:       func(int64) bool { return !c.config.LacksSpaceForWAL },
 		GetCPUTime:           func() time.Duration { return 0 },
 		MaxContactInterval:   c.config.MaxContactInterval,
-		GetHostContention:    func() float64 { return c.config.Crowding },
+		GetHostContention:    func() float64 { return c.config.HostContention },
 		Clock:                n.clock,
 		LookupCounters:       &c.Lookups,
 		SyncMarker:           syncMarker,

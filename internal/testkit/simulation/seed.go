@@ -116,7 +116,7 @@ func runSchedule(reporter Reporter, seed uint64, trace io.Writer, tasks operator
 		config.MaxContactInterval = drawMultiple(rand.New(rand.NewPCG(seed, 3)), time.Millisecond, 0, 0, 2)
 	}
 	if rand.New(rand.NewPCG(seed, 135)).IntN(4) == 0 {
-		config.Crowding = 1
+		config.HostContention = 1
 	}
 	c := NewCluster(reporter, config)
 	c.trace("* %+v %+v", config, clients)

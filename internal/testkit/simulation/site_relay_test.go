@@ -138,12 +138,12 @@ func TestReturningSiteTakesTheSpareBandwidth(t *testing.T) {
 	for _, node := range returning {
 		node.KillProcess()
 	}
-	calm := load.runLoad(outage)
+	faultFree := load.runLoad(outage)
 	for _, node := range returning {
 		node.StartProcess()
 	}
 	load.runLoad(time.Second / 2)
-	require.Less(t, load.runLoad(outage).getP99(), calm.getP99()*3/2, "the p99 wait during the catch-up")
+	require.Less(t, load.runLoad(outage).getP99(), faultFree.getP99()*3/2, "the p99 wait during the catch-up")
 	shortest := time.Duration(float64(outage) * siteLogMbit / spareMbit)
 	elapsed := time.Second/2 + outage + load.runLoadUntil(2*shortest, func() bool { return returning[0].IsReady() && returning[1].IsReady() })
 	require.Less(t, elapsed, shortest*10/8, "the duration of the catch-up")

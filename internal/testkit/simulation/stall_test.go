@@ -24,7 +24,7 @@ func retryWrite(c *Cluster, timeout time.Duration, nodes ...*Node) bool {
 	return false
 }
 
-func TestLeaderIsReplacedWhileRequestsWaitInVain(t *testing.T) {
+func TestLeaderIsReplacedWhileRequestsTimeOut(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*leaderScript){
 		"entries are lost":          func(s *leaderScript) { s.DropMessages(From(s.leader), WithEntries()) },

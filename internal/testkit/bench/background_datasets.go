@@ -13,33 +13,33 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// neighbourDataset is written before the load, and never changes. buildWrites is a pure function.
-type neighbourDataset struct {
+// backgroundDataset is written before the load, and never changes. buildWrites is a pure function.
+type backgroundDataset struct {
 	transactionCount int
 	buildWrites      func(index int) []client.Write
 }
 
 const (
-	largeValuePrefix = neighbourKeyPrefix + "large/"
+	largeValuePrefix = backgroundKeyPrefix + "large/"
 	largeValueCount  = 100
 
-	rowPrefix     = neighbourKeyPrefix + "row/"
+	rowPrefix     = backgroundKeyPrefix + "row/"
 	rowCount      = 100_000
 	rowValueBytes = 128
 	// hotKey is written with every hotKeyInterval-th row, so each of its entries is in another block of the ledger.
-	hotKey         = neighbourKeyPrefix + "counter"
+	hotKey         = backgroundKeyPrefix + "counter"
 	hotKeyInterval = 100
 )
 
 var (
 	// largeValues has a small transaction at each odd index.
-	largeValues = &neighbourDataset{2 * largeValueCount, func(index int) []client.Write {
+	largeValues = &backgroundDataset{2 * largeValueCount, func(index int) []client.Write {
 		if index%2 == 1 {
-			return []client.Write{newSeededWrite(neighbourKeyPrefix+"note/"+strconv.Itoa(index), index, rowValueBytes)}
+			return []client.Write{newSeededWrite(backgroundKeyPrefix+"note/"+strconv.Itoa(index), index, rowValueBytes)}
 		}
 		return []client.Write{newSeededWrite(getLargeValueKey(index/2), index, transaction.MaxValueBytes)}
 	}}
-	smallRows = &neighbourDataset{rowCount, func(index int) []client.Write {
+	smallRows = &backgroundDataset{rowCount, func(index int) []client.Write {
 		writes := []client.Write{newSeededWrite(getRowKey(index), index, rowValueBytes)}
 		if index%hotKeyInterval == 0 {
 			writes = append(writes, newSeededWrite(hotKey, index, rowValueBytes))
@@ -63,7 +63,7 @@ func newSeededWrite(key string, transactionIndex, valueBytes int) client.Write {
 	return write
 }
 
-func (d *neighbourDataset) writeTransactions(ctx context.Context, cluster client.Options) (ids []ledger.TransactionID, err error) {
+func (d *backgroundDataset) writeTransactions(ctx context.Context, cluster client.Options) (ids []ledger.TransactionID, err error) {
 	connection, err := client.New(cluster)
 	if err != nil {
 		return nil, err

@@ -2,17 +2,17 @@ package bench
 
 import "fmt"
 
-// NeighbourResult holds the figures of the clients that ran beside the main load.
-type NeighbourResult struct {
-	Workloads []NeighbourFigures `json:"workloads"`
-	// TerminalWaitAlone covers the turn without a neighbour. It is nil unless they take turns.
+// BackgroundResult holds the figures of the clients that ran beside the main load.
+type BackgroundResult struct {
+	Workloads []BackgroundFigures `json:"workloads"`
+	// TerminalWaitAlone covers the turn without a background workload. It is nil unless they take turns.
 	TerminalWaitAlone *Percentiles `json:"terminal_wait_alone,omitempty"`
 	// ResidualCores is the CPU use of all nodes, from one second after every client has left.
 	ResidualCores float64 `json:"residual_cores"`
 }
 
-// NeighbourFigures counts the attempts of one neighbour. Latency covers the answered ones.
-type NeighbourFigures struct {
+// BackgroundFigures counts the attempts of one background workload. Latency covers the answered ones.
+type BackgroundFigures struct {
 	Name              string      `json:"name"`
 	ClientCount       int         `json:"clients"`
 	AnsweredPerSecond float64     `json:"answered_per_second"`
@@ -25,11 +25,11 @@ type NeighbourFigures struct {
 	UnitsPerSecond float64 `json:"units_per_second"`
 	// IdleUnitsPerSecond is the rate without the main load, or 0 if that was not measured.
 	IdleUnitsPerSecond float64 `json:"idle_units_per_second,omitempty"`
-	// TerminalWait covers this neighbour's turn. It is nil unless they take turns.
+	// TerminalWait covers this background workload's turn. It is nil unless they take turns.
 	TerminalWait *Percentiles `json:"terminal_wait,omitempty"`
 }
 
-func (r *NeighbourResult) getSummary() (rows []SummaryRow) {
+func (r *BackgroundResult) getSummary() (rows []SummaryRow) {
 	addWait := func(label string, wait *Percentiles) {
 		if wait != nil {
 			rows = append(rows, SummaryRow{label, fmt.Sprint("terminals wait ", *wait)})

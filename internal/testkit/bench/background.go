@@ -22,17 +22,17 @@ import (
 )
 
 const (
-	// neighbourKeyPrefix starts every key of a neighbour. The checks of the main load skip those.
-	neighbourKeyPrefix     = "neighbour/"
-	neighbourRetryInterval = 250 * time.Millisecond
+	// backgroundKeyPrefix starts every key of a background workload. The checks of the main load skip those.
+	backgroundKeyPrefix     = "neighbour/"
+	backgroundRetryInterval = 250 * time.Millisecond
 	// residualInterval is the wait after the last request, and then the length of the sample of ResidualCores.
 	residualInterval = time.Second
-	// The last 1/turnPauseDivisor of a turn has no neighbour, so that its flushes end before the next turn.
+	// The last 1/turnPauseDivisor of a turn has no background workload, so that its flushes end before the next turn.
 	turnPauseDivisor = 5
 )
 
-// NeighbourOptions selects the heavy workloads beside the load.
-type NeighbourOptions struct {
+// BackgroundOptions selects the heavy workloads beside the load.
+type BackgroundOptions struct {
 	// Specifications holds NAME or NAME=CLIENTS for each workload.
 	Specifications []string
 	// TakesTurns divides the window equally between the load alone and the load beside each workload.
@@ -42,20 +42,20 @@ type NeighbourOptions struct {
 }
 
 // HasConnectionBursts reports whether a workload opens about as many connections at once as a node's failure does.
-func (o NeighbourOptions) HasConnectionBursts() bool {
+func (o BackgroundOptions) HasConnectionBursts() bool {
 	const minBurstClientCount = 500
-	workloads, _ := parseNeighbours(o.Specifications) // The run reports an error.
-	return slices.ContainsFunc(workloads, func(workload *neighbour) bool { return workload.clientCount >= minBurstClientCount })
+	workloads, _ := parseBackgroundWorkloads(o.Specifications) // The run reports an error.
+	return slices.ContainsFunc(workloads, func(workload *backgroundJob) bool { return workload.clientCount >= minBurstClientCount })
 }
 
-// ListNeighbours returns the names of the neighbour workloads.
-func ListNeighbours() []string {
-	return slices.Sorted(maps.Keys(neighbourWorkloads))
+// ListBackgroundWorkloads returns the names of the workloads of --neighbour.
+func ListBackgroundWorkloads() []string {
+	return slices.Sorted(maps.Keys(backgroundWorkloads))
 }
 
-// neighbour is one workload in a run.
-type neighbour struct {
-	neighbourWorkload
+// backgroundJob is one workload in a run.
+type backgroundJob struct {
+	backgroundWorkload
 	name    string
 	cluster client.Options
 	genesis *ledger.Genesis
@@ -67,12 +67,12 @@ type neighbour struct {
 	checkMutex sync.Mutex
 }
 
-// parseNeighbours accepts NAME and NAME=CLIENTS.
-func parseNeighbours(specifications []string) (parsed []*neighbour, err error) {
+// parseBackgroundWorkloads accepts NAME and NAME=CLIENTS.
+func parseBackgroundWorkloads(specifications []string) (parsed []*backgroundJob, err error) {
 	for _, specification := range specifications {
 		name, countText, hasCount := strings.Cut(specification, "=")
-		added := &neighbour{neighbourWorkload: neighbourWorkloads[name], name: name}
-		if err := checkChoice("neighbour", name, ListNeighbours()); err != nil {
+		added := &backgroundJob{backgroundWorkload: backgroundWorkloads[name], name: name}
+		if err := checkChoice("neighbour", name, ListBackgroundWorkloads()); err != nil {
 			return nil, err
 		}
 		if hasCount {
@@ -85,19 +85,19 @@ func parseNeighbours(specifications []string) (parsed []*neighbour, err error) {
 	return parsed, nil
 }
 
-// neighbours are the clients that send heavy requests in a closed loop, during the window of a run.
-type neighbours struct {
-	NeighbourOptions
-	workloads []*neighbour
-	result    NeighbourResult
+// backgroundLoad has the clients of --neighbour, which send heavy requests in a closed loop, during the window of a run.
+type backgroundLoad struct {
+	BackgroundOptions
+	workloads []*backgroundJob
+	result    BackgroundResult
 	// runPhase sets these.
 	terminalWaits *Recorder
 	turnDuration  time.Duration
 }
 
-// prepareNeighbours writes the keys that the workloads read.
-func prepareNeighbours(ctx context.Context, cluster *localcluster.Cluster, options NeighbourOptions) (*neighbours, error) {
-	workloads, err := parseNeighbours(options.Specifications)
+// prepareBackgroundLoad writes the keys that the workloads read.
+func prepareBackgroundLoad(ctx context.Context, cluster *localcluster.Cluster, options BackgroundOptions) (*backgroundLoad, error) {
+	workloads, err := parseBackgroundWorkloads(options.Specifications)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func prepareNeighbours(ctx context.Context, cluster *localcluster.Cluster, optio
 	if err != nil {
 		return nil, err
 	}
-	written := map[*neighbourDataset][]ledger.TransactionID{nil: nil}
+	written := map[*backgroundDataset][]ledger.TransactionID{nil: nil}
 	for index, workload := range workloads {
 		workload.cluster, workload.genesis = cluster.GetClientOptions(), settings.Genesis
 		if _, isWritten := written[workload.dataset]; !isWritten {
@@ -120,11 +120,11 @@ func prepareNeighbours(ctx context.Context, cluster *localcluster.Cluster, optio
 			}
 		}
 	}
-	return &neighbours{NeighbourOptions: options, workloads: workloads}, nil
+	return &backgroundLoad{BackgroundOptions: options, workloads: workloads}, nil
 }
 
 // createPrincipal gives the workload its own share of each resource. A download needs the right admin.
-func (n *neighbour) createPrincipal(ctx context.Context, name string) error {
+func (n *backgroundJob) createPrincipal(ctx context.Context, name string) error {
 	options := n.cluster
 	options.Endpoints = options.Endpoints[:1]
 	admin, err := client.New(options)
@@ -139,12 +139,12 @@ func (n *neighbour) createPrincipal(ctx context.Context, name string) error {
 	return err
 }
 
-func (n *neighbours) runPhase(ctx context.Context, options Options, measured *phase) error {
+func (n *backgroundLoad) runPhase(ctx context.Context, options Options, measured *phase) error {
 	n.terminalWaits, n.turnDuration = measured.writes, options.Duration/time.Duration(len(n.workloads)+1)
 	if options.Workload == WorkloadGet {
 		n.terminalWaits = measured.reads
 	}
-	n.result.Workloads = make([]NeighbourFigures, len(n.workloads))
+	n.result.Workloads = make([]BackgroundFigures, len(n.workloads))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, workload := range n.workloads {
 		active := timeSpan{end: options.Duration}
@@ -160,14 +160,14 @@ func (n *neighbours) runPhase(ctx context.Context, options Options, measured *ph
 	return group.Wait()
 }
 
-// getTurn returns the measured part of a turn, relative to the window. Turn 0 has no neighbour.
-func (n *neighbours) getTurn(index int) timeSpan {
+// getTurn returns the measured part of a turn, relative to the window. Turn 0 has no background workload.
+func (n *backgroundLoad) getTurn(index int) timeSpan {
 	start := n.turnDuration * time.Duration(index)
 	return timeSpan{start, start + n.turnDuration - n.turnDuration/turnPauseDivisor}
 }
 
 // getTerminalWait returns nil unless the workloads take turns.
-func (n *neighbours) getTerminalWait(turnIndex int) *Percentiles {
+func (n *backgroundLoad) getTerminalWait(turnIndex int) *Percentiles {
 	if !n.TakesTurns {
 		return nil
 	}
@@ -176,7 +176,7 @@ func (n *neighbours) getTerminalWait(turnIndex int) *Percentiles {
 }
 
 // finishResult follows runPhase and the last answer to a terminal.
-func (n *neighbours) finishResult(ctx context.Context, getUsage func(context.Context) (Usage, error)) (*NeighbourResult, error) {
+func (n *backgroundLoad) finishResult(ctx context.Context, getUsage func(context.Context) (Usage, error)) (*BackgroundResult, error) {
 	startTime := time.Now().Add(residualInterval)
 	residual, err := measureUsage(ctx, residualInterval, getUsage, startTime, startTime.Add(residualInterval))
 	n.result.ResidualCores, n.result.TerminalWaitAlone = residual.nodes.CPUTime.Seconds()/residualInterval.Seconds(), n.getTerminalWait(0)
@@ -184,7 +184,7 @@ func (n *neighbours) finishResult(ctx context.Context, getUsage func(context.Con
 		figures := &n.result.Workloads[index]
 		figures.TerminalWait = n.getTerminalWait(index + 1)
 		if err == nil && n.IdleDuration > 0 && !workload.stalls {
-			var idle NeighbourFigures
+			var idle BackgroundFigures
 			idle, err = workload.runClients(ctx, n.IdleDuration)
 			figures.IdleUnitsPerSecond = idle.UnitsPerSecond
 			sleepUntil(ctx, time.Now().Add(n.IdleDuration/turnPauseDivisor))
@@ -194,8 +194,8 @@ func (n *neighbours) finishResult(ctx context.Context, getUsage func(context.Con
 }
 
 // runClients closes the connections after duration, whatever they have in flight.
-func (n *neighbour) runClients(ctx context.Context, duration time.Duration) (NeighbourFigures, error) {
-	run := &neighbourRun{neighbour: n, phase: newPhase(0, duration)}
+func (n *backgroundJob) runClients(ctx context.Context, duration time.Duration) (BackgroundFigures, error) {
+	run := &backgroundRun{backgroundJob: n, phase: newPhase(0, duration)}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -204,7 +204,7 @@ func (n *neighbour) runClients(ctx context.Context, duration time.Duration) (Nei
 	}
 	err := group.Wait()
 	seconds := min(run.phase.getElapsed(), duration).Seconds()
-	figures := NeighbourFigures{
+	figures := BackgroundFigures{
 		Name: n.name, ClientCount: n.clientCount, OverloadedCount: run.overloadedCount.Load(), FailedCount: run.failedCount.Load(),
 		Unit: cmp.Or(n.unit, "requests"), UnitsPerSecond: float64(run.unitCount.Load()) / seconds,
 	}
@@ -214,9 +214,9 @@ func (n *neighbour) runClients(ctx context.Context, duration time.Duration) (Nei
 	return figures, err
 }
 
-// neighbourRun is one call of runClients.
-type neighbourRun struct {
-	*neighbour
+// backgroundRun is one call of runClients.
+type backgroundRun struct {
+	*backgroundJob
 	phase                        *phase
 	overloadedCount, failedCount atomic.Uint64
 	unitCount                    atomic.Int64
@@ -225,8 +225,8 @@ type neighbourRun struct {
 // clientStartInterval keeps the generator from delaying its terminals while it starts thousands of clients.
 const clientStartInterval = 50 * time.Microsecond
 
-func (r *neighbourRun) runClient(ctx context.Context, index int) error {
-	sender := newNeighbourClient(r, index)
+func (r *backgroundRun) runClient(ctx context.Context, index int) error {
+	sender := newBackgroundClient(r, index)
 	defer sender.connection.CloseIdleConnections()
 	sendAt := r.phase.startTime.Add(time.Duration(index) * max(clientStartInterval, r.requestInterval/time.Duration(r.clientCount)))
 	for ; sleepUntil(ctx, sendAt) && ctx.Err() == nil; sendAt = sendAt.Add(r.requestInterval) {
@@ -243,12 +243,12 @@ func (r *neighbourRun) runClient(ctx context.Context, index int) error {
 			continue
 		case errors.Is(err, ErrCheckFailed):
 			return fmt.Errorf("neighbour %s: %w", r.name, err)
-		case errors.Is(err, errNeighbourOverloaded):
+		case errors.Is(err, errBackgroundOverloaded):
 			r.overloadedCount.Add(1)
 		case r.phase.getElapsed() < r.phase.endTime:
 			r.failedCount.Add(1)
 		}
-		sleepUntil(ctx, time.Now().Add(neighbourRetryInterval))
+		sleepUntil(ctx, time.Now().Add(backgroundRetryInterval))
 	}
 	return nil
 }

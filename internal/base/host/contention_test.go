@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCrowdingCountsOnlyOtherProcesses(t *testing.T) {
+func TestContentionCountsOnlyOtherProcesses(t *testing.T) {
 	const coreCount = 8
-	var meter crowdingMeter
-	var idleSeconds, crowding float64
+	var meter contentionMeter
+	var idleSeconds, contention float64
 	sample := cpuSample{at: time.Unix(1, 0)}
 	meter.addSample(sample, idleSeconds, coreCount)
 	for _, step := range []struct {
@@ -26,27 +26,27 @@ func TestCrowdingCountsOnlyOtherProcesses(t *testing.T) {
 		for range 12 {
 			sample = cpuSample{at: sample.at.Add(time.Second), cpuTime: sample.cpuTime + time.Duration(step.ownCores*float64(time.Second))}
 			idleSeconds += step.idleCores
-			crowding = meter.addSample(sample, idleSeconds, coreCount)
+			contention = meter.addSample(sample, idleSeconds, coreCount)
 		}
-		require.InDelta(t, step.expected, crowding, step.expected/100, step.name)
+		require.InDelta(t, step.expected, contention, step.expected/100, step.name)
 	}
 }
 
-func TestTimerSlackRisesOnlyForALightProcessOnACrowdedHost(t *testing.T) {
+func TestTimerSlackRisesOnlyForALightProcessOnAContendedHost(t *testing.T) {
 	var selector slackSelector
 	for index, step := range []struct {
 		isBusy, expectsChange bool
-		crowding              float64
+		contention            float64
 		expected              time.Duration
 	}{
 		{false, false, 0.3, inheritedTimerSlack},
-		{false, true, 0.6, max(crowdedTimerSlack, inheritedTimerSlack)},
-		{false, false, 0.3, max(crowdedTimerSlack, inheritedTimerSlack)},
+		{false, true, 0.6, max(contendedTimerSlack, inheritedTimerSlack)},
+		{false, false, 0.3, max(contendedTimerSlack, inheritedTimerSlack)},
 		{true, true, 1, inheritedTimerSlack},
-		{false, true, 1, max(crowdedTimerSlack, inheritedTimerSlack)},
+		{false, true, 1, max(contendedTimerSlack, inheritedTimerSlack)},
 		{false, true, 0, inheritedTimerSlack},
 	} {
-		slack, isChanged := selector.selectSlack(step.isBusy, step.crowding)
+		slack, isChanged := selector.selectSlack(step.isBusy, step.contention)
 		require.Equal(t, step.expected, slack, "step %d", index)
 		require.Equal(t, step.expectsChange, isChanged, "step %d", index)
 	}

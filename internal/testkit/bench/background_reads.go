@@ -24,7 +24,7 @@ type expectedItems struct {
 }
 
 // readItems checks a page, which may be short only if it has has_more, and returns its number of items.
-func (c *neighbourClient) readItems(ctx context.Context, method, target string, expected expectedItems) (int, error) {
+func (c *backgroundClient) readItems(ctx context.Context, method, target string, expected expectedItems) (int, error) {
 	answer, err := c.fetchAnswer(ctx, method, target)
 	if err != nil {
 		return 0, err
@@ -50,7 +50,7 @@ func (c *neighbourClient) readItems(ctx context.Context, method, target string, 
 	return itemCount.(int), nil
 }
 
-func (n *neighbour) checkItems(answer []byte, expected expectedItems) (int, error) {
+func (n *backgroundJob) checkItems(answer []byte, expected expectedItems) (int, error) {
 	var page struct {
 		Items []struct {
 			Key    string               `json:"key"`
@@ -78,8 +78,8 @@ func (n *neighbour) checkItems(answer []byte, expected expectedItems) (int, erro
 }
 
 // newScanSender pages through every step-th transaction of the dataset, again and again.
-func newScanSender(prefix string, step int) neighbourSender {
-	return func(ctx context.Context, c *neighbourClient) error {
+func newScanSender(prefix string, step int) backgroundSender {
+	return func(ctx context.Context, c *backgroundClient) error {
 		target := fmt.Sprintf("/v1/kv?limit=%d&prefix=%s", service.MaxItemCount, prefix)
 		keyCount := c.dataset.transactionCount / step
 		if c.position > 0 {
@@ -92,7 +92,7 @@ func newScanSender(prefix string, step int) neighbourSender {
 }
 
 // sendMultiGet reads rows that are spread over the whole dataset.
-func sendMultiGet(ctx context.Context, c *neighbourClient) (err error) {
+func sendMultiGet(ctx context.Context, c *backgroundClient) (err error) {
 	const step = rowCount / service.MaxItemCount
 	expected := expectedItems{firstIndex: c.index % step, step: step, count: service.MaxItemCount}
 	if c.requestBody == nil {
@@ -109,8 +109,8 @@ func sendMultiGet(ctx context.Context, c *neighbourClient) (err error) {
 }
 
 // newHistorySender reads the whole history of key, which every step-th transaction of the dataset writes.
-func newHistorySender(key string, step int) neighbourSender {
-	return func(ctx context.Context, c *neighbourClient) error {
+func newHistorySender(key string, step int) backgroundSender {
+	return func(ctx context.Context, c *backgroundClient) error {
 		count := c.dataset.transactionCount / step
 		_, err := c.readItems(ctx, http.MethodGet, fmt.Sprintf("/v1/history/%s?limit=%d", key, count), expectedItems{(count - 1) * step, -step, count, key})
 		return err
@@ -118,8 +118,8 @@ func newHistorySender(key string, step int) neighbourSender {
 }
 
 // newReceiptSender verifies the receipt of the last of step random, adjacent transactions of the dataset.
-func newReceiptSender(step int) neighbourSender {
-	return func(ctx context.Context, c *neighbourClient) error {
+func newReceiptSender(step int) backgroundSender {
+	return func(ctx context.Context, c *backgroundClient) error {
 		id := c.datasetIDs[c.random.IntN(len(c.datasetIDs)/step)*step+step-1]
 		answer, err := c.fetchAnswer(ctx, http.MethodGet, fmt.Sprintf("/v1/transactions/%s/receipt", id))
 		if err != nil {
@@ -133,7 +133,7 @@ func newReceiptSender(step int) neighbourSender {
 }
 
 // verifyReceipt checks the signatures of each checkpoint once.
-func (n *neighbour) verifyReceipt(answer []byte, id ledger.TransactionID) (err error) {
+func (n *backgroundJob) verifyReceipt(answer []byte, id ledger.TransactionID) (err error) {
 	var receipt ledger.Receipt
 	if err := json.Unmarshal(answer, &receipt); err != nil {
 		return err
@@ -153,7 +153,7 @@ func (n *neighbour) verifyReceipt(answer []byte, id ledger.TransactionID) (err e
 }
 
 // downloadLedgerPage continues a download of the versions that were committed at its start, as a backup does.
-func downloadLedgerPage(ctx context.Context, c *neighbourClient) error {
+func downloadLedgerPage(ctx context.Context, c *backgroundClient) error {
 	if c.position >= c.endPosition {
 		var status cluster.Status
 		answer, err := c.fetchAnswer(ctx, http.MethodGet, "/v1/status")
@@ -184,8 +184,8 @@ func downloadLedgerPage(ctx context.Context, c *neighbourClient) error {
 }
 
 // newStalledSender requests target from one of the first nodeCount nodes, and never reads the response.
-func newStalledSender(target string, nodeCount int) neighbourSender {
-	return func(ctx context.Context, c *neighbourClient) error {
+func newStalledSender(target string, nodeCount int) backgroundSender {
+	return func(ctx context.Context, c *backgroundClient) error {
 		c.endpoint = c.cluster.Endpoints[c.index%min(nodeCount, len(c.cluster.Endpoints))]
 		body, err := c.startRequest(ctx, http.MethodGet, target)
 		if err != nil {

@@ -10,12 +10,12 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
-// neighbourWorkload is a kind of valid request that is heavy by itself, or in numbers.
-type neighbourWorkload struct {
+// backgroundWorkload is a kind of valid request that is heavy by itself, or in numbers.
+type backgroundWorkload struct {
 	// clientCount is the default.
 	clientCount int
-	dataset     *neighbourDataset
-	sendRequest neighbourSender
+	dataset     *backgroundDataset
+	sendRequest backgroundSender
 	// unit names what sendRequest adds to unitCount. If it is empty, each answer counts as one.
 	unit string
 	// requestInterval, unless 0, limits the rate of each client, and the clients start evenly within it.
@@ -32,7 +32,7 @@ const (
 )
 
 // docs/internals/admission.md describes each workload.
-var neighbourWorkloads = map[string]neighbourWorkload{
+var backgroundWorkloads = map[string]backgroundWorkload{
 	"condition-stream":     {clientCount: 1, unit: unitTransactions, dataset: largeValues, sendRequest: newConditionStreamSender(streamLineCount, 20)},
 	"wide-conditions":      {clientCount: 1, unit: unitTransactions, dataset: largeValues, sendRequest: newConditionStreamSender(3, transaction.MaxOperationCount-1)},
 	"wide-transactions":    {clientCount: 4000, unit: unitTransactions, sendRequest: newTransactionSender("wide", transaction.MaxOperationCount, 16), sendsOnce: true},
@@ -58,11 +58,11 @@ var neighbourWorkloads = map[string]neighbourWorkload{
 var getFillerValue = sync.OnceValue(func() []byte { return newSeededWrite("", 0, 1e6).Value })
 
 // newHistoryWorkload reads a small key, each of whose records also has otherValueCount values of 1 MB.
-func newHistoryWorkload(name string, clientCount, recordCount, otherValueCount int) neighbourWorkload {
-	key := neighbourKeyPrefix + name
-	return neighbourWorkload{
+func newHistoryWorkload(name string, clientCount, recordCount, otherValueCount int) backgroundWorkload {
+	key := backgroundKeyPrefix + name
+	return backgroundWorkload{
 		clientCount: clientCount, unit: unitItems, sendRequest: newHistorySender(key, 1),
-		dataset: &neighbourDataset{recordCount, func(transactionIndex int) []client.Write {
+		dataset: &backgroundDataset{recordCount, func(transactionIndex int) []client.Write {
 			writes := []client.Write{newSeededWrite(key, transactionIndex, 16)}
 			for index := range otherValueCount {
 				writes = append(writes, client.Write{Key: fmt.Sprint(key, "/", index), Value: getFillerValue()})

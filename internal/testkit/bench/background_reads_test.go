@@ -10,8 +10,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestNeighbourRefusesEachWrongPage(t *testing.T) {
-	reader := &neighbour{neighbourWorkload: neighbourWorkloads["full-scans"], datasetIDs: []ledger.TransactionID{{Term: 2, Version: 10}, {Term: 2, Version: 11}}}
+func TestBackgroundWorkloadRefusesEachWrongPage(t *testing.T) {
+	reader := &backgroundJob{backgroundWorkload: backgroundWorkloads["full-scans"], datasetIDs: []ledger.TransactionID{{Term: 2, Version: 10}, {Term: 2, Version: 11}}}
 	formatItem := func(keyIndex, valueIndex, idIndex int) string {
 		return fmt.Sprintf(`{"key":%q,"value_base64":%q,"transaction_id":"%s"}`,
 			getRowKey(keyIndex), base64.StdEncoding.EncodeToString(smallRows.buildWrites(valueIndex)[0].Value), reader.datasetIDs[idIndex])

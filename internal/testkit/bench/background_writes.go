@@ -20,8 +20,8 @@ const (
 )
 
 // newWriteSender repeats one body, which holds transactionCount transactions.
-func newWriteSender(target string, transactionCount int, buildBody func(clientIndex int) []byte) neighbourSender {
-	return func(ctx context.Context, c *neighbourClient) error {
+func newWriteSender(target string, transactionCount int, buildBody func(clientIndex int) []byte) backgroundSender {
+	return func(ctx context.Context, c *backgroundClient) error {
 		if c.requestBody == nil {
 			c.requestBody = buildBody(c.index)
 		}
@@ -37,14 +37,14 @@ func newWriteSender(target string, transactionCount int, buildBody func(clientIn
 	}
 }
 
-func newConditionStreamSender(lineCount, conditionCount int) neighbourSender {
+func newConditionStreamSender(lineCount, conditionCount int) backgroundSender {
 	return newWriteSender(streamTarget, lineCount, func(int) (body []byte) {
 		for lineIndex := range lineCount {
 			body = append(body, `{"conditions":[`...)
 			for index := range conditionCount {
 				body = fmt.Appendf(body, `{"key":"%s","exists":true},`, getLargeValueKey((lineIndex*conditionCount+index)%largeValueCount))
 			}
-			body = append(body[:len(body)-1], `],"writes":[{"key":"`+neighbourKeyPrefix+`checked","value":"v"}]}`+"\n"...)
+			body = append(body[:len(body)-1], `],"writes":[{"key":"`+backgroundKeyPrefix+`checked","value":"v"}]}`+"\n"...)
 		}
 		return body
 	})
@@ -52,7 +52,7 @@ func newConditionStreamSender(lineCount, conditionCount int) neighbourSender {
 
 // appendWrites appends the JSON of count writes under name/clientIndex, each between prefix and suffix.
 func appendWrites(body []byte, name string, clientIndex, count, valueBytes int, prefix, suffix string) []byte {
-	start := fmt.Sprintf(`%s{"key":"%s%s/%d/`, prefix, neighbourKeyPrefix, name, clientIndex)
+	start := fmt.Sprintf(`%s{"key":"%s%s/%d/`, prefix, backgroundKeyPrefix, name, clientIndex)
 	end := `","value":"` + strings.Repeat("v", valueBytes) + `"}` + suffix
 	body = append(make([]byte, 0, len(body)+count*(len(start)+len(strconv.Itoa(count))+len(end))+1), body...)
 	for index := range count {
@@ -61,7 +61,7 @@ func appendWrites(body []byte, name string, clientIndex, count, valueBytes int, 
 	return body
 }
 
-func newTransactionSender(name string, writeCount, valueBytes int) neighbourSender {
+func newTransactionSender(name string, writeCount, valueBytes int) backgroundSender {
 	return newWriteSender("/v1/transactions", 1, func(clientIndex int) []byte {
 		body := appendWrites([]byte(`{"writes":[`), name, clientIndex, writeCount, valueBytes, "", ",")
 		return append(body[:len(body)-1], "]}"...)
@@ -73,7 +73,7 @@ func buildStreamBody(clientIndex int) []byte {
 }
 
 // sendImport imports one file with the Go client, under a new name each time.
-func sendImport(ctx context.Context, c *neighbourClient) error {
+func sendImport(ctx context.Context, c *backgroundClient) error {
 	if c.requestBody == nil {
 		c.requestBody = appendWrites(nil, "import", c.index, importRowCount, rowValueBytes, "", "\n")
 	}
@@ -85,7 +85,7 @@ func sendImport(ctx context.Context, c *neighbourClient) error {
 	result, err := connection.Import(ctx, bytes.NewReader(c.requestBody), client.ImportOptions{Name: rand.Text()})
 	switch c.unitCount.Add(int64(result.CommittedCount)); {
 	case errors.Is(err, client.ErrOverloaded):
-		return errNeighbourOverloaded
+		return errBackgroundOverloaded
 	case err == nil && result.CommittedCount != importRowCount:
 		return newCheckError("the import committed %d rows, expected %d", result.CommittedCount, importRowCount)
 	}

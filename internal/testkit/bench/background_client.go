@@ -11,13 +11,13 @@ import (
 )
 
 var (
-	errNeighbourOverloaded = errors.New("node is overloaded")
-	errNeighbourUnanswered = errors.New("node timed out or is unavailable")
+	errBackgroundOverloaded = errors.New("node is overloaded")
+	errBackgroundUnanswered = errors.New("node timed out or is unavailable")
 )
 
-// neighbourClient is one connection. Unlike the Go client, it neither retries nor hedges.
-type neighbourClient struct {
-	*neighbourRun
+// backgroundClient is one connection. Unlike the Go client, it neither retries nor hedges.
+type backgroundClient struct {
+	*backgroundRun
 	index      int
 	endpoint   string
 	connection *http.Client
@@ -29,18 +29,18 @@ type neighbourClient struct {
 	responseBody bytes.Buffer
 }
 
-// neighbourSender sends one request and checks its answer.
-type neighbourSender func(context.Context, *neighbourClient) error
+// backgroundSender sends one request and checks its answer.
+type backgroundSender func(context.Context, *backgroundClient) error
 
-func newNeighbourClient(run *neighbourRun, index int) *neighbourClient {
-	return &neighbourClient{
-		neighbourRun: run, index: index, endpoint: run.cluster.Endpoints[index%len(run.cluster.Endpoints)],
+func newBackgroundClient(run *backgroundRun, index int) *backgroundClient {
+	return &backgroundClient{
+		backgroundRun: run, index: index, endpoint: run.cluster.Endpoints[index%len(run.cluster.Endpoints)],
 		connection: &http.Client{Transport: &http.Transport{DialTLSContext: run.dialTLS}}, random: rand.New(rand.NewPCG(uint64(index), 0)),
 	}
 }
 
 // dialTLS shares the terminals' limit on handshakes.
-func (n *neighbour) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+func (n *backgroundJob) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
 	waitForHandshakeCapacity()
 	socket, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
@@ -50,7 +50,7 @@ func (n *neighbour) dialTLS(ctx context.Context, network, address string) (net.C
 }
 
 // startRequest returns the body of a response with status 200.
-func (c *neighbourClient) startRequest(ctx context.Context, method, target string) (io.ReadCloser, error) {
+func (c *backgroundClient) startRequest(ctx context.Context, method, target string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.endpoint+target, bytes.NewReader(c.requestBody))
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (c *neighbourClient) startRequest(ctx context.Context, method, target strin
 }
 
 // fetchAnswer returns a body that is valid until the next call.
-func (c *neighbourClient) fetchAnswer(ctx context.Context, method, target string) ([]byte, error) {
+func (c *backgroundClient) fetchAnswer(ctx context.Context, method, target string) ([]byte, error) {
 	body, err := c.startRequest(ctx, method, target)
 	if err != nil {
 		return nil, err
@@ -91,9 +91,9 @@ func classifyFailure(answer []byte, description string) error {
 	hasCode := func(code string) bool { return bytes.Contains(answer, []byte(`"code":"`+code+`"`)) }
 	switch {
 	case hasCode("overloaded"):
-		return errNeighbourOverloaded
+		return errBackgroundOverloaded
 	case hasCode("timeout") || hasCode("request_timeout") || hasCode("unavailable") || hasCode("quorum_lost"):
-		return errNeighbourUnanswered
+		return errBackgroundUnanswered
 	default:
 		return newCheckError("the answer has %s: %.300q", description, answer)
 	}
