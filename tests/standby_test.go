@@ -817,6 +817,24 @@ func TestOnlyTheOldestStandbyReplacesALostCluster(t *testing.T) {
 	runCommand(ctx, t, append(listFailoverArguments(cluster, newest), "--older-standbys-stopped")...)
 }
 
+// The oldest standby has the fence of a switch to another one, and cannot learn whether that switch was completed.
+func TestFenceForAnotherStandbyRefusesAFailover(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	oldest, newest := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1}), startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	fence := fmt.Sprintf(`{"successor_id":%q,"fenced":true}`, getStatus(ctx, t, newest.Nodes[0]).Standby.SuccessorID)
+	require.Equal(t, 200, sendPut(ctx, t, cluster.Nodes[0].Endpoint+"/v1/succession/fence", fence))
+	waitForStandby(ctx, t, getStatus(ctx, t, cluster.Nodes[0]).Committed, oldest.Nodes...)
+	killNodes(t, cluster.Nodes[0], newest.Nodes[0])
+	waitUntil(ctx, t, "the oldest standby is refused for the fence", func() bool {
+		output, err := exec.CommandContext(ctx, binaryPath, listFailoverArguments(cluster, oldest)...).CombinedOutput()
+		require.Error(t, err, "a standby was promoted beside the target of a planned switch")
+		return strings.Contains(string(output), "fenced for a switch")
+	})
+	runCommand(ctx, t, append(listFailoverArguments(cluster, oldest), "--older-standbys-stopped")...)
+}
+
 func TestUnsafePromotionsAreRefused(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)

@@ -143,6 +143,9 @@ func (p *promoter) decidePromotion(ctx context.Context) (decided decision, err e
 	if err := p.advanceParticipants(ctx, standby.StepHold, request); err != nil {
 		return decided, err
 	}
+	if err := p.checkOtherFence(); err != nil {
+		return decided, err
+	}
 	p.selectEnd(request)
 	if err := p.prepareNodes(ctx, request); err != nil {
 		return decided, err
@@ -229,6 +232,17 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 	return p.keepParticipants("are ready", results)
 }
 
+// checkOtherFence refuses a failover after a planned switch to another standby has begun, because that switch may have been completed.
+func (p *promoter) checkOtherFence() error {
+	fencedFor := slices.MaxFunc(p.participants, func(left, right NodeResult[standby.Report]) int {
+		return cmp.Compare(left.Value.LastSeenID.Version, right.Value.LastSeenID.Version)
+	}).Value.FencedFor
+	if p.result.IsPlanned || p.AreOlderStandbysStopped || fencedFor == "" || fencedFor == p.result.LedgerID {
+		return nil
+	}
+	return fmt.Errorf("the cluster was fenced for a switch to ledger %.64q, which may be serving; give --older-standbys-stopped if that standby is stopped for good", fencedFor)
+}
+
 // selectEnd makes request name the records of the most advanced node, and the changes of principals that follow them.
 func (p *promoter) selectEnd(request *standby.StepRequest) {
 	source := slices.MaxFunc(p.participants, func(left, right NodeResult[standby.Report]) int {
@@ -290,7 +304,9 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	if key := succession.GetPublicKey(p.Key); key != report.Succession.PublicKey {
 		return nil, fmt.Errorf("the succession key is %s, and the cluster has named %s", key, report.Succession.PublicKey)
 	}
-	if !p.result.IsPlanned && !p.AreOlderStandbysStopped && !report.Succession.IsOldestStandby(p.listAddresses()) {
+	if isOldest := report.Succession.IsOldestStandby(p.listAddresses()); !isOldest && p.result.IsPlanned {
+		p.result.Warnings = append(p.result.Warnings, "stop the cluster's oldest standby for good; if it has missed this switch, it would still accept --accept-loss, and start a second successor")
+	} else if !isOldest && !p.AreOlderStandbysStopped {
 		return nil, fmt.Errorf("this is not the oldest of the cluster's standbys, whose addresses are %q in order of age; promote the oldest, "+
 			"or give --older-standbys-stopped if each older one is stopped for good", report.Succession.StandbyAddresses)
 	}

@@ -5,6 +5,7 @@
 //     and the standby. Afterwards every run delivers that one decision, so two runs never create two ledgers.
 //  2. A planned switch signs its statement only for a state that has every record and every refusal of the fenced cluster.
 //  3. Without a fence, only the oldest standby is promoted, so standbys that cannot reach each other start one successor at most.
+//     It is not promoted if its records end with the fence for another standby.
 package promotion
 
 import (

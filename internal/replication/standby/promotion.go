@@ -98,6 +98,8 @@ type Report struct {
 	LagSeconds     float64               `json:"lag_seconds"`
 	// HasCluster is set if the cluster has just confirmed, with a majority, that it serves.
 	HasCluster bool `json:"has_cluster"`
+	// FencedFor is the intended successor in the fence that is in force at LastSeenID, or empty.
+	FencedFor string `json:"fenced_for,omitempty"`
 	// LastSeenID is the last record that the node has received. The transactions after Parent have no signature.
 	LastSeenID     ledger.TransactionID `json:"last_seen_transaction_id"`
 	UnsignedCount  int                  `json:"unsigned_transaction_count"`
@@ -166,6 +168,12 @@ func (f *Follower) describeState() (*Report, error) {
 	if f.options.Archive != nil {
 		report.Parent.SharedVersion = ledger.Version(f.sharedVersion.Load())
 	}
+	fence, err := f.writer.Store.GetEntry([]byte(succession.FenceKey))
+	if err != nil {
+		return nil, err
+	} else if fence.ID.Version > f.genesis.GetID().Version { // An ancestor's fence is not in force.
+		report.FencedFor = string(fence.Value)
+	}
 	var record ledger.Record
 	for _, frame := range f.records.ListUnsignedFrames() {
 		if record.DecodeBody(frame[ledger.FrameHeaderBytes:]) != nil {
@@ -177,6 +185,9 @@ func (f *Follower) describeState() (*Report, error) {
 		for _, write := range record.Writes {
 			if transaction.IsSystemKey(write.Key) {
 				report.UnsignedWrites = append(report.UnsignedWrites, SystemWrite{record.ID, write.Key, write.Value})
+			}
+			if string(write.Key) == succession.FenceKey {
+				report.FencedFor = string(write.Value)
 			}
 		}
 	}

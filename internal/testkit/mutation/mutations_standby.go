@@ -20,6 +20,8 @@ func init() {
 			replaceText("admin/promotion/promote.go", "case report.HasCluster:", "case false:")),
 		newMutation("standby/any-standby-replaces-a-lost-cluster", processes, "TestOnlyTheOldestStandbyReplacesALostCluster", "a second standby was promoted",
 			replaceText("model/succession/succession.go", "slices.Contains(addresses, s.StandbyAddresses[0])", "true")),
+		newMutation("standby/failover-beside-a-planned-switch", processes, "TestFenceForAnotherStandbyRefusesAFailover", "a standby was promoted beside",
+			replaceText("admin/promotion/promote.go", "fencedFor == p.result.LedgerID", "true")),
 		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
 			replaceText("../client/call.go", "h.checkSuccession(time.Now())", "")),
 		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
