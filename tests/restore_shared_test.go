@@ -46,6 +46,8 @@ func TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem(t *testing.T) {
 	fromArchive := runJSONCommand[restore.Result](ctx, t, listArguments(location)...)
 	require.Greater(t, fromArchive.UncheckedVersion, lost.LastVersion)
 	require.Greater(t, fromArchive.Parent.SharedVersion, fromArchive.UncheckedVersion)
+	accepted := runJSONCommand[restore.Result](ctx, t, append(listArguments(location), "--accept-missing-history")...)
+	require.Equal(t, lost.LastVersion+1, accepted.Parent.FirstVersion, "the new ledger starts after the lost chunk")
 	options.CreateCommand = []string{"restore", location, "--trust", parent.TrustPath}
 	child := startCluster(ctx, t, options)
 	waitUntil(ctx, t, "the new node reports the lost chunk", func() bool { return getStatus(ctx, t, child.Nodes[0]).Archive.AlarmCount > 0 })

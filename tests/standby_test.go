@@ -814,7 +814,7 @@ func TestOnlyTheOldestStandbyReplacesALostCluster(t *testing.T) {
 		require.Error(t, err, "a second standby was promoted")
 		return strings.Contains(string(output), "not the oldest")
 	})
-	runCommand(ctx, t, append(listFailoverArguments(cluster, newest), "--older-standbys-stopped")...)
+	runCommand(ctx, t, append(listFailoverArguments(cluster, newest), "--other-standbys-stopped")...)
 }
 
 // The oldest standby has the fence of a switch to another one, and cannot learn whether that switch was completed.
@@ -832,7 +832,7 @@ func TestFenceForAnotherStandbyRefusesAFailover(t *testing.T) {
 		require.Error(t, err, "a standby was promoted beside the target of a planned switch")
 		return strings.Contains(string(output), "fenced for a switch")
 	})
-	runCommand(ctx, t, append(listFailoverArguments(cluster, oldest), "--older-standbys-stopped")...)
+	runCommand(ctx, t, append(listFailoverArguments(cluster, oldest), "--other-standbys-stopped")...)
 }
 
 func TestUnsafePromotionsAreRefused(t *testing.T) {

@@ -49,8 +49,8 @@ type Options struct {
 	Key ed25519.PrivateKey
 	// Cluster is nil if the cluster is lost, and its last writes with it.
 	Cluster *Cluster
-	// AreOlderStandbysStopped is the operator's word that no standby which was created earlier is, or will be, promoted.
-	AreOlderStandbysStopped bool
+	// AreOtherStandbysStopped is the operator's word that neither an older standby nor the target of a fence is, or will be, promoted.
+	AreOtherStandbysStopped bool
 	// Report receives each step that the operator should see at once.
 	Report func(message string)
 }
@@ -237,10 +237,10 @@ func (p *promoter) checkOtherFence() error {
 	fencedFor := slices.MaxFunc(p.participants, func(left, right NodeResult[standby.Report]) int {
 		return cmp.Compare(left.Value.LastSeenID.Version, right.Value.LastSeenID.Version)
 	}).Value.FencedFor
-	if p.result.IsPlanned || p.AreOlderStandbysStopped || fencedFor == "" || fencedFor == p.result.LedgerID {
+	if p.result.IsPlanned || p.AreOtherStandbysStopped || fencedFor == "" || fencedFor == p.result.LedgerID {
 		return nil
 	}
-	return fmt.Errorf("the cluster was fenced for a switch to ledger %.64q, which may be serving; give --older-standbys-stopped if that standby is stopped for good", fencedFor)
+	return fmt.Errorf("the cluster was fenced for a switch to ledger %.64q, which may be serving; give --other-standbys-stopped if that standby is stopped for good", fencedFor)
 }
 
 // selectEnd makes request name the records of the most advanced node, and the changes of principals that follow them.
@@ -306,9 +306,9 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	}
 	if isOldest := report.Succession.IsOldestStandby(p.listAddresses()); !isOldest && p.result.IsPlanned {
 		p.result.Warnings = append(p.result.Warnings, "stop the cluster's oldest standby for good; if it has missed this switch, it would still accept --accept-loss, and start a second successor")
-	} else if !isOldest && !p.AreOlderStandbysStopped {
+	} else if !isOldest && !p.AreOtherStandbysStopped {
 		return nil, fmt.Errorf("this is not the oldest of the cluster's standbys, whose addresses are %q in order of age; promote the oldest, "+
-			"or give --older-standbys-stopped if each older one is stopped for good", report.Succession.StandbyAddresses)
+			"or give --other-standbys-stopped if each older one is stopped for good", report.Succession.StandbyAddresses)
 	}
 	parent.Genesis, parent.FirstTerm, parent.IsComplete = followed, ledger.DrawFirstTerm(max(parent.TransactionID.Term, p.result.LastSeenID.Term)), p.result.IsPlanned
 	if earlier := followed.Parent; earlier != nil {

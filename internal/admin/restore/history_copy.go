@@ -40,8 +40,8 @@ type historyCopier struct {
 	localStart []byte
 	// sharedSource is the parent's part of archiveBucket.
 	sharedSource chunkSource
-	// hasOnlyArchive is set if no other location than archiveBucket can have the old chunks.
-	hasOnlyArchive bool
+	// skipsOldChunks is set if a defect in an old chunk could change nothing: only archiveBucket has it, and no loss is accepted.
+	skipsOldChunks bool
 	// uncheckedVersion ends the chunks that findSharedEnd has left to the new nodes, or is 0.
 	uncheckedVersion ledger.Version
 }
@@ -68,7 +68,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 		if len(parent.buckets) > 0 {
 			locations = append(locations, parent.sourceLocation)
 		}
-		c.hasOnlyArchive = len(t.HistoryLocations) == len(t.HistoryBuckets) && !slices.ContainsFunc(locations, func(location string) bool {
+		c.skipsOldChunks = !t.AcceptMissingHistory && len(t.HistoryLocations) == len(t.HistoryBuckets) && !slices.ContainsFunc(locations, func(location string) bool {
 			parsed, err := objectstore.ParseLocation(location)
 			return err != nil || parsed != archiveConfig.Location
 		})
@@ -161,7 +161,7 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent, 
 // A defect among the older ones cannot be repaired from another source, so a check could only give up the records before it.
 // The new nodes find it in their inspection and scrub, as the old ones would have, and authenticate each chunk that they read.
 func (c *historyCopier) findFirstChecked(ctx context.Context, stored *archive.Archive, link *ledger.Parent, limit ledger.Version) (ledger.Version, error) {
-	if !c.hasOnlyArchive {
+	if !c.skipsOldChunks {
 		return 0, nil
 	}
 	// Members that joined after the kept version may have attested any chunk, and the new ledger does not know their keys.

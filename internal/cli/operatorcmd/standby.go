@@ -211,7 +211,7 @@ that a node lacks. The exit status is 0 if every node is ready and all have one 
 }
 
 func newStandbyPromoteCommand() *cobra.Command {
-	var acceptsLoss, areOlderStandbysStopped, outputJSON bool
+	var acceptsLoss, areOtherStandbysStopped, outputJSON bool
 	command := &cobra.Command{
 		Use:   "promote STANDBY_DIR",
 		Short: "Turn the standby into the cluster",
@@ -227,17 +227,17 @@ or once a node that was down has returned.`,
 	}
 	flags := addStandbyFlags(command).addKeyFlag(command)
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "promote without the cluster, and lose the writes that the standby has not received")
-	command.Flags().BoolVar(&areOlderStandbysStopped, "older-standbys-stopped", false, "with --accept-loss, confirm that every standby which was created earlier is stopped for good")
+	command.Flags().BoolVar(&areOtherStandbysStopped, "other-standbys-stopped", false, "with --accept-loss, confirm that each older standby, and the target of an earlier planned switch, is stopped for good")
 	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, directory string) error {
-		if areOlderStandbysStopped && !acceptsLoss {
-			return cmdline.NewUsageError("--older-standbys-stopped needs --accept-loss")
+		if areOtherStandbysStopped && !acceptsLoss {
+			return cmdline.NewUsageError("--other-standbys-stopped needs --accept-loss")
 		}
 		options, err := flags.loadPromotionOptions(command, target, !acceptsLoss)
 		if err != nil {
 			return err
 		}
-		options.AreOlderStandbysStopped = areOlderStandbysStopped
+		options.AreOtherStandbysStopped = areOtherStandbysStopped
 		result, err := target.Promote(command.Context(), options)
 		if err != nil {
 			return err

@@ -29,5 +29,7 @@ func init() {
 	register("interim-snapshots-displace-others", "./internal/storage/archiver", "TestInterimSnapshotsDoNotDisplaceThoseOfEarlierPeriods", "span too little time",
 		replaceText("storage/archive/snapshot.go", "len(kept) < 2 || !stored.IsInterim ||", "true ||"))
 	register("restore-leaves-a-backup-unused", "./tests", "TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem", "the backup has the lost chunk",
-		replaceText("admin/restore/history_copy.go", "if !c.hasOnlyArchive {", "if false {"))
+		replaceText("admin/restore/history_copy.go", "if !c.skipsOldChunks {", "if false {"))
+	register("restore-keeps-an-accepted-gap", "./tests", "TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem", "the new ledger starts after the lost chunk",
+		replaceText("admin/restore/history_copy.go", "!t.AcceptMissingHistory && ", ""))
 }
