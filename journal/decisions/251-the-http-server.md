@@ -48,6 +48,7 @@ The variants `fasthttp` and `net-http` keep the libraries measurable. They check
 |---|---|
 | A get that missed the page cache started a goroutine, which blocked in a buffered read. So did every refusal, for its list of failures, and 1% of handoffs are refusals | Both use the direct lookups of writes. The lookup starts on a stage, because even `io_submit` can block on a stalled disk. In one profile each, the handler of gets fell from 3.8 to 1.4 µs per handoff and the 5.6 µs of its goroutines left, while the lookups now include those reads |
 | Watches, scan pages and history reads allocated their buffers anew, which was about two fifths of the leader's allocated bytes | Frames and events come from `bufferpool`, a scan page is built in place, and a record keeps its array of writes. The effect on the p99 was not measured alone |
+| Each 1 MiB document emptied the memory of recent batches. The watch readers then read and authenticated the open chunk, for 2 to 3.6 µs per handoff, and forced its buffer to be written | That memory holds 4 MiB, and a batch is returned whole. Not timed |
 
 ## Wrong guesses
 

@@ -8,8 +8,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// maxRecentFrameBytes covers about 70 ms at 30,000 transactions a second.
-const maxRecentFrameBytes = 1 << 20
+// maxRecentFrameBytes covers 200 ms at 30,000 transactions a second, and a value of the largest size among them.
+const maxRecentFrameBytes = 4 << 20
 
 // recentFrames holds the frames of the last applied batches, so that a reader at the end of the
 // ledger neither reads nor authenticates a file. It stops collecting after maxRecentFrameBytes without a read.
@@ -45,14 +45,14 @@ func (r *recentFrames) addBatch(batch recentBatch) {
 	}
 }
 
-// readFrames returns the whole batches from version first that fit in maxBytes, which may be none.
+// readFrames returns the whole batches from version first that fit in maxBytes. The first may exceed it, and there may be none.
 func (r *recentFrames) readFrames(first ledger.Version, maxBytes int) []byte {
 	parts, sizeBytes := make([][]byte, 0, 16), 0
 	r.mutex.Lock()
 	r.remainingBytes = maxRecentFrameBytes
 	if index := slices.IndexFunc(r.batches, func(batch recentBatch) bool { return batch.firstVersion == first }); index >= 0 {
 		for _, batch := range r.batches[index:] {
-			if sizeBytes+len(batch.frames) > maxBytes {
+			if sizeBytes > 0 && sizeBytes+len(batch.frames) > maxBytes {
 				break
 			}
 			parts, sizeBytes = append(parts, batch.frames), sizeBytes+len(batch.frames)
@@ -66,7 +66,7 @@ func (r *recentFrames) readFrames(first ledger.Version, maxBytes int) []byte {
 	return frames
 }
 
-// ReadConfirmedFrames is that of chunkstore.Store, but may end earlier. Any goroutine may call it until Close.
+// ReadConfirmedFrames is that of chunkstore.Store, but may end earlier, or at the end of a batch that exceeds maxBytes. Any goroutine may call it until Close.
 func (r *Replica) ReadConfirmedFrames(first ledger.Version, maxBytes int) ([]byte, error) {
 	if frames := r.applier.recentFrames.readFrames(first, maxBytes); len(frames) > 0 {
 		return frames, nil

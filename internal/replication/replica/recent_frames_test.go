@@ -21,6 +21,7 @@ func TestRecentFramesAreConsecutiveBoundedAndCollectedOnlyForAReader(t *testing.
 	require.Empty(t, recent.readFrames(2, 100))
 	addBatches(3)
 	require.Equal(t, []byte{4, 5, 6, 7}, recent.readFrames(4, 5))
+	require.Equal(t, []byte{4, 5}, recent.readFrames(4, 1), "a large value must not send the reader to the files")
 	require.Empty(t, recent.readFrames(5, 100), "no batch starts there")
 	addBatches(2)
 	require.Empty(t, recent.readFrames(4, 100))

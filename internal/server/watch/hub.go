@@ -33,7 +33,7 @@ const queueEntryBytes = 64
 // Source is the committed ledger of a node.
 type Source interface {
 	// ReadFrames returns the frames from version first that fit in maxBytes:
-	// at least one, unless first is past the end. The caller owns them.
+	// at least one, or the whole batch of one commit, unless first is past the end. The caller owns them.
 	ReadFrames(first ledger.Version, maxBytes int) ([]byte, error)
 	// GetFirstLocalVersion returns the first version that ReadFrames reads without the archive or a peer. It does not block.
 	GetFirstLocalVersion() ledger.Version
@@ -49,7 +49,7 @@ type Limits struct {
 	// A watcher receives no batch while its unsent events exceed QueueBytes, or those of all watchers TotalBytes.
 	// Events that watchers share count once toward TotalBytes.
 	QueueBytes, TotalBytes int
-	// ReadBytes bounds the frames of a batch, and EncodedBytes its events; one record may exceed either.
+	// ReadBytes bounds the frames of a batch, and EncodedBytes its events; the records of one commit may exceed the former, and one record the latter.
 	ReadBytes, EncodedBytes int
 	// RecentVersions is the distance within which a watcher waits for one behind it, so that they share batches.
 	RecentVersions ledger.Version
