@@ -25,7 +25,7 @@ var (
 
 func TestDocumentationLinksResolve(t *testing.T) {
 	linkCount := 0
-	for _, page := range findRepositoryFiles(t, "*.md", "docs/*.md", "docs/*/*.md", "experiments/*.md") {
+	for _, page := range findRepositoryFiles(t, "*.md", "docs/*.md", "docs/*/*.md", "experiments/*.md", "journal/README.md") {
 		text := codeSpanPattern.ReplaceAllString(readProse(t, page), "")
 		for _, match := range linkPattern.FindAllStringSubmatch(text, -1) {
 			path, anchor := match[1], match[2]

@@ -13,3 +13,5 @@ Case: `large_headers_exclude_other_principals` (tests/cases/08-resources). A lea
 **Cost.** A preempted request loses its connection without a response, so a write has an unknown outcome until its retry. A new connection also preempts its own principal. Preempted holders can exceed the limit by a quarter, 8 MiB, until they end.
 
 **Later.** The [new HTTP server](../decisions/251-the-http-server.md) needs no memory per field, so the resource `large_headers` and its mutations are gone. The test and the case now hold 200 such requests open.
+
+**Since then.** [The new HTTP server](../decisions/251-the-http-server.md) needs no memory per field, so `large_headers` and its mutations are gone. [305](../decisions/305-changed-tests.md) names the tests that replace them.

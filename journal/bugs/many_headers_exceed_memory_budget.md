@@ -13,3 +13,5 @@ Case: `many_headers_exceed_memory_budget`. Found by a model tester.
 **Cost.** All input is scanned for line ends, which was not timed. A chunked body with over 100 consecutive lines like `name:value` needs a unit too.
 
 **Later.** The [new HTTP server](../decisions/251-the-http-server.md) needs no memory per field, so the resource `large_headers` and its mutations are gone. `http1/TestMemoryDoesNotGrowWithTheFields` replaces the test above.
+
+**Since then.** [The new HTTP server](../decisions/251-the-http-server.md) needs no memory per field, so `large_headers` and its mutations are gone. [305](../decisions/305-changed-tests.md) names the tests that replace them.
