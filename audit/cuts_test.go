@@ -63,6 +63,46 @@ func TestReplayInStepsFollowsTheCuts(t *testing.T) {
 	}
 }
 
+// listingHook has no snapshot. Each search for a write lists the snapshots first.
+type listingHook struct {
+	SnapshotReader
+	onListing func()
+}
+
+func (h *listingHook) ListSnapshots() ([]ledger.Version, error) {
+	h.onListing()
+	return nil, nil
+}
+
+// The ledger grows between the search for the put and that for the cuts. The key has a value at every version.
+func TestFindValueReadsThePutAndTheCutsAtOneVersion(t *testing.T) {
+	for _, includesUnsigned := range []bool{false, true} {
+		l := newTestLedger(t, 1, 1<<20, 1000)
+		l.appendPolicy("e/")
+		l.appendTransaction(newExpiringPut("e/1"), newExpiringPut("e/2"))
+		firstPut := l.getLastVersion()
+		l.appendCheckpoint(firstPut)
+		source := Source{Directory: l.writeDirectory(), Signatures: &SignatureOptions{Genesis: l.genesis, IncludeUnsigned: includesUnsigned}}
+		l.appendTransaction(newExpiringPut("e/1"))
+		l.appendCut("e/", firstPut, keepChange)
+		l.appendCheckpoint(l.getLastVersion())
+		chunk, listingCount := l.encodeChunks()[0], 0
+		source.Snapshots = &listingHook{onListing: func() {
+			if listingCount++; listingCount == 2 {
+				chunk.writeContent(t, source.Directory, chunk.content)
+			}
+		}}
+		record, isExpired, err := source.FindValue(t.Context(), []byte("e/1"), 0)
+		require.NoError(t, err)
+		require.Equal(t, firstPut, record.ID.Version)
+		require.False(t, isExpired, "a cut after the searched records was applied")
+
+		_, isExpired, err = source.FindValue(t.Context(), []byte("e/2"), 0)
+		require.NoError(t, err)
+		require.True(t, isExpired)
+	}
+}
+
 func TestReplayFindsAWrongCut(t *testing.T) {
 	rules := ledger.Write{Key: []byte(ledger.RulesKey), Value: ledger.EncodeRules([]ledger.Rule{{Name: "a", Write: "c/{id}", RequiresAbsent: "e/{id}/"}})}
 	protected := ledger.Write{Key: []byte("c/1"), Value: []byte("value")}

@@ -1,19 +1,35 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// CheckPutExpired takes a result of FindLastWrite for version to, and reports whether a cut through that version has removed its put.
-func (s Source) CheckPutExpired(ctx context.Context, record *ledger.Record, to ledger.Version) (isExpired bool, _ error) {
-	if !record.Writes[0].Expires {
-		return false, nil
+// FindValue is FindLastWrite, and also reports whether a cut through the same version has removed that put.
+func (s Source) FindValue(ctx context.Context, key []byte, to ledger.Version) (record *ledger.Record, isExpired bool, err error) {
+	s, reportCoverage := s.deferCoverageReport()
+	record, coverage, err := s.searchLastWrite(ctx, key, to)
+	if err != nil {
+		return nil, false, err
 	}
-	// The caller has reported the coverage of the same records.
-	s, _ = s.deferCoverageReport()
+	if record != nil && record.Writes[0].Expires {
+		// The ledger may have grown since that search, and a later cut says nothing about a key that was put again.
+		searchedVersion := coverage.SignedVersion
+		if s.getSignatureOptions().IncludeUnsigned {
+			searchedVersion = coverage.lastVersion
+		}
+		if isExpired, err = s.checkPutExpired(ctx, record, cmp.Or(to, searchedVersion)); err != nil {
+			return nil, false, err
+		}
+	}
+	reportCoverage(coverage)
+	return record, isExpired, nil
+}
+
+func (s Source) checkPutExpired(ctx context.Context, record *ledger.Record, to ledger.Version) (isExpired bool, _ error) {
 	search := writeSearch{source: s, key: []byte(ledger.CutsKey), to: to}
 	cutRecord, err := search.findRecord(ctx, record.ID.Version)
 	if errors.Is(err, ErrDeleteExpired) {

@@ -20,16 +20,21 @@ var ErrDeleteExpired = errors.New("the key had no value, and a snapshot shows no
 // It returns ErrHistoryUnavailable in place of nil if the ledger lacks the records of an ancestor.
 func (s Source) FindLastWrite(ctx context.Context, key []byte, to ledger.Version) (*ledger.Record, error) {
 	s, reportCoverage := s.deferCoverageReport()
+	record, coverage, err := s.searchLastWrite(ctx, key, to)
+	if err != nil {
+		return nil, err
+	}
+	reportCoverage(coverage)
+	return record, nil
+}
+
+func (s Source) searchLastWrite(ctx context.Context, key []byte, to ledger.Version) (*ledger.Record, Coverage, error) {
 	search := writeSearch{source: s, key: key, to: to}
 	record, err := search.findRecord(ctx, ledger.GenesisID.Version)
 	if err == nil && record == nil {
 		err = s.checkHistoryIsComplete(ctx, key)
 	}
-	if err != nil {
-		return nil, err
-	}
-	reportCoverage(search.coverage)
-	return record, nil
+	return record, search.coverage, err
 }
 
 // writeSearch is the state of one search for the last write of key through version to.

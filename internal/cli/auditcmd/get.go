@@ -40,10 +40,7 @@ A key that had no value then exits with status 1, after printing its delete or i
 		key := arguments[len(arguments)-1]
 		err := flags.readSource(command, arguments[:len(arguments)-1], "writes", func(source audit.Source) (err error) {
 			if err = asOf.ResolveVersion(command.Context(), source.FindLastVersion, &version); err == nil {
-				record, err = source.FindLastWrite(command.Context(), []byte(key), version)
-			}
-			if err == nil && record != nil {
-				isExpired, err = source.CheckPutExpired(command.Context(), record, version)
+				record, isExpired, err = source.FindValue(command.Context(), []byte(key), version)
 			}
 			return err
 		})

@@ -80,3 +80,11 @@ func init() {
 		})
 	}
 }
+
+// This mutation lets an audit read a put and the cuts at different versions.
+func init() {
+	registerMutations(mutation{
+		name: "cuts/audit-reads-later-cuts", edits: []overlay.Replacement{replaceText("../audit/expired_write.go", "cmp.Or(to, searchedVersion)", "cmp.Or(to, 0*searchedVersion)")},
+		packagePath: "./audit", test: "TestFindValueReadsThePutAndTheCutsAtOneVersion", expectedFailure: "a cut after the searched records",
+	})
+}
