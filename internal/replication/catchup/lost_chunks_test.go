@@ -257,6 +257,6 @@ func TestDeferredCopyTakesADamagedFileAsItIs(t *testing.T) {
 		node.openSource()
 		source.flipByte(source.getPath("ledger", source.chunks.ListSealedChunks()[index].String()), 1000)
 		require.NoError(t, node.copyChunksAcrossGaps(peer), "damaged chunk %d", index)
-		require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"))
+		require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"), "a damaged file became a gap")
 	}
 }

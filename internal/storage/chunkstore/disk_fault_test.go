@@ -65,7 +65,7 @@ func TestPositionsAreKnownDuringAStalledWrite(t *testing.T) {
 	var store *Store
 	var answerCount int
 	store = f.openStore(t, wrapFS(vfs.NewMem(), func(operation errorfs.Op) error {
-		if store == nil || operation.Kind != errorfs.OpFileWriteAt {
+		if store == nil || operation.Kind != errorfs.OpFileWriteAt && operation.Kind != errorfs.OpCreate {
 			return nil
 		}
 		answered := make(chan struct{})
@@ -81,7 +81,8 @@ func TestPositionsAreKnownDuringAStalledWrite(t *testing.T) {
 			return errors.New("a position waits for the write")
 		}
 	}))
-	require.NoError(t, store.AppendFrames(f.joinFrames(0, 10)))
+	// These frames fill several chunks, and the change to the next file holds the mutex of the Store.
+	require.NoError(t, store.AppendFrames(f.joinFrames(0, 500)))
 	require.NoError(t, store.WriteBuffered())
 	require.Positive(t, answerCount)
 }

@@ -82,7 +82,7 @@ func init() {
 	register("deferred-gap-not-skipped", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "false",
 		catchupPackage, "TestDeferredCopySkipsTheChunksThatNoPeerHas", "no peer can supply")
 	register("deferred-gap-for-damaged-file", "storage/chunkstore/holding.go", "getMissingVersion(err) == name.FirstVersion", "true",
-		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "still authenticates earlier records")
+		catchupPackage, "TestDeferredCopyTakesADamagedFileAsItIs", "a damaged file became a gap")
 	register("deferred-gap-despite-silent-peer", "replication/catchup/file_holders.go", "case queryErr != nil:", "case queryErr != nil: absenceCount++; case false:",
 		catchupPackage, "TestDeferredCopySkipsNoChunkThatAPeerMayHave", "the silent peer may have the chunk")
 	register("loss-not-accepted", "replication/catchup/copy_check.go", " || last > s.AcceptedLossVersion", "",
