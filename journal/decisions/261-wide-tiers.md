@@ -40,13 +40,20 @@ The [scale model](../../docs/internals/store.md#writing) ran once for each row, 
 | A delta outlives its snapshot, so its file is freed as a table and no new delta reuses it | A new file takes the removed one of the nearest size, of either kind | Not timed |
 
 **A plan can shrink at once**, when scans begin or the store outgrows one merge. 128 runs would then count as four times the plan, which delays each flush by 4 s and compacts without pause.
-A tier therefore tolerates the fewest runs that it has had since its plan was wide, and the excess gets only spare bandwidth. A restart assumes the same.
+A tier therefore tolerates the fewest runs that it has had since its plan was wide, and the excess gets only spare bandwidth. A restart assumes the same if it finds more than 32 runs.
 
 **Wrong guess:** that memory does not matter here. At 200 GB a wide first tier takes 1% of the cache. In the full-size profile with 8 million keys it took most of it, and displaced fingerprints:
 one overloaded run of 150 s had 1.46 device reads per handoff instead of 1.09, beside 271 bytes of compaction. The width is now limited to what fits without displacing anything.
 That profile scales the memory but not the deltas, so it shows only a part of the gain that a full-size node has.
 
-**A short run flatters.** The first sweep of a wide tier starts slowly, reaches 1.4 times the planned runs, and takes five minutes at 30,000 handoffs a second. Use the model for steady figures.
+**Two bugs on the way.** A new store first started wide, so one with a hundred tiny deltas never compacted, and four fault cases lost their precondition. It now starts narrow.
+And a large step that began during a backlog had no credit, and kept the resulting low rate to its end. Without spare bandwidth, a wide tier then stayed at 165 runs where 112 were planned.
+Such a step now gets at least the steady rate, and the tier returns to 107 to 124 runs in `TestLargeStepsAreEvenlyPaced`.
+
+**On a cluster,** one run of the full-size profile with 16 million keys began 22 s after the load, with 74 runs and much of the load's debt. It wrote 589 bytes of compaction per handoff, against 510 in one narrow run,
+and had 1.10 device reads against 1.06. So it shows no gain; no run on an idle machine was long enough to reach the steady state.
+
+**A short run misleads.** The first sweep of a wide tier starts slowly, reaches 1.4 times the planned runs, and takes five minutes at 30,000 handoffs a second. Use the model for steady figures.
 
 ## Next
 

@@ -18,4 +18,8 @@ stay those of 2 GiB. That is a `GOGC` of 5 at 24 GiB. The cache has no pointers,
 
 **Huge pages.** The start of the heap is advised at each start, and each GiB of that costs an idle process 1 MB. A node whose budget has grown therefore advises each new filter's part of the heap instead.
 
-**Not solved.** Fingerprints have a secret key and are not stored, so a restart reads the tables again: at least 20 minutes at full size, by calculation. Until then a condition costs a read.
+**Check.** One node with 40 million keys raised its heap limit from 2.08 to 2.44 GB while its filters and fingerprints grew to 370 MB, and every filter stayed in memory. [270](270-five-nodes-at-full-size.md) has the runs at full size.
+
+**Not solved.** Fingerprints have a secret key and are not stored, so a restart reads the tables again, which takes 13 to 20 minutes at full size. Until then a condition costs a read.
+A faster read would take more than a core from the commits. The next thing to try is a file of fingerprints beside each table, under a key of the node and authenticated with the table's root.
+It would add 26 bytes per handoff, and load in about two minutes. The key would then be on the disk, so a reader of that disk could craft a value that passes a condition.

@@ -187,6 +187,7 @@ func (e *Engine) loadLayout() (isMigrated bool, err error) {
 		stored.measureRuns()
 	}
 	e.lastNumber = lastNumber
+	e.width.resumeLayout(e.options.Shape, &stored)
 	e.publishLayout(stored)
 	return isMigrated, nil
 }

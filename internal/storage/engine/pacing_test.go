@@ -100,6 +100,7 @@ func requireEvenPacing(t *testing.T, shape Shape, ingestCount int) {
 			sum/float64(len(rates)), rates[len(rates)/2], rates[len(rates)*9/10], rates[len(rates)*99/100], maxRunCount, e.GetMetrics().TableCount)
 		t.Log(summary)
 		require.LessOrEqual(t, float64(maxRunCount), behindFactor*float64(max(shape.RunsPerTier, shape.WideRunsPerTier)), summary)
+		require.LessOrEqual(t, float64(e.GetMetrics().FirstTierRunCount), maxCatchUpFactor*float64(max(shape.RunsPerTier, shape.WideRunsPerTier)), "the first tier must return to its plan")
 		require.Less(t, rates[len(rates)-1], 5.0, summary)
 		require.NoError(t, e.Close())
 	})

@@ -146,13 +146,18 @@ func (e *Engine) grantCredit(tierIndex int, arrived size, completed *run) {
 	state.creditBytes = min(state.creditBytes, grantedBytes+float64(current.getStepBytes(e.options.Shape))) + grantedBytes
 }
 
+// computeSteadyBytes returns what the tier of plan reads per ingest in the steady state.
+func (l *layout) computeSteadyBytes(shape Shape, plan tierPlan) float64 {
+	return plan.inputPerByte * l.planTier(shape, 0).meanRunBytes
+}
+
 // computePacedBytes returns what a step should read until the next ingest: its tier's credit, and a default step more.
 //
 // The steps of a large store exceed a delta many times, and so does the credit that one of them grants to the next
 // tier. Spent by the next ingest, it would be a burst. The credit beyond one ingest's is therefore spread over as many ingests.
 func (l *layout) computePacedBytes(shape Shape, plan tierPlan, creditBytes float64) float64 {
 	stepScale := float64(l.getStepBytes(shape)) / float64(shape.StepBytes)
-	steadyBytes := min(creditBytes, plan.inputPerByte*l.planTier(shape, 0).meanRunBytes)
+	steadyBytes := min(creditBytes, l.computeSteadyBytes(shape, plan))
 	return steadyBytes + (creditBytes-steadyBytes)/stepScale + float64(DefaultShape.StepBytes)
 }
 

@@ -101,13 +101,15 @@ func (e *Engine) planStep() *step {
 		}
 		next.markBusy(true)
 		next.view, next.limitBytes, next.outputNumber = e.AcquireView(), current.getStepBytes(shape), e.allocateNumber()
-		var spareBytesPerSecond float64
+		var backlogBytesPerSecond float64
 		if hasBacklog {
-			state.creditBytes, spareBytesPerSecond = max(state.creditBytes, 0), e.options.Governor.GetSpareRate()
+			state.creditBytes, backlogBytesPerSecond = max(state.creditBytes, 0), e.options.Governor.GetSpareRate()
+			// The step starts without credit and keeps its rate for many ingests, so that rate must cover what they will grant.
+			backlogBytesPerSecond += max(maxCatchUpFactor*current.computeSteadyBytes(shape, plan)-state.creditBytes-float64(DefaultShape.StepBytes), 0) / e.getPacingWindow().Seconds()
 		}
 		if toleratedCount := e.getToleratedRunCount(current, tierIndex); !e.options.Deterministic && !current.exceedsRunCount(tierIndex, urgentFactor*toleratedCount) {
 			neededBytesPerSecond := current.computePacedBytes(shape, plan, state.creditBytes) / e.getPacingWindow().Seconds()
-			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+spareBytesPerSecond), pacing.BurstBytes)
+			next.limiter = rate.NewLimiter(rate.Limit(neededBytesPerSecond+backlogBytesPerSecond), pacing.BurstBytes)
 			next.limiter.AllowN(time.Now(), pacing.BurstBytes)
 			next.mayYield = !current.exceedsRunCount(tierIndex, behindFactor*toleratedCount)
 		}

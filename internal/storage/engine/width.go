@@ -13,6 +13,7 @@ const (
 	bytesPerScan = 64 << 10
 	// Time counts as this many scans a second. Below 2 MiB/s of ingests, a rewrite costs too little to justify slower scans.
 	idleScansPerSecond = 32
+	initialStepCount   = 8
 	// The selector forgets half of its history whenever that exceeds maxHistoryBytes.
 	maxHistoryBytes = 2 << 30
 	// A wide first tier may always take this part of the memory. It takes more only if that displaces nothing, since a missing fingerprint costs a read.
@@ -38,14 +39,21 @@ type widthSelector struct {
 	selectedAt               time.Time
 }
 
-// initialize assumes that the tiers may be wide, so that a restart starts no compaction that the earlier process did not need.
+// initialize starts narrow, until the ingests exceed the scans by initialStepCount steps.
 func (w *widthSelector) initialize(shape Shape) {
 	w.requests, w.selectedAt = make(chan struct{}, 1), time.Now()
-	w.ingestedBytes = maxHistoryBytes / 8
-	w.isWide.Store(true)
+	w.scanBytes = initialStepCount * float64(shape.StepBytes)
 	w.fittingRunCount.Store(int64(shape.WideRunsPerTier))
-	for tierIndex := range maxTierCount {
-		w.toleratedRunCounts[tierIndex].Store(int64(shape.WideRunsPerTier))
+}
+
+// resumeLayout keeps the wide tiers of an earlier process, so that a restart starts no compaction that it did not need.
+func (w *widthSelector) resumeLayout(shape Shape, stored *layout) {
+	for tierIndex, level := range stored.tiers {
+		if shape.WideRunsPerTier > 0 && len(level.runs) > shape.RunsPerTier {
+			w.ingestedBytes = 3 * w.scanBytes
+			w.isWide.Store(true)
+			w.toleratedRunCounts[tierIndex].Store(int64(shape.WideRunsPerTier))
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ func TestWidthFollowsTheRatioOfIngestsToScans(t *testing.T) {
 	const deltaBytes, flushInterval = 18 << 20, 1700 * time.Millisecond
 	var selector widthSelector
 	selector.initialize(DefaultShape)
+	selector.recordLoad(deltaBytes, flushInterval)
+	require.False(t, selector.isWide.Load(), "one delta proves no load")
 	for _, phase := range []struct {
 		interval       time.Duration
 		scansPerSecond int64
@@ -111,9 +113,9 @@ func TestNarrowingDelaysNoIngestAndMergesTheRuns(t *testing.T) {
 
 func TestWideTierDisplacesNoTail(t *testing.T) {
 	f := newWidthFixture(t, 64)
-	f.ingestDeltas(t, 128, func() {})
+	f.ingestDeltas(t, 256, func() {})
 	wide := f.engine.GetMetrics()
-	f.engine.options.MemoryBytes = int64(wide.TailBytes) * 4 / 5
+	f.engine.options.MemoryBytes = int64(wide.TailBytes) * 19 / 20
 	f.ingestDeltas(t, 32, func() {})
 	f.ingestDeltas(t, 128, func() {
 		metrics := f.engine.GetMetrics()
