@@ -31,7 +31,7 @@ They were timed only together.
 | A flush starts after a random delay of up to 17% of the interval | The bursts that remain no longer coincide |
 | A flush takes 68% of the interval instead of 60% | The rows keep about their former rate |
 
-The p50 is now within 0.5 ms in all phases of the valid runs, where it differed by 1.5 to 2.7 ms. **The effect on the overall p99 is not proven:** steal time spoiled the earlier build's run in each of the three alternating pairs.
+The p50 is now within 0.6 ms in all phases of the valid runs, where it differed by 1.7 to 2.8 ms. **The effect on the overall p99 is not proven:** steal time spoiled the earlier build's run in each of the three alternating pairs.
 
 **Cost.** A flush ends about 0.25 s later, so a restart replays up to 7,000 more handoffs, and a full chunk may wait that much longer for its seal.
 
