@@ -41,6 +41,7 @@ The statement is checked again under the membership that the later records prove
 
 The check of every attestation served to replace a defective chunk from another source. If the archive is the only source, its sole outcome is to give up all earlier records.
 The restore then checks the newest 256 shared chunks, says what it has left, and the nodes' inspection and scrub do the rest. With a backup or `--history` the full check stays, since the new ledger cannot adopt a chunk afterwards.
+A model tester found one further outcome: a full check copies an intact chunk that has lost all its attestations, while the bounded one leaves it unreadable. `--accept-missing-history` therefore selects the full check.
 
 A restarted node listed every chunk without a pause, although nothing waited for that. It now makes eight inspections and continues at the usual pace.
 

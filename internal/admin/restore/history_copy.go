@@ -40,7 +40,7 @@ type historyCopier struct {
 	localStart []byte
 	// sharedSource is the parent's part of archiveBucket.
 	sharedSource chunkSource
-	// skipsOldChunks is set if a defect in an old chunk could change nothing: only archiveBucket has it, and no loss is accepted.
+	// skipsOldChunks is set if only archiveBucket can have the old chunks, and no loss is accepted.
 	skipsOldChunks bool
 	// uncheckedVersion ends the chunks that findSharedEnd has left to the new nodes, or is 0.
 	uncheckedVersion ledger.Version
@@ -158,7 +158,7 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent, 
 
 // findFirstChecked returns the start of the first shared chunk that must be checked, or 0 for all of them.
 //
-// A defect among the older ones cannot be repaired from another source, so a check could only give up the records before it.
+// No other source could replace a damaged older one, so a check could repair only the loss of all attestations of an intact chunk.
 // The new nodes find it in their inspection and scrub, as the old ones would have, and authenticate each chunk that they read.
 func (c *historyCopier) findFirstChecked(ctx context.Context, stored *archive.Archive, link *ledger.Parent, limit ledger.Version) (ledger.Version, error) {
 	if !c.skipsOldChunks {
