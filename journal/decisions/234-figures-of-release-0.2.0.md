@@ -300,7 +300,7 @@ The leader's reads of the store, which are the only step that depends on the siz
 ### One node with 200 GB
 
 One node held 1.2 billion keys in 20 GB of memory, page cache included. It archived its ledger to its own disk, and served all 4,000 terminals. These are single runs of
-[these commands](../../docs/internals/benchmark.md#one-node-at-full-size); release 0.1.0 was not run at this size. [journal/89](89-the-full-size.md) has the profile and the other runs.
+the commands on that release's benchmark page; release 0.1.0 was not run at this size. [journal/89](89-the-full-size.md) has the profile and the other runs.
 
 | Run | Committed per second; 1% are refused by design | p50 | p99 | p99.9 |
 |---|---|---|---|---|

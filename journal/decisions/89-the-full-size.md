@@ -6,7 +6,7 @@ Users hold 200 GB, and [the largest run](30-large-state.md) had 41 GB. The large
 
 ## Method
 
-[docs/internals/benchmark.md](../../docs/internals/benchmark.md#one-node-at-full-size) has the commands. The node had TLS, an archive on its own disk, a `memory_budget` of 8 GiB and a cgroup limit of 20 GB. The generator ran on a second
+The benchmark page of release 0.2.0 has the commands, which [270](270-five-nodes-at-full-size.md) replaces. The node had TLS, an archive on its own disk, a `memory_budget` of 8 GiB and a cgroup limit of 20 GB. The generator ran on a second
 machine, through a software tunnel that takes about one core on each side and has a round trip of 3 ms. A key has 23 bytes and a value 144. Every figure is a single run.
 
 **The load used a patched node.** Unpatched, it took 220,000 to 330,000 keys a second, and half of its CPU went to looking up keys that did not exist, mostly in the filters of up to 60 runs. From 46 million keys on,
