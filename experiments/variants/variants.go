@@ -25,6 +25,8 @@ type variant struct {
 const (
 	sequencerPath = "internal/replication/sequencer/sequencer.go"
 	stepPath      = "internal/storage/engine/step.go"
+	pollerPath    = "internal/base/reactor/poller_linux.go"
+	reactorPath   = "internal/base/reactor/reactor.go"
 	taskPath      = "internal/base/reactor/task.go"
 	plainPath     = "internal/testkit/bench/plain.go"
 	applyPath     = "internal/replication/replica/apply.go"
@@ -95,7 +97,7 @@ var variants = []variant{
 	{
 		name: "deferred-clients", description: "client sockets are read together, every 0.6 ms (Linux)",
 		addedPath:    "internal/base/reactor/deferred_linux.go",
-		replacements: []overlay.Replacement{{Path: "internal/base/reactor/poller_linux.go", Old: "EpollCtl(p.descriptor,", New: "EpollCtl(p.selectInstance(handler),"}},
+		replacements: []overlay.Replacement{{Path: pollerPath, Old: "EpollCtl(p.descriptor,", New: "EpollCtl(p.selectInstance(handler),"}},
 	},
 	{
 		name: "goroutines", description: "every task of the reactor is a goroutine, and sockets stay in the runtime's poller (Linux)",
@@ -107,6 +109,18 @@ var variants = []variant{
 			insertAfter("internal/base/reactor/socket.go", "Register(onPeerClose func(isReset bool)) {", "return"),
 			insertAfter("internal/base/reactor/alarm.go", "func NewAlarm(task *Task) *Alarm {", "return openGoroutineAlarm(task)"),
 			insertAfter("internal/base/reactor/signal_linux.go", "(descriptor int, err error) {", "return openGoroutineSignal(task)"),
+		},
+	},
+	{
+		name: "gated-clients", description: "a client's request wakes no worker while another is active (Linux)",
+		addedPath: "internal/base/reactor/gate_linux.go",
+		replacements: []overlay.Replacement{
+			insertAfter(pollerPath, "type poller struct {", "gate gate"),
+			insertAfter(pollerPath, "handlers: map[int32]eventHandler{}}", "_ = p.gate.addToPoller(descriptor)"),
+			insertAfter(pollerPath, "p.notifyHandlers(events)", "if slices.ContainsFunc(events, isGateEvent) { defer p.dispatchGateEvents(buffer) }"),
+			{Path: pollerPath, Old: "EpollCtl(p.descriptor,", New: "EpollCtl(p.selectGatedInstance(handler),"},
+			insertAfter(reactorPath, "func (r *reactor) unlockMutex() {", "r.decideGateLocked(); defer r.poller.gate.applyDecision()"),
+			insertAfter(reactorPath, "r.runQueueLocked(w, Background)", "r.pollClosedGateLocked(w)"),
 		},
 	},
 	newEditVariant("small-pages", "no huge pages for the heap", processPath, "adviseHugePages(heapBudgetBytes)", ""),

@@ -35,3 +35,25 @@ In the separate runs of journal 250:
 | The program's code in huge pages | 259, 249, 259 | 2.64, 2.38, 2.62 | No gain |
 | Waits of 5 s, which seldom program a timer | 268, 249, 259 | 2.85, 2.46, 2.65 | No gain |
 | One waiting worker | 236, 217, 238 | 3.94, 3.25, 3.74 | Rejected: 25 µs for 1.1 ms |
+
+## Fewer wake-ups cost latency
+
+Of the wake-ups, 65 to 80% came while another worker was active. A gate prevents those without a timer: some descriptors are in an inner epoll instance, whose events are masked while a worker is active, and which that worker polls after each turn.
+The settings were switched independently every 70 ms, in one turn on the same machine, and the table has the difference that each made. The host was not quiet. The small state had emulated disks, 3% of steal time and 400 µs per handoff; the full-size profile had about 10%.
+The noise in the small state was about 0.1 ms of p50 and 1 ms of p99.
+
+| Setting | Small: CPU, µs | p50, ms | p99, ms | Full-size: CPU, µs | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| Clients wait for an active worker | -13 | +0.30 | +2.4 | -8 | -0.03 | +16 |
+| Peers do | -7 | +0.39 | +1.6 | -3 | +0.14 | +6 |
+| Peers wait for two active workers | -5 | +0.09 | -0.2 | -1 | -0.6 | -2.5 |
+| Completions of reads wait | +2 | -0.14 | -0.4 | -3 | +0.09 | -9 |
+| Two waiting workers | -4 | +0.06 | -1.2 | -7 | +0.3 | +5 |
+| A new worker does not yield before its first wait | -1 | -0.06 | -0.2 | +2 | -0.07 | +1 |
+
+Most of the first two rows' latency came from their combination; either alone changed little in latency or CPU time. **Wrong guess:** that 100 µs per wake-up also holds downwards, which would have saved 30 to 60 µs.
+
+## Decision
+
+Nothing changes: eight processors and three waiting workers are near the best point in both directions. The variant `gated-clients` keeps the gate, which deserves a run on a quiet machine.
+The targets of 150 and 250 µs need fewer events, such as forwards and reads, and not another way to wait for them.
