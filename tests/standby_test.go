@@ -526,6 +526,8 @@ func TestConformanceOfSuccessionOfASilentCluster(t *testing.T) {
 		for _, name := range []string{"caller", "scanner"} {
 			credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, name, "--grant", "read,write")
 			drivers = append(drivers, startDriver(ctx, t, program, conformance.Configuration{Credentials: credentials, AttemptTimeoutSeconds: 3600, TimeoutSeconds: 30}))
+			// Concurrent calls leave idle connections, and closing one must not wait for its silent node.
+			drivers[len(drivers)-1].runCommand(conformance.Command{Operation: conformance.Update, Key: name, Number: 6})
 			id, err := ledger.ParseTransactionID(drivers[len(drivers)-1].putValue(name, []byte("0")).TransactionID)
 			require.NoError(t, err)
 			waitForStandby(ctx, t, id, standby.Nodes...)

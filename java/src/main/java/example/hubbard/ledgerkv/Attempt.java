@@ -62,6 +62,8 @@ final class Attempt implements Callback {
   static Response interceptExchange(Interceptor.Chain chain) throws IOException {
     Attempt attempt = (Attempt) chain.request().tag();
     attempt.endpoint.checkMembership(chain.connection().handshake());
+    // With a timeout on the socket, closing a TLS connection waits that long for a silent node. OkHttp's own timer still bounds each read.
+    chain.connection().socket().setSoTimeout(0);
     synchronized (attempt) {
       if (attempt.call.isCanceled()) {
         throw new IOException("the attempt was canceled");
