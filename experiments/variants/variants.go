@@ -23,16 +23,17 @@ type variant struct {
 }
 
 const (
-	sequencerPath = "internal/replication/sequencer/sequencer.go"
-	stepPath      = "internal/storage/engine/step.go"
-	pollerPath    = "internal/base/reactor/poller_linux.go"
-	reactorPath   = "internal/base/reactor/reactor.go"
-	taskPath      = "internal/base/reactor/task.go"
-	plainPath     = "internal/testkit/bench/plain.go"
-	applyPath     = "internal/replication/replica/apply.go"
-	useDirectFile = "if err == nil && category == walCategory { return openDirect(name, file), nil }"
-	filesPath     = "internal/base/host/files_linux.go"
-	processPath   = "internal/base/host/process.go"
+	sequencerPath   = "internal/replication/sequencer/sequencer.go"
+	speculationPath = "internal/replication/sequencer/speculation.go"
+	stepPath        = "internal/storage/engine/step.go"
+	pollerPath      = "internal/base/reactor/poller_linux.go"
+	reactorPath     = "internal/base/reactor/reactor.go"
+	taskPath        = "internal/base/reactor/task.go"
+	plainPath       = "internal/testkit/bench/plain.go"
+	applyPath       = "internal/replication/replica/apply.go"
+	useDirectFile   = "if err == nil && category == walCategory { return openDirect(name, file), nil }"
+	filesPath       = "internal/base/host/files_linux.go"
+	processPath     = "internal/base/host/process.go"
 )
 
 var variants = []variant{
@@ -85,6 +86,16 @@ var variants = []variant{
 	},
 	newEditVariant("pipeline-1", "one partial batch in flight", sequencerPath, "pipelineDepth = ", "pipelineDepth = 1 // "),
 	newEditVariant("pipeline-64", "propose at once, without waiting for a commit", sequencerPath, "pipelineDepth = ", "pipelineDepth = 64 // "),
+	{
+		name: "open-batch", description: "requests are evaluated while the previous batch replicates",
+		addedPath: "internal/replication/sequencer/open_batch.go",
+		replacements: []overlay.Replacement{
+			insertAfter(speculationPath, "type speculation struct {", "hasOpenBatch bool"),
+			insertAfter(speculationPath, "hasWork(wallTime ledger.Timestamp) bool {", "if s.hasOpenBatch { return true }"),
+			insertAfter(sequencerPath, "readyCount < MaxBatchRecords && now.Before(dueAt) {", "s.evaluateAhead(wallTime)"),
+			{Path: sequencerPath, Old: "state.startBatch(s.options.Genesis, s.fence.Term, wallTime)", New: "s.closeBatch(wallTime)"},
+		},
+	},
 	{
 		name: "direct-wal", description: "WAL writes bypass the page cache (Linux)",
 		addedPath: "internal/base/host/direct_linux.go",
