@@ -34,6 +34,7 @@ type Runner struct {
 	postEvent                    func(Event)
 	pools                        [lookupPool + 1]pool
 	logCoroutine, applyCoroutine *reactor.Task
+	loop                         *reactor.Task
 	isStopped                    atomic.Bool
 	coroutines                   sync.WaitGroup
 }
@@ -68,6 +69,11 @@ func StartRunner(postEvent func(Event)) *Runner {
 	}
 	r.logCoroutine, r.applyCoroutine = r.pools[Log].idle[0], r.pools[Apply].idle[0]
 	return r
+}
+
+// SetLoop names the task of StartLongEvaluation, before that task first runs.
+func (r *Runner) SetLoop(loop *reactor.Task) {
+	r.loop = loop
 }
 
 // Schedule implements Scheduler.

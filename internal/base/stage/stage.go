@@ -57,6 +57,14 @@ func StartLongApply(scheduler Scheduler) {
 	}
 }
 
+// StartLongEvaluation states that the loop will compute for a while. A Runner then
+// sends the round's earlier messages on another thread, where they would wait for its end.
+func StartLongEvaluation(scheduler Scheduler) {
+	if runner, isRunner := scheduler.(*Runner); isRunner {
+		runner.loop.Detach()
+	}
+}
+
 // ReportError returns an event that stops the replica with err, or nil if err is nil.
 func ReportError(err error) Event {
 	if err == nil {

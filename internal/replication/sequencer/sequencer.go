@@ -62,6 +62,8 @@ const (
 	// A batch costs the cluster as much CPU time as about ten requests. So once batches have
 	// minPacedRequests, the next also waits for its predecessor's commit, within maxBatchDelay.
 	minPacedRequests = 6
+	// Evaluating maxBriefBatchRequests takes about as long as waking another thread for the previous batch's answers.
+	maxBriefBatchRequests = 10
 	// Options.BatchInterval does not delay maxDelayedRequests ready requests. Without it, the limit is maxPacedReadyRequests.
 	maxDelayedRequests    = 200
 	maxPacedReadyRequests = 64
@@ -348,6 +350,9 @@ func (s *speculation) isPipelineFull() bool {
 // proposeBatch evaluates ready requests until the batch is full, and proposes it.
 func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error {
 	state := s.speculation
+	if state.countUnpacedRequests() > maxBriefBatchRequests {
+		stage.StartLongEvaluation(s.options.Scheduler)
+	}
 	startedAt := s.options.Timer.StartStep()
 	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
 	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < s.getAdvanceLimit() {

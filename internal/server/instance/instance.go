@@ -100,6 +100,7 @@ func (i *Instance) refuseRequests() {
 // RunLoop runs the replica until it fails or ctx ends.
 func (i *Instance) RunLoop(ctx context.Context) (err error) {
 	task := reactor.NewTask(reactor.Urgent, func(task *reactor.Task) { err = i.runRounds(ctx, task) })
+	i.Runner.SetLoop(task)
 	i.events.Task.Store(task)
 	i.requests.Task.Store(task)
 	defer context.AfterFunc(ctx, task.Wake)()
