@@ -315,6 +315,8 @@ A new entry takes the next free number, and gets a row here.
 | [182](decisions/182-release-0.2.0-across-sites.md) | Release 0.2.0 across sites | A second site falls behind on a link of 150 Mbit/s |
 | [188](decisions/188-cost-of-cluster-version-3.md) | What does cluster version 3 cost? | 0.9% more disk bytes, which three runs cannot establish |
 | [233](decisions/233-the-full-size-profile-after-the-redesign.md) | The full-size profile after the redesign | p99 of 16.4 ms against 19.6, in one valid run each |
+| [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
+| [241](decisions/241-shortening-the-commit-path.md) | Twelve options for a shorter commit path | Sending answers beside the evaluation lowers the p99 from 11 ms by about 1.6; the others were rejected |
 | [234](decisions/234-figures-of-release-0.2.0.md) | The manual's former performance pages | The figures of 0.2.0 beside those of 0.1.0 |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | The question and the plan |
 
