@@ -47,7 +47,7 @@ func TestResumedScrubKeepsItsEndAndItsAge(t *testing.T) {
 		return bytes.Replace(content, []byte(`"100 MiB"`), []byte(`"128 KiB"`), 1)
 	})
 	require.NoError(t, os.WriteFile(filepath.Join(c.target.DataDirectory, "scrub.json"), []byte(`{"format_version": 1,
-		"chunk_version": 400, "chunk_end_version": 400, "snapshot_files": {"end_index": 1000000, "name": "z"},
+		"chunk_version": 400, "chunk_end_version": 400, "snapshot_files": {"end_index": 1000000, "name": "z", "table_name": "z"},
 		"completed_at": {"store": "2001-01-01T00:00:00Z", "chunk": "2001-01-01T00:00:00Z"}}`), 0o600))
 	require.NoError(t, c.target.Start())
 	c.waitForMetric(`scrub_passes_total{kind="chunk"}`)
