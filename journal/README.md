@@ -167,6 +167,7 @@ A new entry takes the next free number, and gets a row here.
 | [210](decisions/210-relay-within-a-site.md) | How does an entry cross a link only once? | A follower relays it from its own log | 105 Mbit/s instead of 208 |
 | [211](decisions/211-catch-up-across-sites.md) | How does a distant node catch up? | 20 minutes of WAL, and files only once | Ready after about 55 s instead of never (210) |
 | [212](decisions/212-leader-placement.md) | Which site should lead? | The one with the lowest computed wait | p99 from 644 to 165 ms (210) |
+| [278](decisions/278-the-backlog-of-a-site.md) | How is a site's backlog sent? | Once per 2 ms | Not established |
 | [275](decisions/275-commit-offers.md) | Can a remote write take one round trip? | The leader offers, and the follower commits | Remote p99 wait from 81 to 35 ms |
 | [276](decisions/276-first-commits-across-sites.md) | Why were the first commits after a lost site late? | Small first batches and forwards | None of 2,400 seeds fails, instead of 8 of 400 |
 | [277](decisions/277-clients-and-near-nodes.md) | How does a client find near nodes? | It probes their round trips | Not measured |

@@ -20,3 +20,11 @@ The rule can adopt a queue as the minimum only once, and the next short sample c
 
 It also exposed that the leader's check for saturated links read the idle direct link of a follower whose entries go through a relay. It now reads the relay's.
 And where all links were slow, each failure of a relay queued another copy of the uncommitted entries, over 100 s of them in the simulator. Those now wait for the link's budget.
+
+## The benchmark's late delays
+
+The next runs still had two faults. The minimum between two followers outlasted the change, so node 5 counted as a part of site b and got its entries through it, for a whole run at 40 ms. Two followers now share a site only if their current round trip is short too.
+And the successor had to be 25% better by its current round trips, which jitter could prevent: the leader's site peer took over, and a second election followed 3 s later. Naming a successor costs no transfer, so it now needs only 2 ms.
+Terminals that timed out in those first seconds also stayed in other sites, and spoiled the run. The benchmark's links now have their round trips from the start, as real ones do. Late delays remain covered in the simulator, and were not measured again on real processes.
+
+On the idle machine, the loss of the leader then had a gap of 74 ms and that of its site 76 ms, against 99 and 137 before. Each is one run, and the changes were not timed apart.
