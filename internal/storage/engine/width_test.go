@@ -115,7 +115,7 @@ func TestWideTierDisplacesNoTail(t *testing.T) {
 	f := newWidthFixture(t, 64)
 	f.ingestDeltas(t, 256, func() {})
 	wide := f.engine.GetMetrics()
-	f.engine.options.MemoryBytes = int64(wide.TailBytes) * 19 / 20
+	f.engine.options.MemoryBytes = int64(wide.TailBytes) * 4 / 5
 	f.ingestDeltas(t, 32, func() {})
 	f.ingestDeltas(t, 128, func() {
 		metrics := f.engine.GetMetrics()
