@@ -87,6 +87,7 @@ A new entry takes the next free number, and gets a row here.
 | [203](decisions/203-bursts-of-large-compaction-steps.md) | Why do large compaction steps cause bursts? | Their credit is spread over several ingests | p99 of the rewrite rate from 9.2 to 5.3 times the ingest |
 | [260](decisions/260-the-cpu-time-of-storage.md) | Where does storage spend CPU time? | Direct bulk reads, prefetched filters and a radix sort | About 15 µs less per handoff |
 | [261](decisions/261-wide-tiers.md) | Can one rewrite be saved? | Up to 128 runs per tier, while writes outweigh scans | From 1,015 to 656 compaction bytes in the scale model |
+| [263](decisions/263-flushes-in-the-p99.md) | What do flushes add to the p99? | All their work is paced, after a random delay | The p50 varies by 0.6 ms instead of 1.7 to 2.8; a gain in p99 is not proven |
 | [262](decisions/262-the-default-memory-budget.md) | What memory does a large store get by default? | The budget grows with the store's need | Not measured |
 | [84](decisions/84-expiring-tombstones.md) | How can tombstones expire without losing histories? | A deletion index, and a replicated horizon | 202 MiB of store instead of 947 after 24 million deletes |
 | [285](decisions/285-retention.md) | How do keys expire without a delete each? | Replicated cuts, with the digest in buckets | A million keys go in one record; the store stayed at 608 MB |
@@ -101,6 +102,7 @@ A new entry takes the next free number, and gets a row here.
 | [47](decisions/47-catch-up-that-ends.md) | Why did a catch-up never end under load? | Cheaper rounds, and a rule for the last one | It ends after 9.5 s instead of 79.5 |
 | [92](decisions/92-serving-before-the-old-chunks.md) | Must a new node copy old chunks before it serves? | No; it prepends them afterwards | 237 MB/s at a third of the load |
 | [121](decisions/121-rebuilds-beside-the-profile.md) | Why is a rebuild slow beside the full load? | It skips archived records, and survives restarts | The target of 200 MB/s is still missed on one disk |
+| [271](decisions/271-the-voters-hash-of-a-large-state.md) | Why could the voters not confirm a copy of 200 GB? | Every hash uses the resumable pass | It survives restarts; 135 to 210 MB/s instead of 210 |
 | [63](decisions/63-comparing-state-between-replicas.md) | How do replicas find an altered state? | They compare state hashes after copies and scrubs | Not measured |
 | [164](decisions/164-table-hashes.md) | Which table or delta is damaged? | Two lists with a hash of each file | Costs 1.5 to 8.6 ms per flush |
 | [187](decisions/187-verifying-stores-without-hashes.md) | How is a store without hashes trusted? | One pass recomputes its digest. Extended by 195 | Fixes a wrong value in 2 of 300 seeds |
@@ -150,10 +152,11 @@ A new entry takes the next free number, and gets a row here.
 | [129](decisions/129-the-leaders-loop.md) | What limits the highest rates? | Reused buffers on the loop; then the disk | From 2.3-2.6 to 1.9 µs per handoff on the loop |
 | [131](decisions/131-few-cores.md) | Does the load fit on few cores? | Shorter time slices, and an explicit batch interval | p99 from 16.0 to 13.1 ms on two cores |
 | [191](decisions/191-work-on-and-off-the-loop.md) | What can leave the leader's loop? | Large hashes leave it, and small prefetches join it | The leader takes 104 µs instead of 113 |
-| [250](decisions/250-the-reactor-against-goroutines.md) | Is the reactor worth its code? | Yes | 248-286 µs per handoff, against 364 with goroutines |
+| [241](decisions/241-shortening-the-commit-path.md) | Which of twelve options shortens a commit? | Answers are sent beside the next evaluation | About 1.6 ms less of a p99 of 11 |
+| [250](decisions/250-the-reactor-against-goroutines.md) | Is the reactor worth its code? | Yes | About 80 µs less per handoff than goroutines; equal at saturation |
 | [252](decisions/252-wake-ups-of-workers.md) | Would more workers shorten the waits? | No; three waiting workers stay | None: seven cost about 30 µs more per handoff |
 | [6](decisions/06-http-server-and-json.md) | Which HTTP server and JSON library? | fasthttp and jx. Superseded by 251 | A handoff decodes in 1.3 to 2.5 µs, against about 10 |
-| [251](decisions/251-the-http-server.md) | Should the server keep fasthttp? | No: a strict HTTP/1.1 package of its own | Not measured; no memory per header field |
+| [251](decisions/251-the-http-server.md) | What does a request cost outside the replica? | A strict HTTP/1.1 package and a JSON tokenizer replace fasthttp and jx | About 9 µs less per handoff for HTTP, and 1.5 for JSON |
 | [71](decisions/71-service-layer.md) | Where do the API's policies live? | A service layer with a pooled context | No further allocation per request |
 | [52](decisions/52-other-workloads.md) | How fast are other workloads? | Empty ranges for queues, and growing pages | A queue's head takes 3 ms instead of 28 after 100,000 deletes |
 
@@ -167,10 +170,10 @@ A new entry takes the next free number, and gets a row here.
 | [210](decisions/210-relay-within-a-site.md) | How does an entry cross a link only once? | A follower relays it from its own log | 105 Mbit/s instead of 208 |
 | [211](decisions/211-catch-up-across-sites.md) | How does a distant node catch up? | 20 minutes of WAL, and files only once | Ready after about 55 s instead of never (210) |
 | [212](decisions/212-leader-placement.md) | Which site should lead? | The one with the lowest computed wait | p99 from 644 to 165 ms (210) |
-| [278](decisions/278-the-backlog-of-a-site.md) | How is a site's backlog sent? | Once per 2 ms | Not established |
 | [275](decisions/275-commit-offers.md) | Can a remote write take one round trip? | The leader offers, and the follower commits | Remote p99 wait from 81 to 35 ms |
 | [276](decisions/276-first-commits-across-sites.md) | Why were the first commits after a lost site late? | Small first batches and forwards | None of 2,400 seeds fails, instead of 8 of 400 |
 | [277](decisions/277-clients-and-near-nodes.md) | How does a client find near nodes? | It probes their round trips | Not measured |
+| [278](decisions/278-the-backlog-of-a-site.md) | How is a site's backlog sent? | Once per 2 ms | Not established |
 | [215](decisions/215-standby.md) | How does a second cluster take over? | Standby nodes follow signed records; a key names the successor | A median lag of 0.4 to 1.2 s; a promotion of 4 million keys in 0.27 s |
 | [179](decisions/179-sites-in-bench.md) | How does `bench` model sites? | Its proxies share one link model | Not measured |
 | [180](decisions/180-site-model-against-tcp.md) | Does that model match real TCP? | It stays without a congestion window | Delay and goodput agree; loss does not, with CUBIC |
@@ -316,10 +319,9 @@ A new entry takes the next free number, and gets a row here.
 | [182](decisions/182-release-0.2.0-across-sites.md) | Release 0.2.0 across sites | A second site falls behind on a link of 150 Mbit/s |
 | [188](decisions/188-cost-of-cluster-version-3.md) | What does cluster version 3 cost? | 0.9% more disk bytes, which three runs cannot establish |
 | [233](decisions/233-the-full-size-profile-after-the-redesign.md) | The full-size profile after the redesign | p99 of 16.4 ms against 19.6, in one valid run each |
-| [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
-| [241](decisions/241-shortening-the-commit-path.md) | Twelve options for a shorter commit path | Sending answers beside the evaluation lowers the p99 from 11 ms by about 1.6; the others were rejected |
 | [234](decisions/234-figures-of-release-0.2.0.md) | The manual's former performance pages | The figures of 0.2.0 beside those of 0.1.0 |
-| [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | The question and the plan |
+| [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
+| [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuild ended under load |
 
 ## Reviews and independent checks
 
@@ -346,4 +348,4 @@ A new entry takes the next free number, and gets a row here.
 | [144](decisions/144-second-reading-of-changed-tests.md) | The tests that the fixes for 0.2.0 changed | Nine tests tightened |
 | [186](decisions/186-changed-tests.md) | The tests that changed since 0.2.0 | Eight groups restored, and two weaker |
 | [232](decisions/232-changed-tests.md) | The tests that the new transport and read path changed | Four groups restored, three weaker, and one regression fixed |
-| [305](decisions/305-changed-tests.md) | The tests that the new HTTP server, commit offers and retention changed | Two checks restored; no regression |
+| [305](decisions/305-changed-tests.md) | The tests that the new HTTP server, commit offers and retention changed | Three checks restored, one of them in part |
