@@ -6,6 +6,8 @@ import signal
 import struct
 import time
 
+import harness
+
 STUB_BYTES = 64
 
 
@@ -20,10 +22,17 @@ def find_symbol_offset(image, name):
     raise OSError(f"the vDSO has no symbol {name}")
 
 
+def find_vdso_mapping(process_id: int) -> str | None:
+    with open(f"/proc/{process_id}/maps") as maps:
+        return next((line for line in maps if "[vdso]" in line), None)
+
+
 def set_clock_offset(process_id, offset_seconds):
     """Makes clock_gettime(CLOCK_REALTIME) of process_id return the true time plus offset_seconds."""
-    with open(f"/proc/{process_id}/maps") as maps:
-        start, end = (int(text, 16) for text in next(line for line in maps if "[vdso]" in line).split()[0].split("-"))
+    # Popen returns during execve, which maps the vDSO later.
+    mapping = harness.wait_until(lambda: find_vdso_mapping(process_id), 10, 0.001)
+    harness.require_setup(mapping, f"process {process_id} maps a vDSO within 10 s", "no such mapping")
+    start, end = (int(text, 16) for text in mapping.split()[0].split("-"))
     seconds, nanoseconds = divmod(round(offset_seconds * 10**9), 10**9)
     # mov eax, 228; syscall; test edi, edi; jnz end; add qword [rsi], seconds; add qword [rsi+8], nanoseconds
     stub = bytes.fromhex("b8e4000000" "0f05" "85ff" "7524" "488106") + struct.pack("<i", seconds) + bytes.fromhex("48814608") + struct.pack("<i", nanoseconds)
