@@ -50,6 +50,12 @@ The variants `fasthttp` and `net-http` keep the libraries measurable. They check
 | Watches, scan pages and history reads allocated their buffers anew, which was about two fifths of the leader's allocated bytes | Frames and events come from `bufferpool`, a scan page is built in place, and a record keeps its array of writes. The effect on the p99 was not measured alone |
 | Each 1 MiB document emptied the memory of recent batches. The watch readers then read and authenticated the open chunk, for 2 to 3.6 µs per handoff, and forced its buffer to be written | That memory holds 4 MiB, and a batch is returned whole. Not timed |
 
+## Saturation
+
+With TLS and 50,000 keys on the idle machine, the closed loop committed 138,400 handoffs a second before the new server, in its one run without steal time, and 142,500 and 151,200 with it.
+The nodes then use 118 to 128 µs per handoff and the generator 44 to 48, which is about 25 of the 32 vCPUs. 15 times tuned etcd would be about 290,000 a second, and so at most 110 µs for both together.
+That target is missed. etcd was not run again, and neither was the closed loop with all of these changes and no instrumentation.
+
 ## Wrong guesses
 
 - That the state of 4,000 connections misses the caches. With 60 terminals in place of 1,200, the client path cost 65 µs in place of 73. JSON, which touches no such state, takes three times as long in a node as in its benchmark.

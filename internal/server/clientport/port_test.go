@@ -82,11 +82,11 @@ func sendText(t *testing.T, connection net.Conn, text string) {
 	require.NoError(t, err)
 }
 
-func requireRemainingOutput(t *testing.T, connection net.Conn, expected string) {
+func requireRemainingOutput(t *testing.T, connection net.Conn, expected, message string) {
 	t.Helper()
 	output, err := io.ReadAll(connection)
-	require.NoError(t, err)
-	require.Equal(t, expected, string(output))
+	require.NoError(t, err, message)
+	require.Equal(t, expected, string(output), message)
 }
 
 func (p *Port) countConnections(state int32) (count int) {
@@ -114,11 +114,11 @@ func TestShutdownEndsEachConnectionAfterItsRequest(t *testing.T) {
 
 	shutdownResult := make(chan error, 1)
 	go func() { shutdownResult <- shutDownPort(port) }()
-	requireRemainingOutput(t, idle, "")
-	requireRemainingOutput(t, silent, "")
+	requireRemainingOutput(t, idle, "", "the idle connection must end")
+	requireRemainingOutput(t, silent, "", "the connection without a request must end")
 	require.Empty(t, shutdownResult, "the shutdown must wait for the active connection")
 	sendText(t, active, "ond\n")
-	requireRemainingOutput(t, active, "second\n")
+	requireRemainingOutput(t, active, "second\n", "the shutdown must wait for the active connection")
 	require.NoError(t, <-shutdownResult)
 }
 
