@@ -8,7 +8,8 @@ The smallest cluster that can has seven machines: five nodes with 8 cores and 32
 The whole procedure passed first on one host, with five processes and 4 million keys.
 
 **The answer.** They carry the rate, and every answer and file was right. **The ratio of 1.25 is not met, and these machines cannot measure it:** the hypervisor's steal time decided every wait.
-The rebuild had a fault that only this size shows, which [271](271-the-voters-hash-of-a-large-state.md) fixes. [experiments/fullsize](../../experiments/fullsize/README.md) has the commands.
+**No rebuilt node was seen to serve.** Two faults that only this size shows each sent it into a second comparison of 16 minutes or more; [271](271-the-voters-hash-of-a-large-state.md) fixes the first and describes the second.
+[experiments/fullsize](../../experiments/fullsize/README.md) has the commands.
 
 ## Building the state
 
@@ -56,7 +57,7 @@ Times are in milliseconds. The first passed every check of the README, on all fi
 | CPU per handoff, all nodes, µs | 601 | 623 |
 | Peak resident memory, GiB | 18.6 in the window; 23.2 seven minutes later | 9.0 in the window; 12.7 when idle, with all fingerprints |
 | From a restart until ready, s | 1.0 to 3.8, median 1.2 | 1.3 to 9.1, median 2.2 |
-| Rebuild, from the wipe | Current after 13 minutes, but unconfirmed; stopped there | Over 22 minutes |
+| Rebuild, from the wipe | Current after 13 minutes, but unconfirmed; stopped there | Files copied after 2.3 minutes, base confirmed after 26, current after 27.5, but a delta unconfirmed; stopped there |
 
 In the second run, the waits follow the generator's steal time. A row has the medians, over its 10 s intervals without a fault, of their median second:
 

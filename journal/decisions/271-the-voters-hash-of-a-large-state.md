@@ -14,7 +14,12 @@ The receiver also waited for an absent voter only once per catch-up, so the seco
 
 The receiver now waits 5 s for an absent voter after each poll in which a hash was pending.
 
-**Result.** In the second run, the two hashing voters were killed three times and once, and continued.
+**Result.** In the second run, the two hashing voters were killed three times and once, and continued. They confirmed the base after 26 minutes.
+
+**The next fault, not fixed.** The receiver then copied the deltas of those minutes. Only the source's lease had kept them all; the other voters had 216 spare deltas, or six minutes of load.
+The receiver marked its store as unconfirmed at the first of them, and began the second comparison after all. That one now survives restarts of the voters, but its end was not awaited.
+With random values the spare deltas cover about 23 minutes, which a rebuild under load also exceeds. Either the voters should keep the deltas or their hashes for as long as the receiver's job lasts,
+or the receiver should copy and confirm each new delta while it waits. The latter also shortens the catch-up afterwards, and needs no space on the voters.
 
 **Cost.** On an idle node the parallel pass reached its limit of 210 MB/s, and the sequential one 135 to 210, depending on the steal time, with padded values and 60 to 130 runs. Under load it had about 75 to 110. With random values on a slow disk, one reader may fall further short; that was not measured.
 
