@@ -41,6 +41,8 @@ type fileHolders struct {
 
 // findFileHolders is the only rule by which a copy skips a chunk, or accepts a damaged one. It prefers authenticated files
 // to well-formed ones, and those to damaged ones. While a member may have a better file, the result is ErrNoSource.
+// A file that a closed replica may have ranks like an unreadable one: it prevents a gap and the copy of a damaged file,
+// but not the copy of an undamaged one. Two nodes that have both copied the start of a chunk would otherwise wait for each other.
 //
 // The end of a copy can remove the member that this node replaces, so that member must answer from an
 // open replica, and among damaged files only its own is accepted. No record that it has is then lost.
@@ -49,6 +51,7 @@ func (s FileSources) findFileHolders(ctx context.Context, version ledger.Version
 	var detached []chunkstore.VersionRange
 	var absenceCount int
 	var hasMissingFile, hasUnreadableFile bool
+	var closedHolderErr error
 	missing := chunkstore.VersionRange{Last: math.MaxUint64}
 	addAbsence := func(first, last ledger.Version) {
 		missing = chunkstore.VersionRange{First: max(missing.First, first), Last: min(missing.Last, last)}
@@ -59,8 +62,10 @@ func (s FileSources) findFileHolders(ctx context.Context, version ledger.Version
 		if client, isClient := peer.(Client); isClient && errors.Is(queryErr, errPeerUnavailable) && !s.isReplaced(peer) {
 			if absent, err := client.queryAbsence(ctx, version); err == nil {
 				addAbsence(absent.First, absent.Last)
-				continue
+			} else {
+				closedHolderErr = fmt.Errorf("%w: %s has no open replica, and may have version %d: %s", ErrNoSource, client, version, err.Error())
 			}
+			continue
 		}
 		detached = slices.Concat(detached, holding.Detached, holding.PossiblyDetached)
 		switch {
@@ -94,6 +99,8 @@ func (s FileSources) findFileHolders(ctx context.Context, version ledger.Version
 		return fileHolders{peers: verified}, nil
 	case len(wellFormed) > 0:
 		return fileHolders{peers: wellFormed}, nil
+	case closedHolderErr != nil:
+		return fileHolders{}, closedHolderErr
 	case hasUnreadableFile:
 		return fileHolders{}, fmt.Errorf("%w: a peer cannot read its file with version %d, which may be intact", ErrNoSource, version)
 	case absenceCount+len(damaged) < len(s.Peers) || isDetached || len(damaged) == 0 && !hasMissingFile:

@@ -152,9 +152,12 @@ func TestOnlyVersionsThatEveryPeerReportsAbsentAreSkipped(t *testing.T) {
 
 // newHolderClient is member id, which answers with holding or, if that is nil, has no open replica and lacks every chunk.
 func newHolderClient(t *testing.T, id ledger.NodeID, holding *chunkstore.Holding) Client {
-	h := generateSmallHistory(t, 1, 1)
-	node := h.newNode(t, 0)
-	absence := NewAbsenceHandler(node.options.FS, node.getPath("ledger"), h.genesis)
+	return generateSmallHistory(t, 1, 1).newNode(t, 0).newHolderClient(id, holding)
+}
+
+// newHolderClient is member id, which answers with holding or, if that is nil, only from the file names of the closed node.
+func (n *testNode) newHolderClient(id ledger.NodeID, holding *chunkstore.Holding) Client {
+	absence := NewAbsenceHandler(n.options.FS, n.getPath("ledger"), n.genesis)
 	return Client{PeerID: id, StallTimeout: time.Minute, Get: func(ctx context.Context, _ ledger.NodeID, path string, _ http.Header) (*http.Response, error) {
 		response, request := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)
 		switch {
@@ -167,6 +170,62 @@ func newHolderClient(t *testing.T, id ledger.NodeID, holding *chunkstore.Holding
 		}
 		return response.Result(), nil
 	}}
+}
+
+func TestTwoCopiesThatEndBeforeALostChunkDoNotWaitForEachOther(t *testing.T) {
+	h, intact, intactPeer := newDeferringFixture(t)
+	sealed := intact.chunks.ListSealedChunks()
+	for lostIndex := 1; lostIndex < 9; lostIndex++ {
+		source, first, second := h.newNode(t, len(h.batches)), h.newNode(t, 0), h.newNode(t, 0)
+		require.NoError(t, source.options.FS.Remove(source.getPath("ledger", sealed[lostIndex].String())))
+		peer := source.openSource()
+		for _, node := range []*testNode{first, second} {
+			// A stream of frames ends at the last record that the peer can authenticate, within an unsealed chunk.
+			node.openFiles()
+			require.NoError(t, (&session{receiver: &receiver{chunks: node.chunks}}).fetchFrames(t.Context(), intactPeer, 2, sealed[lostIndex-1].LastVersion-1))
+			require.NoError(t, node.chunks.Sync())
+			require.False(t, node.chunks.IsOpenChunkEmpty())
+			node.closeFiles()
+		}
+		runBeside := func(node, closed *testNode) error {
+			options := node.getOptions(peer, closed.newHolderClient(2, nil))
+			options.IsReplaced = func(ledger.NodeID) bool { return false }
+			return Run(t.Context(), options)
+		}
+		require.ErrorIs(t, runBeside(first, second), ErrNoSource, "the open chunk of the second node may hold lost chunk %d", lostIndex)
+		require.NoError(t, runBeside(second, first), "the copies wait for each other beside lost chunk %d", lostIndex)
+		require.NoError(t, runBeside(first, second), "lost chunk %d", lostIndex)
+		for _, node := range []*testNode{first, second} {
+			require.Equal(t, source.readFiles("ledger", ".chunk"), node.readFiles("ledger", ".chunk"), "lost chunk %d", lostIndex)
+		}
+	}
+}
+
+func TestOnlyAnUndamagedFileIsCopiedBesideAClosedHolder(t *testing.T) {
+	closed := generateSmallHistory(t, 1, 10).newNode(t, 10).newHolderClient(2, nil)
+	versions := []chunkstore.VersionRange{{First: 20, Last: 49}}
+	for name, test := range map[string]struct {
+		holding              chunkstore.Holding
+		isReplaced, mustWait bool
+	}{
+		"authenticated file": {holding: chunkstore.Holding{Verified: versions}},
+		"replaced member":    {holding: chunkstore.Holding{Verified: versions}, isReplaced: true, mustWait: true},
+		"well-formed file":   {holding: chunkstore.Holding{WellFormed: versions}},
+		"damaged file":       {mustWait: true},
+		"missing file":       {holding: chunkstore.Holding{MissingStartVersion: 20}, mustWait: true},
+	} {
+		test.holding.FirstVersion, test.holding.LastVersion, test.holding.ChunkEndVersion = 1, 100, 49
+		sources := FileSources{
+			Peers: []Peer{closed, fixedHolder{holding: test.holding}}, IsReplaced: func(id ledger.NodeID) bool { return id == 2 && test.isReplaced },
+		}
+		found, err := sources.findFileHolders(t.Context(), 20)
+		if test.mustWait {
+			require.ErrorIs(t, err, ErrNoSource, "the closed replica may have a better file: %s", name)
+		} else {
+			require.NoError(t, err, name)
+			require.Equal(t, sources.Peers[1:], found.peers, name)
+		}
+	}
 }
 
 func TestCopyGivesUpNothingOfTheReplacedMember(t *testing.T) {

@@ -45,6 +45,10 @@ func init() {
 		catchupPackage, replacedTest, "lagging replaced member")
 	register("any-damaged-file-is-copied", "replication/catchup/file_holders.go", "damaged = replaced", "_ = replaced",
 		catchupPackage, replacedTest, "two damaged files")
+	register("closed-holder-blocks-undamaged-file", "replication/catchup/file_holders.go", "case len(verified) > 0:", "case closedHolderErr != nil: return fileHolders{}, closedHolderErr; case len(verified) > 0:",
+		catchupPackage, "TestTwoCopiesThatEndBeforeALostChunkDoNotWaitForEachOther", "the copies wait for each other")
+	register("closed-holder-counts-as-empty", "replication/catchup/file_holders.go", "client.queryAbsence(ctx, version); err == nil {", "client.queryAbsence(ctx, version); true {",
+		catchupPackage, "TestOnlyAnUndamagedFileIsCopiedBesideAClosedHolder", "may have a better file")
 	register("gap-discards-own-records", "replication/catchup/lost_chunks.go", "!r.chunks.IsOpenChunkEmpty() &&", "false &&",
 		catchupPackage, "TestCopyOfAVoterDoesNotSkipItsOwnLastRecords", "is quarantined")
 	register("quarantined-chunk-needs-no-root", "storage/chunkstore/gap.go", " && builder.GetNextHeader().Tree.GetRootHash() == expected.Root", "",
