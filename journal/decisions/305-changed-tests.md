@@ -4,7 +4,7 @@
 and must hide no regression. A model reader, which wrote none of those changes, compared every test function and every mutation by name and content, whatever its file, and read each difference.
 It also read the changes to the fault cases, the case lists, and the checkers of the simulator, `bench` and `chaos`. A verdict rests on reading unless it names a run.
 
-The verdicts are those of [the previous reading](232-changed-tests.md). Two tests, one fuzz test and four of 742 mutations were deleted. No existing seed changed.
+The reading ends at commit eb6cebb3. The verdicts are those of [the previous reading](232-changed-tests.md). Two tests, one fuzz test and four of 742 mutations were deleted. No existing seed changed.
 
 | Changed tests | Replacement | Reason | Verdict |
 |---|---|---|---|
@@ -17,6 +17,7 @@ The verdicts are those of [the previous reading](232-changed-tests.md). Two test
 | The setups of `rebuilt_node_refuses_reads_before_lost_chunk`, `damaged_store_with_longest_log_blocks_elections` and `wipeTargetAndHoldCopy` | The same checks | The fault no longer occurred, or never had | As strict |
 | `TestRebuildRestartsTheSequentialJobOfAScrub`; `TestLargeStepsAreEvenlyPaced`; the unknown write flag; the opened files of a ledger; a reader's links; the chunks after a skipped one | The same limits, and further cases | Changed behavior | As strict |
 | `TestPositionsAreKnownDuringAStalledWrite`; the test of `deferred-gap-for-damaged-file`; `TestConformanceOfSuccessionOfASilentCluster` | A stalled creation of a file too; the test that has the damaged file now; concurrent calls | Two mutations survived in CI, and a client had a bug | As strict |
+| The helper that shifts a clock in the fault cases | It waits for the vDSO mapping, and gives no verdict without it. The offsets and checks are the same | A race with `execve` | As strict |
 | `FuzzFieldCounterFindsASectionAfterAnyInput`, and the mutations `fields-are-not-refused` and `large-header-is-not-preempted` | None | The resource `large_headers` is deleted | Obsolete |
 | `TestVerificationOfCopiedFilesNeedsNoManifest` refused a contradicting manifest; two of its mutations | It refuses a well-formed delta of another state. The scrub must still report that manifest | A receiver derives its own manifests, and the [lists of hashes](164-table-hashes.md) cover the copied files | Justified |
 | `TestRebuiltNodeIsNotReadyWhileAnOldChunkHasTooFewCopies` used a running peer that lacked a chunk | A stopped peer. The tests of `catchup.CopyCheck` cover a peer that answers without the chunk | Such a peer now repairs the chunk | Justified |
