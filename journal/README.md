@@ -320,6 +320,7 @@ A new entry takes the next free number, and gets a row here.
 | [188](decisions/188-cost-of-cluster-version-3.md) | What does cluster version 3 cost? | 0.9% more disk bytes, which three runs cannot establish |
 | [233](decisions/233-the-full-size-profile-after-the-redesign.md) | The full-size profile after the redesign | p99 of 16.4 ms against 19.6, in one valid run each |
 | [234](decisions/234-figures-of-release-0.2.0.md) | The manual's former performance pages | The figures of 0.2.0 beside those of 0.1.0 |
+| [235](decisions/235-three-pairs-beside-release-0.2.0.md) | Three alternating pairs beside 0.2.0 | Full-size p99 of 13.8 ms against 19.8; equal CPU time; no gain with a small state |
 | [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
 
