@@ -1,6 +1,7 @@
-# One long queue for all peer links interrupts commits
+# One long queue for all peer links interrupts commits (open)
 
-**Fixed** by the [peer session and its measured limits](../decisions/205-peer-session.md). The text below describes the build that had the bug.
+**Open again.** It was taken for fixed by the [peer session and its measured limits](../decisions/205-peer-session.md), but then failed in CI. Of 30 concurrent runs of each build, 7 failed on commit 508bc410
+and 8 on 910c8c18, with gaps of 15 to 35 s. So that fix was incomplete, and the later changes did not cause it. Four of those 8 had no election, so the cause below is not the whole one. The rest of this file describes release 0.2.0.
 
 **Found by** a model developer, in `tests/cases/04-elections/shared_link_queue_interrupts_commits.py`.
 

@@ -37,3 +37,19 @@ Every run was valid and passed its checks. Each cell lists its runs in order. Ti
 - The archive's bytes rose by 100, which cancels most of the saving in compactions. The cause was not examined either. A snapshot upload inside the 30 s would do that.
 - With a small state, the p99 is up to 0.6 ms worse.
 - The p99 of 16.4 in 233 is not comparable, because the emulator has been corrected since.
+
+## A second series
+
+Commit 910c8c18 alternated with 0.2.0 on another such machine, with up to 4.2% of steal time. One run of 0.2.0 on the shared disk exceeded the script's limit of 100 s, and has no result. All others were valid.
+
+| Flags | Measure | 0.2.0 | 910c8c18 |
+|---|---|---|---|
+| `--tls --rate 30000 --keys 100000 --warmup 4s --duration 10s --fault leader-cut` | p99 | 21.9, 21.6, 24.3 | 22.8, 24.7, 17.9 |
+| | Median commit gap | 19.6, 18.9, 18.2 | 26.2, 19.5, 17.7 |
+| `--profile production --keys 4000000 --duration 20s --settle-timeout 45s` | p99 | 33.0, none, 18.8 | 19.1, 14.9, 17.4 |
+| | CPU of all nodes | 508, none, 511 | 490, 462, 467 |
+| `--profile production --keys 400000 --cache-fraction 0 --hold-rule --retention 15s --start loaded --duration 55s` | p50 | | 3.4, 3.5, 3.6 |
+| | p99 | | 9.3, 9.6, 10.6 |
+| | Live keys at the end | | 648,514; 649,217; 649,312 |
+
+With plain terminals, a cut of the leader is no slower than in 0.2.0 within this noise, and both miss the p99 of 20. Retention keeps up: the live keys are the 200,000 containers and 15 s of events.
