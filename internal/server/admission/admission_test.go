@@ -266,6 +266,8 @@ func TestPreemptedHolderThatDoesNotFinishLosesItsConnection(t *testing.T) {
 		}
 		_, err := controller.AdmitConnection(nil).AcquireLease(t.Context(), Streams)
 		require.NoError(t, err)
+		// The cancellation releases the lease before the connection is closed, on another goroutine.
+		synctest.Wait()
 		require.Equal(t, []bool{false, true}, []bool{connections[0].isClosed.Load(), connections[1].isClosed.Load()})
 		require.Equal(t, 2, controller.pools[Streams].used)
 	})
