@@ -51,6 +51,10 @@ func listSwitchArguments(followed, standby *localcluster.Cluster) []string {
 	return []string{"standby", "promote", standby.GetConfigDirectory(), "--cluster-dir", followed.GetConfigDirectory(), "--endpoints", strings.Join(followed.GetEndpoints(), ",")}
 }
 
+func listRemoveArguments(followed, standby *localcluster.Cluster) []string {
+	return slices.Replace(listSwitchArguments(followed, standby), 1, 2, "remove")
+}
+
 func listFailoverArguments(followed, standby *localcluster.Cluster) []string {
 	return []string{"standby", "promote", standby.GetConfigDirectory(), "--succession-key", getSuccessionKeyPath(followed), "--accept-loss"}
 }
@@ -366,7 +370,7 @@ func TestFenceStopsTheClusterUntilCanceled(t *testing.T) {
 	require.NoError(t, err)
 	waitForStandby(ctx, t, written.TransactionID, standby.Nodes...)
 
-	arguments[1] = "remove"
+	arguments = append(listRemoveArguments(cluster, standby), "--stopped-for-good")
 	require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "still runs")
 	require.NoError(t, standby.Stop(ctx))
 	runCommand(ctx, t, arguments...)
@@ -798,9 +802,7 @@ func TestOnlyTheOldestStandbyReplacesALostCluster(t *testing.T) {
 	}
 	removed, oldest, newest := standbys[0], standbys[1], standbys[2]
 	require.NoError(t, removed.Stop(ctx))
-	arguments := listSwitchArguments(cluster, removed)
-	arguments[1] = "remove"
-	runCommand(ctx, t, arguments...)
+	runCommand(ctx, t, append(listRemoveArguments(cluster, removed), "--stopped-for-good")...)
 	written, err := newClient(t, cluster.GetEndpoints()...).Put(ctx, "key", nil)
 	require.NoError(t, err)
 	waitForStandby(ctx, t, written.TransactionID, oldest.Nodes[0], newest.Nodes[0])
@@ -817,6 +819,46 @@ func TestOnlyTheOldestStandbyReplacesALostCluster(t *testing.T) {
 		return strings.Contains(string(output), "not the oldest")
 	})
 	runCommand(ctx, t, append(listFailoverArguments(cluster, newest), "--other-standbys-stopped")...)
+}
+
+// The oldest standby is down, so it would miss a fence or its own removal, and accept a failover later.
+func TestNoStandbyOvertakesTheOldestWithoutConfirmation(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	var standbys []*localcluster.Cluster
+	for range 3 {
+		standbys = append(standbys, startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1}))
+	}
+	oldest, middle, newest := standbys[0], standbys[1], standbys[2]
+	killNodes(t, oldest.Nodes...)
+	requireRefusal := func(expectedMessage, failure string, arguments ...string) {
+		t.Helper()
+		output, err := exec.CommandContext(ctx, binaryPath, arguments...).CombinedOutput()
+		require.Error(t, err, failure)
+		require.Contains(t, string(output), expectedMessage, failure)
+		require.NotContains(t, string(output), "Fenced", "a switch that must be refused has paused the writes")
+	}
+	requireRefusal("not the oldest", "a planned switch overtook the oldest standby", listSwitchArguments(cluster, middle)...)
+	requireRefusal("--stopped-for-good", "an unreachable standby was removed without confirmation", listRemoveArguments(cluster, oldest)...)
+	initArguments := []string{
+		"standby", "init", "--cluster-dir", cluster.GetConfigDirectory(), "--endpoints", cluster.Nodes[0].Endpoint, "--output-dir", filepath.Join(t.TempDir(), "standby"),
+		"--member", "1,127.0.0.1:1," + strings.TrimPrefix(oldest.Nodes[0].Endpoint, "http://"),
+	}
+	requireRefusal("registered for another standby", "two standbys share the oldest address", initArguments...)
+
+	runCommand(ctx, t, append(listRemoveArguments(cluster, oldest), "--stopped-for-good")...)
+	runCommand(ctx, t, initArguments...)
+	initArguments[slices.Index(initArguments, "--output-dir")+1] += "-again"
+	runCommand(ctx, t, append(initArguments, "--other-standbys-stopped")...)
+	killNodes(t, middle.Nodes...)
+	requireRefusal("not the oldest", "a planned switch overtook the next standby in age", listSwitchArguments(cluster, newest)...)
+	writer := newClient(t, cluster.GetEndpoints()...)
+	_, err := writer.Put(ctx, "before", nil)
+	require.NoError(t, err)
+	switchToStandby(ctx, t, cluster, newest, "--other-standbys-stopped")
+	_, err = newClient(t, newest.GetEndpoints()...).Put(ctx, "after", nil, client.RequireExists("before"))
+	require.NoError(t, err)
 }
 
 // The oldest standby has the fence of a switch to another one, and cannot learn whether that switch was completed.
@@ -873,7 +915,7 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 		})
 	}
 	waitUntil(ctx, t, "the damaged node is refused", func() bool {
-		return strings.Contains(runFailingCommand(ctx, t, 1, listSwitchArguments(cluster, second)...), "verify the open chunk")
+		return strings.Contains(runFailingCommand(ctx, t, 1, append(listSwitchArguments(cluster, second), "--other-standbys-stopped")...), "verify the open chunk")
 	})
 	_, err = writer.Put(ctx, "key", nil)
 	require.NoError(t, err)

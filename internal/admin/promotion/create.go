@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/provision"
@@ -20,6 +21,8 @@ type CreateOptions struct {
 	Client client.Options
 	// KeyPath names the succession key. If the cluster has none, it takes this one, which is generated unless the file exists.
 	KeyPath string
+	// AreOtherStandbysStopped is the operator's word that no standby which has registered one of the members' addresses runs again.
+	AreOtherStandbysStopped bool
 }
 
 // Created describes a new standby.
@@ -50,6 +53,13 @@ func Create(ctx context.Context, options CreateOptions) (_ *Created, err error) 
 	state, err := target.GetState(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the succession settings: %w", err)
+	}
+	// The addresses identify a standby, so two that share one could both be the oldest.
+	for _, member := range options.Members {
+		if slices.Contains(state.StandbyAddresses, member.ClientAddress) && !options.AreOtherStandbysStopped {
+			return nil, fmt.Errorf("client address %s is registered for another standby; run `ledgerkv standby remove` on that one, "+
+				"or give --other-standbys-stopped if it is stopped for good and has no directory, as after an interrupted init", member.ClientAddress)
+		}
 	}
 	settings := config.Standby{Endpoints: target.endpoints, PublicKey: state.PublicKey, Followed: followed}
 	if !options.OmitsArchive {
@@ -117,6 +127,7 @@ func findBaseVersion(ctx context.Context, connection *client.Client) (version le
 }
 
 // Remove makes the cluster forget a standby that is gone for good. It lifts that standby's fence, and revokes its principal.
+// The caller must have the operator's word for that: a standby that is only cut off does not learn of its removal, and can still be promoted.
 func (s *Standby) Remove(ctx context.Context, options client.Options) error {
 	for _, result := range s.ListStatuses(ctx) {
 		if result.Err == nil {

@@ -217,6 +217,9 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("a planned switch needs the cluster; if that is lost, --accept-loss promotes the standby as far as it has come: %w", err)
 		}
+		if err := p.checkRightToSucceed(state.Settings); err != nil {
+			return err
+		}
 		isFenced = state.FencedFor != ""
 	}
 	results = p.executeStep(ctx, p.Key, p.listParticipants(), standby.StepInspect, &standby.StepRequest{IsPlanned: p.Cluster != nil}, inspectTimeout)
@@ -232,7 +235,18 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 	return p.keepParticipants("are ready", results)
 }
 
+// checkRightToSucceed admits only the oldest standby, also to a planned switch. A fence does not
+// restrain an older standby that is cut off: that one may already be promoted, or be promoted later.
+func (p *promoter) checkRightToSucceed(settings succession.Settings) error {
+	if p.AreOtherStandbysStopped || settings.IsOldestStandby(p.listAddresses()) {
+		return nil
+	}
+	return fmt.Errorf("this is not the oldest of the cluster's standbys, whose addresses are %q in order of age; promote the oldest, "+
+		"or stop each older one for good and give --other-standbys-stopped", settings.StandbyAddresses)
+}
+
 // checkOtherFence refuses a failover after a planned switch to another standby has begun, because that switch may have been completed.
+// It catches a wrong AreOtherStandbysStopped of that switch, if this standby has received the fence.
 func (p *promoter) checkOtherFence() error {
 	fencedFor := slices.MaxFunc(p.participants, func(left, right NodeResult[standby.Report]) int {
 		return cmp.Compare(left.Value.LastSeenID.Version, right.Value.LastSeenID.Version)
@@ -304,11 +318,8 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	if key := succession.GetPublicKey(p.Key); key != report.Succession.PublicKey {
 		return nil, fmt.Errorf("the succession key is %s, and the cluster has named %s", key, report.Succession.PublicKey)
 	}
-	if isOldest := report.Succession.IsOldestStandby(p.listAddresses()); !isOldest && p.result.IsPlanned {
-		p.result.Warnings = append(p.result.Warnings, "stop the cluster's oldest standby for good; if it has missed this switch, it would still accept --accept-loss, and start a second successor")
-	} else if !isOldest && !p.AreOtherStandbysStopped {
-		return nil, fmt.Errorf("this is not the oldest of the cluster's standbys, whose addresses are %q in order of age; promote the oldest, "+
-			"or give --other-standbys-stopped if each older one is stopped for good", report.Succession.StandbyAddresses)
+	if err := p.checkRightToSucceed(report.Succession); err != nil {
+		return nil, err
 	}
 	parent.Genesis, parent.FirstTerm, parent.IsComplete = followed, ledger.DrawFirstTerm(max(parent.TransactionID.Term, p.result.LastSeenID.Term)), p.result.IsPlanned
 	if earlier := followed.Parent; earlier != nil {

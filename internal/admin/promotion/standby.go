@@ -4,8 +4,8 @@
 //  1. A promotion is decided when its file is durable in the standby's directory. Until then a failure resumes the cluster
 //     and the standby. Afterwards every run delivers that one decision, so two runs never create two ledgers.
 //  2. A planned switch signs its statement only for a state that has every record and every refusal of the fenced cluster.
-//  3. Without a fence, only the oldest standby is promoted, so standbys that cannot reach each other start one successor at most.
-//     It is not promoted if its records end with the fence for another standby.
+//  3. Only the oldest standby is promoted, with or without a fence, so standbys that cannot reach each other start one successor at most.
+//     That right passes to another standby only on the operator's explicit confirmation that its holder is stopped for good.
 package promotion
 
 import (

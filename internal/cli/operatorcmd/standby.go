@@ -115,6 +115,7 @@ the file does not exist. Only that key can promote the standby.`,
 	command.Flags().StringVar(&options.OutputDirectory, "output-dir", "", "`DIR` that receives the files")
 	command.Flags().StringArrayVar(&members, "member", nil, "a node as `ID,PEER_ADDR,CLIENT_ADDR[,SITE]`; repeat for each node")
 	command.Flags().BoolVar(&options.OmitsArchive, "without-archive", false, "do not use the cluster's archive: the nodes replay the whole ledger, and keep every chunk")
+	command.Flags().BoolVar(&options.AreOtherStandbysStopped, "other-standbys-stopped", false, "confirm that each standby that has registered one of these client addresses is stopped for good")
 	addCertificateFlags(command, &options.Certificates)
 	for _, name := range []string{"cluster-dir", "output-dir", "member"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -153,7 +154,7 @@ func printCreatedStandby(stdout io.Writer, options promotion.CreateOptions, crea
 		fmt.Fprintf(stdout, "Its nodes start from the archived snapshot of version %d.\n", created.BaseVersion)
 	}
 	if !created.IsOldest {
-		fmt.Fprintln(stdout, "The cluster has an older standby, which is the one to promote if the cluster is lost.")
+		fmt.Fprintln(stdout, "The cluster has an older standby, which is the one to promote until it is stopped for good.")
 	}
 	if created.HasNewKey {
 		fmt.Fprintf(stdout, "The cluster's succession key is %s. Keep it secret, and where it outlasts the cluster's site.\n", cmdline.QuoteShellWord(options.KeyPath))
@@ -220,19 +221,17 @@ func newStandbyPromoteCommand() *cobra.Command {
 By default this is a planned switch: it fences the cluster as its admin, and loses
 nothing. With --accept-loss the cluster is taken for lost, and the standby keeps the
 signed records that it or the archive has. Repeat the command if it is interrupted,
-or once a node that was down has returned.`,
+or once a node that was down has returned. Of several standbys, only the oldest is
+promoted, unless you confirm that the older ones are stopped for good.`,
 		Example: `  ledgerkv standby promote standby --cluster-dir cluster
   ledgerkv standby promote standby --succession-key succession.key --accept-loss`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addStandbyFlags(command).addKeyFlag(command)
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "promote without the cluster, and lose the writes that the standby has not received")
-	command.Flags().BoolVar(&areOtherStandbysStopped, "other-standbys-stopped", false, "with --accept-loss, confirm that each older standby, and the target of an earlier planned switch, is stopped for good")
+	command.Flags().BoolVar(&areOtherStandbysStopped, "other-standbys-stopped", false, "confirm that each older standby, and the target of an earlier planned switch, is stopped for good")
 	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, directory string) error {
-		if areOtherStandbysStopped && !acceptsLoss {
-			return cmdline.NewUsageError("--other-standbys-stopped needs --accept-loss")
-		}
 		options, err := flags.loadPromotionOptions(command, target, !acceptsLoss)
 		if err != nil {
 			return err
@@ -300,15 +299,20 @@ func newStandbyCancelCommand() *cobra.Command {
 }
 
 func newStandbyRemoveCommand() *cobra.Command {
+	var isStoppedForGood bool
 	command := &cobra.Command{
-		Use:     "remove STANDBY_DIR",
+		Use:     "remove STANDBY_DIR --stopped-for-good",
 		Short:   "Make the cluster forget a standby that is gone for good",
-		Long:    "Remove the standby's addresses from the cluster, revoke its principal, and lift its fence. Stop its nodes for good first: one that was promoted would serve beside the cluster.",
-		Example: "  ledgerkv standby remove standby --cluster-dir cluster",
+		Long:    "Remove the standby's addresses from the cluster, revoke its principal, and lift its fence. Stop its nodes for good first: one that is only cut off can still be promoted, and would serve beside the cluster or its successor.",
+		Example: "  ledgerkv standby remove standby --cluster-dir cluster --stopped-for-good",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addStandbyFlags(command)
+	command.Flags().BoolVar(&isStoppedForGood, "stopped-for-good", false, "confirm that no node of this standby runs, or will run again")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, _ string) error {
+		if !isStoppedForGood {
+			return cmdline.NewUsageError("a standby that is only cut off could still be promoted after its removal; make sure that its nodes never run again, and give --stopped-for-good")
+		}
 		options, _, err := flags.loadClusterOptions(command)
 		if err == nil {
 			err = target.Remove(command.Context(), options)

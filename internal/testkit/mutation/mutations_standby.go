@@ -7,6 +7,7 @@ func init() {
 		return mutation{name: name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
 	}
 	const processes, planned = "./tests", "TestPlannedSwitchLosesNothing"
+	const overtaking = "TestNoStandbyOvertakesTheOldestWithoutConfirmation"
 	registerMutations(
 		newMutation("standby/statement-not-verified", "./internal/model/succession", "TestOnlyTheSignedStatementOpens", "a statement of another key",
 			replaceText("model/succession/succession.go", "case !key.verifyText(text, signature):", "case !key.verifyText(text, signature) && false:")),
@@ -20,6 +21,12 @@ func init() {
 			replaceText("admin/promotion/promote.go", "case report.HasCluster:", "case false:")),
 		newMutation("standby/any-standby-replaces-a-lost-cluster", processes, "TestOnlyTheOldestStandbyReplacesALostCluster", "a second standby was promoted",
 			replaceText("model/succession/succession.go", "slices.Contains(addresses, s.StandbyAddresses[0])", "true")),
+		newMutation("standby/switch-overtakes-the-oldest", processes, overtaking, "a planned switch overtook the oldest standby",
+			replaceText("admin/promotion/promote.go", "p.AreOtherStandbysStopped || settings.", "p.AreOtherStandbysStopped || p.result.IsPlanned || settings.")),
+		newMutation("standby/removal-needs-no-confirmation", processes, overtaking, "removed without confirmation",
+			replaceText("cli/operatorcmd/standby.go", "if !isStoppedForGood {", "if false {")),
+		newMutation("standby/address-registered-twice", processes, overtaking, "two standbys share the oldest address",
+			replaceText("admin/promotion/create.go", "&& !options.AreOtherStandbysStopped {", "&& false {")),
 		newMutation("standby/failover-beside-a-planned-switch", processes, "TestFenceForAnotherStandbyRefusesAFailover", "a standby was promoted beside",
 			replaceText("admin/promotion/promote.go", "fencedFor == p.result.LedgerID", "true")),
 		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
