@@ -334,6 +334,7 @@ A new entry takes the next free number, and gets a row here.
 | [143](decisions/143-seeds-and-promises-after-the-speed-work.md) | Seeds and promises after the speed work | 14 of 100,000 seeds failed; the promises held |
 | [149](decisions/149-the-checks-of-release-0.2.0.md) | The checks of release 0.2.0 | 532 cases passed, and 57 open ones failed |
 | [310](decisions/310-promise-check-across-sites.md) | The promises across sites, as one command | No loss or wrong answer; one stall fixed |
+| [355](decisions/355-promises-of-release-0.3.0.md) | The promises of release 0.3.0, and their check | The checker covers the requests of cluster version 3 and a standby |
 | [39](decisions/39-review-of-clients-and-access.md) | Clients and access | 14 faults fixed |
 | [40](decisions/40-review-of-the-core.md) | The core after membership, archive and backup | Four faults fixed |
 | [49](decisions/49-review-against-raft-and-pebble.md) | The use of Raft and Pebble, against their sources | Four defects in the handling of disk faults fixed |

@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -40,10 +42,12 @@ type checker struct {
 	options checkOptions
 	history *history
 	model   *ledgerModel
+	// latestStartTimes[n] is the latest first attempt among the records through index n.
+	latestStartTimes []time.Time
 }
 
 func checkHistory(operations []*operation, records []*transaction, options checkOptions) *ruleResults {
-	c := &checker{newRuleResults(), options, newHistory(operations), newLedgerModel(records)}
+	c := &checker{ruleResults: newRuleResults(), options: options, history: newHistory(operations), model: newLedgerModel(records)}
 	c.checkRecords()
 	for _, o := range c.history.operations {
 		c.checkOperation(o)
@@ -57,37 +61,62 @@ func checkHistory(operations []*operation, records []*transaction, options check
 }
 
 func (c *checker) checkRecords() {
-	lastStreamNumbers, previousTime := map[string]int{}, time.Time{}
+	lastNumbers := map[string]int{}
+	var previousTime, latestStartTime time.Time
 	for _, record := range c.model.records {
-		key, version := record.getUniqueKey(), record.ID.getVersion()
-		c.checkRule(ruleOneRecordPerRequest, c.model.byUniqueKey[key] == record, record)
-		c.checkUniqueValue(ruleOneTermPerVersion, version, record.ID, record)
-		c.checkUniqueValue(ruleOneRequestPerID, record.ID, key, record)
+		c.checkUniqueValue(ruleOneTermPerVersion, record.ID.getVersion(), record.ID, record)
 		c.checkRule(ruleTimeOrder, !record.Time.Before(previousTime), record)
 		previousTime = record.Time
+		if key := record.getUniqueKey(); record.isRequest() {
+			c.checkRule(ruleOneRecordPerRequest, c.model.byUniqueKey[key] == record, record)
+			c.checkUniqueValue(ruleOneRequestPerID, record.ID, key, record)
+		}
+		switch first := c.history.firstAttempts[record.getUniqueKey()]; {
+		case record.Writes[0].SystemKey == systemKeyCuts:
+			c.checkCut(record)
+		case record.Writes[0].SystemKey != "":
+		case !record.isRequest():
+			c.checkDeletes(record)
+		case c.checkRule(ruleRecordWasSent, first != nil && c.isRecordOf(first, record), record):
+			c.checkRequestRecord(record, first, lastNumbers[record.ClientID])
+			lastNumbers[record.ClientID] = record.RequestNumber
+			if first.StartTime.After(latestStartTime) {
+				latestStartTime = first.StartTime
+			}
+		}
+		c.latestStartTimes = append(c.latestStartTimes, latestStartTime)
+	}
+}
 
-		first := c.history.firstAttempts[key]
-		if !c.checkRule(ruleRecordWasSent, first != nil && c.isRecordOf(first, record), record) {
-			continue
-		}
-		c.checkRule(ruleTimeTooEarly, first.StartTime.Sub(record.Time) < maxClockError, []any{record, first})
-		for _, required := range first.Transaction.Conditions {
-			c.checkRule(ruleConditionHeld, c.model.isSatisfied(required, version-1), first)
-		}
-		if first.Mode == modeStream {
-			c.checkRule(ruleStreamOrder, record.RequestNumber == lastStreamNumbers[record.ClientID]+1, record)
-			lastStreamNumbers[record.ClientID] = record.RequestNumber
-		}
-		if revocation := c.history.revocations[record.Principal]; revocation != nil {
-			c.checkRule(ruleRecordAfterRevocation, version < revocation.Response.ID.getVersion(), record)
-		}
+// checkRequestRecord takes the request number of the client's previous record.
+func (c *checker) checkRequestRecord(record *transaction, first *operation, lastNumber int) {
+	c.checkRule(ruleTimeTooEarly, first.StartTime.Sub(record.Time) < maxClockError, []any{record, first})
+	c.checkExecution(record, first)
+	if first.Mode == modeStream {
+		c.checkRule(ruleStreamOrder, record.RequestNumber == lastNumber+1, record)
+	}
+	// Ordered requests have no conditions, so a decided one has a record unless a higher one has.
+	if after := first.Transaction.After; after != nil {
+		c.checkRule(ruleRequestOrder, *after <= lastNumber && lastNumber < record.RequestNumber, first)
+	}
+	if revocation := c.history.revocations[record.Principal]; revocation != nil {
+		c.checkRule(ruleRecordAfterRevocation, record.ID.getVersion() < revocation.Response.ID.getVersion(), record)
 	}
 }
 
 func (c *checker) isRecordOf(o *operation, record *transaction) bool {
 	sent := &o.Transaction
-	return o.Mode != modeConflict && slices.Equal(sent.Writes, record.Writes) && record.Principal == cmp.Or(o.Principal, c.options.adminName) &&
-		(sent.ClientID == "" || sent.ClientID == record.ClientID && sent.RequestNumber == record.RequestNumber)
+	isSameWrite := func(requested, recorded write) bool {
+		return requested == recorded || requested.Add != 0 && requested.Key == recorded.Key
+	}
+	return o.Mode != modeConflict && slices.EqualFunc(sent.Writes, record.Writes, isSameWrite) && record.Principal == cmp.Or(o.Principal, c.options.adminName) &&
+		(sent.ClientID == "" || sent.getPublicID() == record.ClientID && sent.RequestNumber == record.RequestNumber)
+}
+
+// countPossibleRecords returns how many records precede the first one whose request was sent after instant.
+// No later record can have committed by then.
+func (c *checker) countPossibleRecords(instant time.Time) int {
+	return sort.Search(len(c.latestStartTimes), func(index int) bool { return c.latestStartTimes[index].After(instant) })
 }
 
 func (c *checker) checkOperation(o *operation) {
@@ -101,6 +130,9 @@ func (c *checker) checkOperation(o *operation) {
 	if o.Response.Error.Code == "transaction_invalid" {
 		c.checkRule(ruleFinalStatus, c.model.byID[o.ID] == nil && o.Mode != modeSession && o.Kind != kindWatch, o)
 	}
+	if o.IsOnStandby && o.Kind == kindWrite {
+		c.checkRule(ruleStandbyWrite, !o.isAnswered(), o)
+	}
 	switch {
 	case o.Kind == kindWrite:
 		c.checkWrite(o)
@@ -109,6 +141,10 @@ func (c *checker) checkOperation(o *operation) {
 	case o.isAnsweredRead():
 		c.checkRead(o)
 	case !o.isSuccessful():
+	case o.Kind == kindDeletePrefix:
+		c.checkDeletion(o)
+	case o.Kind == kindPutSettings:
+		c.checkSettingsChange(o)
 	case o.Kind == kindTransactionStatus:
 		c.checkTransactionStatus(o)
 	case o.Kind == kindReceipt:
@@ -163,32 +199,22 @@ func (c *checker) checkWrite(o *operation) {
 	case o.isSuccessful():
 		c.checkRule(ruleLinearizableWrite, o.Response.ID.getVersion() > minVersion, o)
 		if c.checkRule(ruleDurability, record != nil && record.ID == o.Response.ID, o) {
+			c.checkSums(o, record)
 			c.checkRule(ruleTimeTooLate, record.Time.Sub(o.EndTime) < maxClockError, []any{record, o})
 		}
 	case o.Response.Outcome == "refused":
 		c.checkRule(ruleRefusalHasNoRecord, record == nil, o)
-		c.checkRule(ruleRefusalIsJustified, slices.ContainsFunc(o.Transaction.Conditions, func(required condition) bool { return c.wasFalse(required, minVersion, o.EndTime) }), o)
+		c.checkRefusal(o, minVersion)
 	case o.StatusCode == http.StatusGone:
 		c.checkRule(ruleRequestExpiry, o.Transaction.ClientID != "" && o.HighestRequestNumber-o.Transaction.RequestNumber >= retainedOutcomeCount, o)
 	case o.StatusCode == http.StatusUnprocessableEntity:
 		c.checkRule(ruleRequestConflict, o.Mode == modeConflict, o)
-	case o.Response.Outcome == "not_submitted" && (o.Transaction.ClientID == "" || o.Principal != ""): // These have one attempt.
+	case !c.history.isSubmitted[key]:
 		c.checkRule(ruleUnsubmittedWrite, record == nil, o)
 	}
-}
-
-// wasFalse reports whether required was false at minVersion, or after a later write that was sent before endTime.
-func (c *checker) wasFalse(required condition, minVersion int64, endTime time.Time) bool {
-	_, laterWrites := c.model.splitWrites(required.Key, minVersion)
-	for _, later := range laterWrites {
-		if first := c.history.firstAttempts[c.model.byID[later.ID].getUniqueKey()]; first == nil || first.StartTime.After(endTime) {
-			break
-		}
-		if !c.model.isSatisfied(required, later.ID.getVersion()) {
-			return true
-		}
+	if o.Mode == modeConflict {
+		c.checkRule(ruleRequestConflict, !o.isAnswered(), o)
 	}
-	return !c.model.isSatisfied(required, minVersion)
 }
 
 func (c *checker) checkRead(o *operation) {
@@ -198,8 +224,16 @@ func (c *checker) checkRead(o *operation) {
 		c.checkRule(ruleSessionOrder, version >= o.ID.getVersion(), o)
 	case modeAsOf:
 		c.checkRule(ruleAsOf, c.model.byID[o.ID] != nil && (o.Response.ReadAt == o.ID || o.Kind == kindHistory && version >= o.ID.getVersion()), o)
+	case modeAsOfTime:
+		earlier, later := c.model.splitRecords(version)
+		isAfterTime := func(record *transaction) bool { return record.Time.After(o.AsOfTime) }
+		c.checkRule(ruleAsOfTime, (len(earlier) == 0 || version == genesisID.getVersion() || !isAfterTime(earlier[len(earlier)-1])) && (len(later) == 0 || isAfterTime(later[0])), o)
 	default:
-		c.checkRule(ruleLinearizableRead, version >= c.history.getObservedVersion(o.StartTime), o)
+		checked := ruleLinearizableRead
+		if o.IsOnStandby {
+			checked = ruleStandbyRead
+		}
+		c.checkRule(checked, version >= c.history.getObservedVersion(o.StartTime), o)
 	}
 }
 
@@ -248,19 +282,20 @@ func (c *checker) checkIsolations() {
 func (c *checker) checkWatches() {
 	lastVersions := map[string]int64{}
 	for _, o := range c.history.operations {
-		version := o.ID.getVersion()
+		version, selection := o.ID.getVersion(), watchSelection{o.Keys, o.Partition}
 		for _, event := range o.Events {
-			expected := c.model.listEvents(o.Keys[0], version, event.ID.getVersion())
+			expected := c.model.listEvents(selection, version, event.ID.getVersion())
 			isProgress := len(event.Writes) == 0 && len(expected) == 0 && event.ID.getVersion() >= version
 			c.checkRule(ruleWatchContent, isProgress || len(expected) == 1 && expected[0].ID == event.ID && slices.Equal(expected[0].Writes, event.Writes), event)
 			version = event.ID.getVersion()
 			c.checkUniqueValue(ruleOneTermPerVersion, version, event.ID, event)
-			lastVersions[o.Keys[0]] = version
+			lastVersions[fmt.Sprint(selection)] = version
 		}
 	}
 	final := c.model.byUniqueKey[newTransaction(finalClientID, 1).Writes[0].Key]
-	for _, prefix := range watchedPrefixes {
-		c.checkRule(ruleWatchesFinish, final != nil && lastVersions[prefix] >= final.ID.getVersion(), []any{prefix, lastVersions[prefix], final})
+	for _, selection := range watchSelections {
+		lastVersion := lastVersions[fmt.Sprint(selection)]
+		c.checkRule(ruleWatchesFinish, final != nil && lastVersion >= final.ID.getVersion(), []any{selection, lastVersion, final})
 	}
 }
 

@@ -11,7 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +61,17 @@ func recordLeaderKill(ctx context.Context, t *testing.T, cluster *localcluster.C
 		waitForOperation(firstIndex, violation.isCandidate)
 	}
 	waitForOperation(firstIndex, selectOperations(kindWrite, modeStream, http.StatusOK))
+	waitForOperation(firstIndex, func(o *operation) bool { return isCommit(o) && o.Principal == creatorName })
+	waitForOperation(firstIndex, func(o *operation) bool {
+		return isCommit(o) && slices.ContainsFunc(o.Transaction.Writes, func(change write) bool { return strings.HasPrefix(change.Key, guardedKeyPrefix) })
+	})
+	for hasCut := false; !hasCut; time.Sleep(50 * time.Millisecond) {
+		require.NoError(t, ctx.Err())
+		r.streamResponse(0, request{path: "/v1/retention"}, attemptTimeout, func(_ int, body io.Reader) {
+			content, _ := io.ReadAll(body) // After an error, the next request asks again.
+			hasCut = regexp.MustCompile(`"expired_through":[1-9]`).Match(content)
+		})
+	}
 	stopWorkload()
 	require.NoError(t, <-recordErrors)
 	return r.listOperations()
@@ -89,7 +102,7 @@ func TestEveryRulePassesOnAClusterAndDetectsItsViolation(t *testing.T) {
 	backupTime := time.Now()
 	runProgram(ctx, t, binary, "backup", backupDirectory, "--credentials", cluster.AdminDirectory)
 	require.NoError(t, cluster.Stop(ctx))
-	export := runProgram(ctx, t, binary, "audit", "export", "--archive", backupDirectory, "--trust", cluster.TrustPath, "--prefix", keyPrefix)
+	export := runProgram(ctx, t, binary, "audit", "export", "--archive", backupDirectory, "--trust", cluster.TrustPath)
 	file, err := os.Create(historyPath)
 	require.NoError(t, errors.Join(err, writeOperations(file, input.operations), file.Close(), os.WriteFile(exportPath, export, 0o600)))
 	require.NoError(t, runCheck(flag.NewFlagSet("check", flag.ContinueOnError), []string{"-history", historyPath, "-export", exportPath, "-trust", cluster.TrustPath}, t.Output()))
@@ -130,7 +143,7 @@ func TestEveryRulePassesOnAClusterAndDetectsItsViolation(t *testing.T) {
 	for _, violation := range restorationViolations {
 		requireViolation(violation.rule, checkRestoration(restoration{observed.requiredOperations, observed.keptRecords, violation.alterCandidates(observed.probes)}, childKeys))
 	}
-	observed.keptRecords = observed.keptRecords[1:]
+	observed.keptRecords = observed.keptRecords[slices.IndexFunc(observed.keptRecords, (*transaction).isRequest)+1:]
 	requireViolation(ruleRestoredWrite, checkRestoration(observed, childKeys))
 	require.Empty(t, untestedRules)
 }

@@ -14,6 +14,9 @@ type history struct {
 	observedVersions []int64
 	// firstAttempts is indexed by the unique key of a transaction.
 	firstAttempts map[string]*operation
+	// isSubmitted is false for a unique key whose attempts were all not_submitted.
+	isSubmitted map[string]bool
+	deletions   []*operation
 	// revocations and firstRevocationTimes are indexed by principal.
 	revocations          map[string]*operation
 	firstRevocationTimes map[string]time.Time
@@ -23,7 +26,7 @@ type history struct {
 
 // getCommittedID returns an ID that the response shows to be committed, or "".
 func (o *operation) getCommittedID() transactionID {
-	if o.isAnsweredRead() || o.isSuccessful() && (o.Response.Status == "committed" || o.Kind == kindRevokePrincipal) {
+	if o.isAnsweredRead() || o.isSuccessful() && (o.Response.Status == "committed" || o.Kind == kindRevokePrincipal || o.Kind == kindPutSettings || o.Kind == kindDeletePrefix) {
 		return cmp.Or(o.Response.ReadAt, o.Response.ID)
 	}
 	return ""
@@ -33,12 +36,17 @@ func newHistory(operations []*operation) *history {
 	h := &history{
 		operations:       slices.SortedStableFunc(slices.Values(operations), func(a, b *operation) int { return a.EndTime.Compare(b.EndTime) }),
 		observedVersions: make([]int64, len(operations)+1),
-		firstAttempts:    map[string]*operation{}, revocations: map[string]*operation{}, firstRevocationTimes: map[string]time.Time{}, nodeStatuses: map[int][]*operation{},
+		isSubmitted:      map[string]bool{}, firstAttempts: map[string]*operation{}, revocations: map[string]*operation{}, firstRevocationTimes: map[string]time.Time{}, nodeStatuses: map[int][]*operation{},
 	}
 	for index, o := range h.operations {
 		h.observedVersions[index+1] = max(h.observedVersions[index], o.getCommittedID().getVersion())
 		switch {
+		case o.Kind == kindDeletePrefix:
+			h.deletions = append(h.deletions, o)
 		case o.Kind == kindWrite:
+			if o.Response.Outcome != "not_submitted" {
+				h.isSubmitted[o.Transaction.getUniqueKey()] = true
+			}
 			if first := h.firstAttempts[o.Transaction.getUniqueKey()]; first == nil || o.StartTime.Before(first.StartTime) {
 				h.firstAttempts[o.Transaction.getUniqueKey()] = o
 			}

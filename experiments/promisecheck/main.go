@@ -37,10 +37,12 @@ func main() {
 // addConnectionFlags returns a function to call after parsing.
 func addConnectionFlags(flags *flag.FlagSet) (createRecorder func() (*recorder, error)) {
 	endpoints := flags.String("endpoints", "", "`URL,URL` with the client port of every node (required)")
+	standbyEndpoints := flags.String("standby-endpoints", "", "`URL,URL` with the client ports of standby nodes, which get reads, watches and writes to refuse")
 	authorityPath := flags.String("ca-file", "", "`file` with the cluster's CA certificate (required)")
 	tokenPath := flags.String("token-file", "", "`file` with a token that has all rights (required)")
 	return func() (*recorder, error) {
-		urls := strings.Split(*endpoints, ",")
+		standbyURLs := strings.FieldsFunc(*standbyEndpoints, func(character rune) bool { return character == ',' })
+		urls := append(strings.Split(*endpoints, ","), standbyURLs...)
 		for _, url := range urls {
 			if !strings.HasPrefix(url, "https://") {
 				return nil, fmt.Errorf("-endpoints has %q, expected https://HOST:PORT", url)
@@ -54,7 +56,9 @@ func addConnectionFlags(flags *flag.FlagSet) (createRecorder func() (*recorder, 
 		if content, err := os.ReadFile(*authorityPath); err != nil || !authorities.AppendCertsFromPEM(content) {
 			return nil, errors.Join(fmt.Errorf("-ca-file %q has no certificate", *authorityPath), err)
 		}
-		return newRecorder(urls, strings.TrimSpace(string(token)), &tls.Config{RootCAs: authorities}), nil
+		r := newRecorder(urls, strings.TrimSpace(string(token)), &tls.Config{RootCAs: authorities})
+		r.standbyCount = len(standbyURLs)
+		return r, nil
 	}
 }
 
@@ -67,7 +71,7 @@ type checkInput struct {
 // addInputFlags returns a function to call after parsing.
 func addInputFlags(flags *flag.FlagSet) (readInput func() (checkInput, error)) {
 	historyPath := flags.String("history", "history.jsonl", "`file` that record wrote")
-	exportPath := flags.String("export", "export.jsonl", "`file` with the output of ledgerkv audit export --prefix "+keyPrefix)
+	exportPath := flags.String("export", "export.jsonl", "`file` with the lines of ledgerkv audit export that have a system key, or a key with the prefix "+keyPrefix)
 	trustPath := flags.String("trust", "", "the cluster's trust.json `file` (required)")
 	return func() (input checkInput, err error) {
 		if input.memberKeys, err = readMemberKeys(*trustPath); err != nil {
@@ -95,7 +99,7 @@ func runRecord(flags *flag.FlagSet, arguments []string, _ io.Writer) (err error)
 	createRecorder := addConnectionFlags(flags)
 	historyPath := flags.String("history", "history.jsonl", "`file` to write")
 	duration := flags.Duration("duration", time.Minute, "duration of the workload")
-	writerCount := flags.Int("writers", 32, "number of writers; there are half as many readers")
+	writerCount := flags.Int("writers", 32, "number of writers; there are half as many readers, and half as many further writers that need cluster version 3")
 	recoveryTimeout := flags.Duration("recovery-timeout", time.Minute, "time after the workload within which every node must serve")
 	if err := parseFlags(flags, arguments); err != nil {
 		return err

@@ -11,7 +11,9 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,10 +27,15 @@ const (
 
 // recorder sends requests, and keeps every attempt with its response. It is safe for concurrent use.
 type recorder struct {
-	endpoints  []string
-	adminToken string
-	httpClient *http.Client
-	createdAt  time.Time
+	// endpoints has the members, and then standbyCount standby nodes.
+	endpoints    []string
+	standbyCount int
+	adminToken   string
+	httpClient   *http.Client
+	createdAt    time.Time
+
+	// ledgerID is nil until a node has reported featureClusterVersion.
+	ledgerID atomic.Pointer[string]
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -49,7 +56,10 @@ func (r *recorder) getTime() time.Time {
 }
 
 func (r *recorder) addOperation(o *operation) {
-	o.EndTime = r.getTime()
+	o.EndTime, o.IsOnStandby = r.getTime(), o.NodeIndex >= r.countMembers()
+	if o.Response.ClusterVersion >= featureClusterVersion {
+		r.ledgerID.Store(new(o.Response.LedgerID))
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, o)
@@ -74,12 +84,23 @@ func (r *recorder) drawDisclosedID(recentCount int) transactionID {
 	return r.disclosedIDs[len(r.disclosedIDs)-1-rand.IntN(min(recentCount, len(r.disclosedIDs)))]
 }
 
+func (r *recorder) countMembers() int {
+	return len(r.endpoints) - r.standbyCount
+}
+
+// drawNodeIndex selects a member.
 func (r *recorder) drawNodeIndex() int {
+	return rand.IntN(r.countMembers())
+}
+
+// drawReaderIndex selects a member or a standby node.
+func (r *recorder) drawReaderIndex() int {
 	return rand.IntN(len(r.endpoints))
 }
 
 type request struct {
 	method, path, token string
+	headers             map[string]string
 	body                []byte
 }
 
@@ -92,6 +113,9 @@ func (r *recorder) streamResponse(nodeIndex int, content request, timeout time.D
 		return
 	}
 	message.Header.Set("Authorization", "Bearer "+cmp.Or(content.token, r.adminToken))
+	for name, value := range content.headers {
+		message.Header.Set(name, value)
+	}
 	if content.body != nil {
 		message.Header.Set("Content-Type", "application/json")
 	}
@@ -130,19 +154,35 @@ func encodeJSON(value any) []byte {
 	return content
 }
 
+// newWriteRequest selects either encoding of a plain put, so that the attempts of one request differ in it.
 func newWriteRequest(content transaction, query, token string) request {
-	return request{method: http.MethodPost, path: "/v1/transactions" + query, token: token, body: encodeJSON(content)}
+	headers := map[string]string{}
+	if content.IdempotencyKey != "" {
+		headers["Idempotency-Key"], content.IdempotencyKey = content.IdempotencyKey, ""
+	}
+	if len(content.Writes) > 1 || len(content.Conditions) > 0 || content.Session != "" || rand.IntN(2) == 0 {
+		return request{method: http.MethodPost, path: "/v1/transactions" + query, token: token, headers: headers, body: encodeJSON(content)}
+	}
+	if content.ClientID != "" {
+		headers["Ledger-Client-Id"], headers["Ledger-Request-Number"] = content.ClientID, strconv.Itoa(content.RequestNumber)
+	}
+	return request{method: http.MethodPut, path: "/v1/kv/" + content.getUniqueKey() + query, token: token, headers: headers, body: []byte(content.Writes[0].Value)}
 }
 
-func (r *recorder) sendTransaction(content transaction, query string, highestRequestNumber int) *operation {
-	o := &operation{Kind: kindWrite, NodeIndex: r.drawNodeIndex(), Transaction: content, HighestRequestNumber: highestRequestNumber}
-	return r.executeOperation(o, newWriteRequest(content, query, ""))
+// sender is a principal. Its zero value is the admin.
+type sender struct {
+	name, token string
+}
+
+func (r *recorder) sendTransaction(from sender, content transaction, query string, highestRequestNumber int) *operation {
+	o := &operation{Kind: kindWrite, NodeIndex: r.drawNodeIndex(), Principal: from.name, Transaction: content, HighestRequestNumber: highestRequestNumber}
+	return r.executeOperation(o, newWriteRequest(content, query, from.token))
 }
 
 // retryTransaction returns the first attempt with a final outcome, or the last one before ctx ended.
-func (r *recorder) retryTransaction(ctx context.Context, content transaction) *operation {
+func (r *recorder) retryTransaction(ctx context.Context, from sender, content transaction) *operation {
 	for {
-		o := r.sendTransaction(content, "", content.RequestNumber)
+		o := r.sendTransaction(from, content, "", content.RequestNumber)
 		if o.isAnswered() || o.StatusCode == http.StatusGone || ctx.Err() != nil {
 			return o
 		}
@@ -150,18 +190,18 @@ func (r *recorder) retryTransaction(ctx context.Context, content transaction) *o
 }
 
 func (r *recorder) getTransactionStatus(id transactionID) *operation {
-	return r.executeOperation(&operation{Kind: kindTransactionStatus, NodeIndex: r.drawNodeIndex(), ID: id}, request{path: "/v1/transactions/" + string(id) + "?timeout=300ms"})
+	return r.executeOperation(&operation{Kind: kindTransactionStatus, NodeIndex: r.drawReaderIndex(), ID: id}, request{path: "/v1/transactions/" + string(id) + "?timeout=300ms"})
 }
 
 func (r *recorder) getReceipt(id transactionID) *operation {
-	return r.executeOperation(&operation{Kind: kindReceipt, NodeIndex: r.drawNodeIndex(), ID: id}, request{path: "/v1/transactions/" + string(id) + "/receipt"})
+	return r.executeOperation(&operation{Kind: kindReceipt, NodeIndex: r.drawReaderIndex(), ID: id}, request{path: "/v1/transactions/" + string(id) + "/receipt"})
 }
 
 // scanFinalStates reads every key of the workload from each node, until ctx ends.
 func (r *recorder) scanFinalStates(ctx context.Context) {
 	runWorkers(len(r.endpoints), func(nodeIndex int) {
 		for startAfter := keyPrefix; ctx.Err() == nil; {
-			o := &operation{Kind: kindScan, Mode: modeFinal, NodeIndex: nodeIndex, Keys: []string{keyPrefix}, StartAfter: startAfter}
+			o := &operation{Kind: kindScan, Mode: modeFinal, NodeIndex: nodeIndex, Keys: []string{keyPrefix}, Scan: scanOptions{StartAfter: startAfter}}
 			r.executeOperation(o, request{path: "/v1/kv?limit=10000&prefix=" + keyPrefix + "&start_after=" + startAfter})
 			if items := o.Response.Items; o.isSuccessful() && !o.Response.HasMore {
 				return

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -76,7 +77,7 @@ func (r *recorder) probeOldOperation(ctx context.Context, old *operation, readsL
 		})
 		return
 	}
-	retryUntilAnswered(ctx, func() *operation { return r.sendTransaction(old.Transaction, "", 0) })
+	retryUntilAnswered(ctx, func() *operation { return r.sendTransaction(sender{}, old.Transaction, "", 0) })
 	if old.Response.ID == "" {
 		return
 	}
@@ -91,6 +92,9 @@ func (r *recorder) probeOldOperation(ctx context.Context, old *operation, readsL
 
 func checkRestoration(observed restoration, memberKeys []ed25519.PublicKey) *ruleResults {
 	results, model := newRuleResults(), newLedgerModel(observed.keptRecords)
+	// The restored ledger may have removed further keys under a retention policy.
+	isExpiring := func(key string) bool { return strings.HasPrefix(key, expiringKeyPrefix) }
+	model.sortedKeys = slices.DeleteFunc(model.sortedKeys, isExpiring)
 	for _, o := range observed.requiredOperations {
 		if o.Kind == kindWrite {
 			results.checkRule(ruleRestoredWrite, model.byID[o.Response.ID] != nil, o)
@@ -110,7 +114,12 @@ func checkRestoration(observed restoration, memberKeys []ed25519.PublicKey) *rul
 		case o.Kind == kindReceipt:
 			results.checkRule(ruleOldReceipt, record == nil && o.StatusCode == http.StatusConflict || isReceiptValid(&o.Response, record, memberKeys), o)
 		case results.checkRule(ruleStatusCode, o.isAnsweredRead(), o):
-			model.checkReadContent(results, o)
+			filtered := *o
+			if items := o.Response.Items; o.Kind == kindScan && len(items) > 0 {
+				filtered.Response.NextStartAfter = items[len(items)-1].Key
+				filtered.Response.Items = slices.DeleteFunc(slices.Clone(items), func(entry item) bool { return isExpiring(entry.Key) })
+			}
+			model.checkReadContent(results, &filtered)
 		}
 	}
 	checkFinalScans(results, observed.probes)

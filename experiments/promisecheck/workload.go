@@ -30,7 +30,19 @@ const (
 	finalClientID       = "last"
 )
 
-var watchedPrefixes = []string{keyPrefix, keyPrefix + "h/", keyPrefix + "c/1"}
+// watchSelection is what one watcher follows.
+type watchSelection struct {
+	Prefixes  []string
+	Partition partition
+}
+
+var watchSelections = []watchSelection{
+	{Prefixes: []string{keyPrefix}},
+	{Prefixes: []string{keyPrefix + "h/"}},
+	{Prefixes: []string{keyPrefix + "c/1"}},
+	{Prefixes: []string{expiringKeyPrefix, guardedKeyPrefix, guardedKeyPrefix + "1"}},
+	{Prefixes: []string{keyPrefix + "h/", uniqueKeyPrefix}, Partition: partition{1, 3}},
+}
 
 // revokedUseDurations is how long each revoker keeps using a revoked token. Two exceed maxRevocationDelay.
 var revokedUseDurations = []time.Duration{500 * time.Millisecond, 500 * time.Millisecond, 7 * time.Second, 9 * time.Second}
@@ -52,7 +64,7 @@ func newTransaction(clientID string, requestNumber int) transaction {
 
 // recordWorkload runs until ctx ends. The cluster then has recoveryTimeout to commit, to complete the watches and to serve on every node.
 func (r *recorder) recordWorkload(ctx context.Context, writerCount int, recoveryTimeout time.Duration) error {
-	first := r.retryTransaction(ctx, newTransaction("first", 1))
+	first := r.retryTransaction(ctx, sender{}, newTransaction("first", 1))
 	if !first.isSuccessful() {
 		return fmt.Errorf("the first write has status_code=%d and error=%+v", first.StatusCode, first.Response.Error)
 	}
@@ -61,8 +73,8 @@ func (r *recorder) recordWorkload(ctx context.Context, writerCount int, recovery
 	var finalVersion atomic.Int64
 	finalVersion.Store(math.MaxInt64)
 	var watchers, workers sync.WaitGroup
-	for _, prefix := range watchedPrefixes {
-		watchers.Go(func() { r.runWatcher(finalContext, prefix, first.Response.ID, &finalVersion) })
+	for _, selection := range watchSelections {
+		watchers.Go(func() { r.runWatcher(finalContext, selection, first.Response.ID, &finalVersion) })
 	}
 	startWorkers := func(count int, run func(ctx context.Context, index int)) {
 		workers.Go(func() { runWorkers(count, func(index int) { run(ctx, index) }) })
@@ -70,13 +82,14 @@ func (r *recorder) recordWorkload(ctx context.Context, writerCount int, recovery
 	startWorkers(writerCount, r.runWriter)
 	startWorkers((writerCount+1)/2, r.runReader)
 	startWorkers(4, r.runAuditor)
+	workers.Go(func() { r.runFeatureWorkload(ctx, (writerCount+1)/2) })
 	startWorkers(2, r.runStream)
 	startWorkers(len(revokedUseDurations), r.runRevoker)
 	startWorkers(len(r.endpoints), r.pollNodeStatus)
 	workers.Wait()
 
 	defer time.AfterFunc(recoveryTimeout, cancel).Stop()
-	finalVersion.Store(r.retryTransaction(finalContext, newTransaction(finalClientID, 1)).Response.ID.getVersion())
+	finalVersion.Store(r.retryTransaction(finalContext, sender{}, newTransaction(finalClientID, 1)).Response.ID.getVersion())
 	r.scanFinalStates(finalContext)
 	watchers.Wait()
 	return nil
@@ -108,47 +121,64 @@ func (r *recorder) drawTransaction(clientID string, requestNumber int) transacti
 }
 
 func (r *recorder) runWriter(ctx context.Context, index int) {
+	r.repeatTransactions(ctx, sender{}, func(number int) transaction { return r.drawTransaction(fmt.Sprint("w", index), number) })
+}
+
+// repeatTransactions sends one transaction after the other, and among them late retries and conflicts.
+func (r *recorder) repeatTransactions(ctx context.Context, from sender, drawTransaction func(number int) transaction) {
 	var sent []transaction
 	for number := 1; ctx.Err() == nil; number++ {
-		content := r.drawTransaction(fmt.Sprint("w", index), number)
+		content := drawTransaction(number)
 		switch rand.IntN(12) {
 		case 0:
-			content.ClientID, content.RequestNumber = "", 0
-			r.sendTransaction(content, "", number)
+			r.sendTransaction(from, transaction{Conditions: content.Conditions, Writes: content.Writes}, "", number)
 			continue
 		case 1, 2, 3:
-			if o := r.sendTransaction(content, "?wait=accepted", number); o.StatusCode == http.StatusAccepted {
+			if o := r.sendTransaction(from, content, "?wait=accepted", number); o.StatusCode == http.StatusAccepted {
 				r.getTransactionStatus(o.Response.ID)
 			}
 		}
-		final := r.retryTransaction(ctx, content)
+		final := r.retryTransaction(ctx, from, content)
 		if sent = append(sent, content); rand.IntN(8) == 0 {
-			r.sendTransaction(sent[rand.IntN(len(sent))], "", number)
+			r.sendTransaction(from, sent[rand.IntN(len(sent))], "", number)
 		} else if rand.IntN(50) == 0 && final.isSuccessful() {
-			other := newTransaction(content.ClientID, number)
-			other.Writes[0].Key += "x"
-			r.executeOperation(&operation{Kind: kindWrite, Mode: modeConflict, NodeIndex: r.drawNodeIndex(), Transaction: other, HighestRequestNumber: number}, newWriteRequest(other, "", ""))
+			other := content
+			other.Writes = []write{{Key: content.getUniqueKey() + "x", Value: "x"}}
+			o := &operation{Kind: kindWrite, Mode: modeConflict, NodeIndex: r.drawNodeIndex(), Principal: from.name, Transaction: other, HighestRequestNumber: number}
+			r.executeOperation(o, newWriteRequest(other, "", from.token))
 		}
 		time.Sleep(rand.N(30 * time.Millisecond))
 	}
 }
 
-func (r *recorder) runReader(ctx context.Context, _ int) {
+func (r *recorder) runReader(ctx context.Context, index int) {
 	var sessionToken transactionID
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		key := drawKey()
-		kinds := []operationKind{kindGet, kindGet, kindGet, kindMultiGet, kindMultiGet, kindScan, kindHistory, kindHistory}
+		key, hasFeatures := drawKey(), r.ledgerID.Load() != nil
+		if hasFeatures && rand.IntN(2) == 0 {
+			key = drawFeatureKey()
+		}
+		kinds := []operationKind{kindGet, kindGet, kindGet, kindMultiGet, kindMultiGet, kindScan, kindScan, kindHistory, kindHistory}
 		o := &operation{Kind: kinds[rand.IntN(len(kinds))], NodeIndex: r.drawNodeIndex(), Keys: []string{key}}
+		// A standby answers slowly, so half of the readers never ask it.
+		if index%2 == 1 {
+			o.NodeIndex = r.drawReaderIndex()
+		}
 		switch choice := rand.IntN(5); {
 		case choice < 2 && sessionToken != "":
 			o.Mode, o.ID = modeSession, sessionToken
 		case choice != 2:
-		case o.Kind == kindScan && rand.IntN(10) > 0:
+		case o.Kind == kindScan && rand.IntN(5) > 0:
 			continue // A scan with as_of builds an index.
-		case o.Kind == kindGet && len(key) == len(formatColdKey(0)):
+		case o.Kind != kindHistory && hasFeatures && rand.IntN(4) == 0:
+			o.Mode, o.AsOfTime = modeAsOfTime, r.getTime().Add(-rand.N(2*time.Second)).Truncate(time.Microsecond)
+		case o.Kind == kindGet && !strings.HasPrefix(key, keyPrefix+"h/"):
 			o.Mode, o.ID = modeAsOf, r.drawDisclosedID(math.MaxInt)
 		default:
 			o.Mode, o.ID = modeAsOf, r.drawDisclosedID(300)
+		}
+		if o.Kind == kindScan && hasFeatures {
+			o.Scan = drawScanOptions(key)
 		}
 		if r.executeOperation(o, prepareRead(o)); o.Response.ReadAt.getVersion() > sessionToken.getVersion() {
 			sessionToken = o.Response.ReadAt
@@ -166,17 +196,19 @@ func prepareRead(o *operation) request {
 		query += "&before=" + string(o.ID)
 	case o.Mode == modeAsOf:
 		query += "&as_of=" + string(o.ID)
+	case o.Mode == modeAsOfTime:
+		query += "&as_of=" + o.AsOfTime.UTC().Format(time.RFC3339Nano)
 	}
 	switch o.Kind {
 	case kindMultiGet:
 		o.Keys = nil
 		for _, index := range rand.Perm(hotKeyCount)[:3] {
-			o.Keys = append(o.Keys, formatHotKey(index), formatColdKey(100*index+rand.IntN(100)))
+			o.Keys = append(o.Keys, formatHotKey(index), formatColdKey(100*index+rand.IntN(100)), formatExpiringKey(index))
 		}
 		return request{method: http.MethodPost, path: "/v1/reads" + query, body: encodeJSON(map[string][]string{"keys": o.Keys})}
 	case kindScan:
 		o.Keys = []string{key[:len(key)-2]}
-		return request{path: "/v1/kv" + query + "&limit=25&prefix=" + o.Keys[0]}
+		return request{path: "/v1/kv" + query + "&limit=25&prefix=" + o.Keys[0] + o.Scan.formatQuery()}
 	case kindHistory:
 		return request{path: "/v1/history/" + key + query + "&limit=5"}
 	default:
@@ -220,10 +252,20 @@ func (r *recorder) runStream(ctx context.Context, index int) {
 }
 
 // runWatcher resumes on a random node every few seconds, until it has reached finalVersion.
-func (r *recorder) runWatcher(ctx context.Context, prefix string, position transactionID, finalVersion *atomic.Int64) {
+func (r *recorder) runWatcher(ctx context.Context, selection watchSelection, position transactionID, finalVersion *atomic.Int64) {
+	path := "/v1/watch?prefix=" + strings.Join(selection.Prefixes, "&prefix=")
+	if selection.Partition.Count > 0 {
+		path += fmt.Sprintf("&partition=%d/%d", selection.Partition.Index, selection.Partition.Count)
+	}
+	if len(selection.Prefixes) > 1 && !r.waitForFeatures(ctx) {
+		return
+	}
 	for ; position.getVersion() < finalVersion.Load() && ctx.Err() == nil; time.Sleep(retryDelay) {
-		o := &operation{Kind: kindWatch, NodeIndex: r.drawNodeIndex(), StartTime: r.getTime(), ID: position, Keys: []string{prefix}}
-		content := request{path: "/v1/watch?prefix=" + prefix + "&after=" + string(position)}
+		o := &operation{Kind: kindWatch, NodeIndex: r.drawReaderIndex(), StartTime: r.getTime(), ID: position, Keys: selection.Prefixes, Partition: selection.Partition}
+		content := request{path: path + "&after=" + string(position)}
+		if ledgerID := r.ledgerID.Load(); ledgerID != nil && rand.IntN(2) == 0 {
+			content = request{path: path + "&after=" + string(genesisID), headers: map[string]string{"Last-Event-ID": string(position) + "@" + *ledgerID}}
+		}
 		r.streamResponse(o.NodeIndex, content, time.Second+rand.N(3*time.Second), func(statusCode int, body io.Reader) {
 			o.StatusCode = statusCode
 			reader, previousLine := bufio.NewReader(body), ""
@@ -246,21 +288,25 @@ func (r *recorder) runWatcher(ctx context.Context, prefix string, position trans
 // runRevoker adds a principal, uses it on every node, revokes it meanwhile, and repeats.
 func (r *recorder) runRevoker(ctx context.Context, index int) {
 	for round := 0; ; round++ {
-		name, token := fmt.Sprintf("p%dr%d", index, round), cryptorand.Text()+cryptorand.Text()
-		body := fmt.Appendf(nil, `{"grants":[{"prefix":%q,"rights":["read","write"]}],"credentials":[{"token_sha256":"%x"}]}`, uniqueKeyPrefix, sha256.Sum256([]byte(token)))
-		if !r.managePrincipal(ctx, kindAddPrincipal, http.MethodPut, name, body) {
+		user := sender{fmt.Sprintf("p%dr%d", index, round), cryptorand.Text() + cryptorand.Text()}
+		if !r.addPrincipal(ctx, user, uniqueKeyPrefix, "read", "write") {
 			return
 		}
 		useContext, stopUse := context.WithCancel(ctx)
 		var users sync.WaitGroup
 		for nodeIndex := range r.endpoints {
-			users.Go(func() { r.usePrincipal(useContext, nodeIndex, name, token) })
+			users.Go(func() { r.usePrincipal(useContext, nodeIndex, user.name, user.token) })
 		}
 		time.Sleep(300*time.Millisecond + rand.N(1500*time.Millisecond))
-		r.managePrincipal(ctx, kindRevokePrincipal, http.MethodDelete, name, nil)
+		r.managePrincipal(ctx, kindRevokePrincipal, http.MethodDelete, user.name, nil)
 		time.AfterFunc(revokedUseDurations[index], stopUse)
 		users.Wait()
 	}
+}
+
+func (r *recorder) addPrincipal(ctx context.Context, added sender, prefix string, rights ...string) bool {
+	body := fmt.Appendf(nil, `{"grants":[{"prefix":%q,"rights":%s}],"credentials":[{"token_sha256":"%x"}]}`, prefix, encodeJSON(rights), sha256.Sum256([]byte(added.token)))
+	return r.managePrincipal(ctx, kindAddPrincipal, http.MethodPut, added.name, body)
 }
 
 // managePrincipal repeats the request until it succeeds, and reports false if ctx ends first.

@@ -31,6 +31,7 @@ func (r *faultRun) runBench(ctx context.Context) error {
 	if readErr != nil || json.Unmarshal(content, &result) != nil || len(result.Checks) == 0 {
 		return errors.Join(errors.New("bench printed no checks"), err, readErr)
 	}
+	r.achievedRate = result.Writes.Rate
 	log.Printf("bench: writes=%+v checks=%q error=%v", result.Writes, result.Checks, err)
 	return nil
 }
@@ -50,6 +51,9 @@ func (r *faultRun) stopConvergedCluster(ctx context.Context) error {
 			err = errors.Join(err, fmt.Errorf("node %d has the alarms %q", node.ID, status.Alarms))
 		}
 	}
+	if r.standby != nil {
+		err = errors.Join(err, r.standby.Stop(ctx))
+	}
 	return errors.Join(err, r.cluster.Stop(ctx))
 }
 
@@ -68,7 +72,9 @@ func (r *faultRun) checkFiles(ctx context.Context) error {
 	go func() {
 		results <- runAudit("compare.txt", slices.Concat([]string{"compare", "--allow-missing-attestations"}, directories)...)
 	}()
-	err := runAudit("export.jsonl", "export", directories[0], "--prefix", "k/")
+	// No --prefix selects both the recorder's keys and the system keys.
+	err := r.runCommand(ctx, "export.jsonl", "bash", "-c", `set -o pipefail; "$@" | grep -F -e '"key":"k/' -e '"system_key":"'`, "export",
+		r.binary, "audit", "export", directories[0], "--trust", r.cluster.TrustPath, "--archive", r.getPath("archive"))
 	if err == nil {
 		// The faults stop the archive's uploader too, so its lag has no limit.
 		err = r.runCommand(ctx, "check.txt", r.getPath("promisecheck"), append([]string{

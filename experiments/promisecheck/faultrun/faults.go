@@ -26,14 +26,15 @@ const (
 
 // step is one fault of the schedule. Every node is ready before each step, so at most two disks are lost at a time.
 type step struct {
-	kind     localcluster.FaultKind
-	target   target
-	duration time.Duration
-	reboots  bool
+	kind            localcluster.FaultKind
+	target          target
+	duration        time.Duration
+	reboots         bool
+	restartsStandby bool
 }
 
 var steps = []step{
-	{kind: localcluster.FaultKill, target: targetLeader, duration: time.Second},
+	{kind: localcluster.FaultKill, target: targetLeader, duration: time.Second, restartsStandby: true},
 	{kind: localcluster.FaultTerminate, target: targetLeader},
 	{kind: localcluster.FaultPause, target: targetLeader, duration: 2 * time.Second},
 	{kind: localcluster.FaultPause, target: targetLeaderSite, duration: 2 * time.Second},
@@ -128,6 +129,10 @@ func (r *faultRun) runStep(ctx context.Context, s step) error {
 	fault := localcluster.Fault{Kind: s.kind, Reboots: s.reboots, DiscardsBytes: r.random.IntN(2) == 0}
 	fault.TargetIDs, fault.OtherIDs = r.selectTargets(s.target, leader.ID)
 	repair, err := r.cluster.InjectFault(ctx, fault)
+	// The standby restarts while it cannot reach the leader either.
+	if r.standby != nil && s.restartsStandby {
+		err = errors.Join(err, r.standby.Nodes[0].Kill(), r.standby.Nodes[0].Start())
+	}
 	startTime := time.Now()
 	timing.SleepContext(ctx, s.duration)
 	if s.kind == localcluster.FaultFullCut {

@@ -1,4 +1,4 @@
-// Faultrun runs the whole promise check on one binary: five nodes with TLS and an archive in three sites, the load of
+// Faultrun runs the whole promise check on one binary: five nodes with TLS and an archive in three sites, a standby node, the load of
 // `ledgerkv bench`, a recording by promisecheck, a schedule of faults, and then the checks of the history and the files.
 // It uses the product's test kit only to run processes and proxies.
 package main
@@ -40,11 +40,15 @@ type faultRun struct {
 	options
 	directory string
 	cluster   *localcluster.Cluster
-	random    *rand.Rand
+	// standby is nil with -old-binary, since a standby needs cluster version 3.
+	standby *localcluster.Cluster
+	random  *rand.Rand
 	// isolationFlags holds the -isolated arguments of promisecheck.
 	isolationFlags []string
 	// manifestPairCount counts the comparisons of compareManifests.
 	manifestPairCount int
+	// achievedRate is far below the offered rate on a busy machine, and the run then shows less.
+	achievedRate float64
 }
 
 func main() {
@@ -64,7 +68,6 @@ func main() {
 	if err := checkBinary(o); err != nil {
 		log.Fatalf("FAILED with -seed %d: %v", o.seed, err)
 	}
-	log.Printf("PASSED with -seed %d", o.seed)
 }
 
 // checkBinary keeps its directory after a failure.
@@ -77,11 +80,17 @@ func checkBinary(o options) error {
 	}
 	r := &faultRun{options: o, directory: directory, random: rand.New(rand.NewPCG(o.seed, 0))}
 	if err = r.startCluster(ctx); err == nil {
-		err = errors.Join(r.recordAndCheck(ctx), r.cluster.Close())
+		err = r.recordAndCheck(ctx)
+	}
+	for _, cluster := range []*localcluster.Cluster{r.standby, r.cluster} {
+		if cluster != nil {
+			err = errors.Join(err, cluster.Close())
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nthe logs and data are in %s", err, directory)
 	}
+	log.Printf("PASSED with -seed %d, at %.0f of %d handoffs per second", o.seed, r.achievedRate, o.rate)
 	return os.RemoveAll(directory)
 }
 
@@ -105,6 +114,9 @@ func (r *faultRun) startCluster(ctx context.Context) error {
 		Sites: sitenet.NewNetwork(topology, r.seed), LabelsSites: r.oldBinary == "", WALRetention: "128MiB",
 		Archive: config.ArchiveOptions{Location: r.getPath("archive"), LocalRetention: "192MiB"},
 	})
+	if err == nil && r.oldBinary == "" {
+		r.standby, err = localcluster.StartCluster(ctx, localcluster.Options{Binary: r.binary, Directory: r.getPath("standby"), NodeCount: 1, UseTLS: true, StandbyOf: r.cluster})
+	}
 	return err
 }
 
@@ -125,10 +137,14 @@ func (r *faultRun) runCommand(ctx context.Context, outputName, program string, a
 
 func (r *faultRun) recordAndCheck(ctx context.Context) error {
 	results, admin := make(chan error), r.cluster.AdminDirectory
+	standbyEndpoints := ""
+	if r.standby != nil {
+		standbyEndpoints = strings.Join(r.standby.GetEndpoints(), ",")
+	}
 	go func() { results <- r.runBench(ctx) }()
 	go func() {
 		results <- r.runCommand(ctx, "record.txt", r.getPath("promisecheck"), "record", "-endpoints", strings.Join(r.cluster.GetEndpoints(), ","),
-			"-ca-file", filepath.Join(admin, "ca.crt"), "-token-file", filepath.Join(admin, "token"),
+			"-standby-endpoints", standbyEndpoints, "-ca-file", filepath.Join(admin, "ca.crt"), "-token-file", filepath.Join(admin, "token"),
 			"-duration", (loadDuration + r.duration).String(), "-history", r.getPath("history.jsonl"))
 	}()
 	err := errors.Join(r.injectFaults(ctx), <-results, <-results)
