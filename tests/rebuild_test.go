@@ -5,6 +5,7 @@ package tests
 import (
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,39 @@ func TestRebuildSurvivesCrashesOfEitherSideAndElections(t *testing.T) {
 	links.SetDelay(0, 0)
 	c.writeKeys(10 * storageSnapshotInterval)
 	c.requireRecovery()
+}
+
+func TestRebuildIsConfirmedAfterTheVotersRetentionHasPassed(t *testing.T) {
+	t.Parallel()
+	for _, peerRelease := range []string{"current", previousRelease} {
+		t.Run(peerRelease, func(t *testing.T) {
+			t.Parallel()
+			options := localcluster.Options{UseProxies: true}
+			if peerRelease == previousRelease {
+				options.Binary = getPreviousBinary(t)
+			}
+			c := startStorageClusterWithOptions(t, options)
+			c.writeKeys(baseWriteCount)
+			c.trimWALs(c.Nodes...)
+			c.target.SetBinary(binaryPath)
+			// The delay makes the copy of the base last long enough to be interrupted.
+			links := c.Network.GetBoundaryLinks(c.target.ID)
+			links.SetDelay(50*time.Millisecond, 0)
+			forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
+			waitUntil(c.ctx, t, "the target copies the base", func() bool {
+				status, _ := c.target.GetStatus(c.ctx)
+				return strings.Contains(status.Detail, "copying file")
+			})
+			require.NoError(t, c.target.Kill())
+			// Only a lease retains the base and its first deltas beyond these writes.
+			c.writeKeys(baseWriteCount)
+			c.waitUntilFlushed(c.Nodes[:2]...)
+			links.SetDelay(0, 0)
+			require.NoError(t, c.target.Start())
+			c.requireRecovery()
+			requireNoLogMessage(t, c.Cluster, "no majority of the voters can confirm")
+		})
+	}
 }
 
 func TestDamageInADeltaThatTheStoreLinksRebuildsTheStore(t *testing.T) {

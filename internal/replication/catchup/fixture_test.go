@@ -27,15 +27,16 @@ const baseFlushCount = snapshot.BaseIntervalFlushes + snapshot.BaseOverlapFlushe
 // history is a committed log with one batch per flush point.
 type history struct {
 	genesis *ledger.Genesis
+	nodeKey string
 	batches []*transaction.Batch
 }
 
 func generateHistory(t testing.TB, seed uint64, flushCount int, chunkSizeBytes int64, interval ledger.Version, maxValueBytes int) history {
 	source := rand.NewChaCha8([32]byte{byte(seed)})
 	random := rand.New(source)
-	genesis, _, err := ledger.NewGenesis("test", chunkSizeBytes, interval, []ledger.NodeID{1}, 1, source)
+	genesis, keys, err := ledger.NewGenesis("test", chunkSizeBytes, interval, []ledger.NodeID{1}, 1, source)
 	require.NoError(t, err)
-	h := history{genesis: genesis}
+	h := history{genesis: genesis, nodeKey: keys[1]}
 	var digest ledger.StateDigest
 	version := ledger.GenesisID.Version
 	for index := range flushCount {

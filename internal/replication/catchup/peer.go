@@ -10,8 +10,8 @@
 //  4. A staged file is verified before use, so a crash at any step leaves a
 //     directory that Run completes, from any peer.
 //
-// Source and Run read no clock, and with a deterministic store they start no
-// goroutine. Otherwise several files are copied and verified in parallel.
+// Source and Run read no clock, and with a deterministic store and no Confirmer they
+// start no goroutine. Otherwise several files are copied and verified in parallel.
 package catchup
 
 import (

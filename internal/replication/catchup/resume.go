@@ -27,13 +27,17 @@ func (r *receiver) orderPeers(ctx context.Context) []Peer {
 		}) {
 			return slices.Concat([]Peer{peer}, r.Peers[:index], r.Peers[index+1:])
 		}
-		probe.releaseLease(ctx)
+		// With a Confirmer, the lease retains the files by which that peer confirms the copy.
+		if r.Confirmer == nil {
+			probe.releaseLease(ctx)
+		}
 	}
 	return r.Peers
 }
 
 // copyStateWithRetries stays with a failing peer for as long as Options.WaitForPeer allows.
 func (s *session) copyStateWithRetries(ctx context.Context) error {
+	defer s.stopPeerLeases()
 	for failureCount := 1; ; failureCount++ {
 		stagedBytes := s.stagedBytes.Load()
 		err := s.copyState(ctx)

@@ -251,6 +251,8 @@ type session struct {
 	verifiedPaths sync.Map
 	// checkProgress, unless nil, can end a transfer or a verification.
 	checkProgress func() error
+	// cancelPeerLeases is nil unless holdPeerLeases is in effect.
+	cancelPeerLeases func()
 }
 
 // copyState runs rounds until the store is current. A round copies what the peer
@@ -294,6 +296,7 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 		first := inventory.selectDeltasAfter(inventory.BaseIndex)[0]
 		return false, s.extendLedger(ctx, first.Version, first.Root)
 	}
+	s.holdPeerLeases(ctx)
 	if s.committed == nil {
 		return false, s.rebuildStore(ctx, inventory)
 	}
@@ -387,6 +390,7 @@ func (s *session) noteLeaseRenewal() {
 
 // releaseLease ignores a failure, because the lease also expires.
 func (s *session) releaseLease(ctx context.Context) {
+	s.stopPeerLeases()
 	s.holdsLease = false
 	_ = s.peer.ReleaseLease(ctx, s.NodeID)
 }

@@ -14,7 +14,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// absenceTimeout is the wait for voters that do not answer, once per Confirmer and after each pending hash. A copy often
+// absenceTimeout is the wait for voters that do not answer, once per outage and after each pending hash. A copy often
 // begins right after a start, before this node is connected to them or their replicas are open.
 const absenceTimeout = 5 * time.Second
 
@@ -35,7 +35,7 @@ type Confirmer struct {
 	// hasMissingWitness is set if a voter that has not answered could still confirm or contradict it.
 	OnUnconfirmed func(sourceID ledger.NodeID, hasMissingWitness bool) error
 
-	// absenceDeadline is nil until a file lacks a majority.
+	// absenceDeadline is nil until a file lacks a majority, and again once a file has one.
 	absenceDeadline atomic.Pointer[time.Time]
 	silentVoters    silentVoters
 }
@@ -97,6 +97,8 @@ func (c *Confirmer) confirmStatement(ctx context.Context, request Request, state
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case counted.hasMajority(statement):
+			// A catch-up of many files can span several restarts of a voter.
+			c.absenceDeadline.Store(nil)
 			return nil
 		case counted.hasPendingVote():
 			pendingAt = time.Now()
@@ -115,7 +117,8 @@ func (c *Confirmer) confirmStatement(ctx context.Context, request Request, state
 
 func (c *Confirmer) isAbsenceRecent() bool {
 	c.absenceDeadline.CompareAndSwap(nil, new(time.Now().Add(absenceTimeout)))
-	return time.Now().Before(*c.absenceDeadline.Load())
+	deadline := c.absenceDeadline.Load()
+	return deadline == nil || time.Now().Before(*deadline)
 }
 
 // confirmationPoller polls the voters about one file.

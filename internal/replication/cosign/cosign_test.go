@@ -284,6 +284,31 @@ func TestConfirmationAwaitsEachRestartOfAHashingVoter(t *testing.T) {
 	})
 }
 
+func TestConfirmationOfDeltasAwaitsEachRestartOfAVoter(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		confirmer, delta := c.newConfirmer(), c.getStatement(t, 1, Request{Index: 2, IsDelta: true})
+		c.nodes[4].isDown.Store(true)
+		for range 3 {
+			c.nodes[2].isDown.Store(true)
+			time.AfterFunc(absenceTimeout/2, func() { c.nodes[2].isDown.Store(false) })
+			require.NoError(t, confirmer.ConfirmDelta(t.Context(), delta, 1))
+			time.Sleep(absenceTimeout)
+		}
+	})
+}
+
+func TestConfirmationAwaitsVotersThatFlushAfterTheSource(t *testing.T) {
+	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
+		writeFlushes(t, c.nodes[1].options.Store, lastIndex+1, false)
+		delta, result := c.getStatement(t, 1, Request{Index: lastIndex + 1, IsDelta: true}), make(chan error, 1)
+		go func() { result <- c.newConfirmer().ConfirmDelta(t.Context(), delta, 1) }()
+		time.Sleep(absenceTimeout / 2)
+		writeFlushes(t, c.nodes[2].options.Store, lastIndex+1, false)
+		writeFlushes(t, c.nodes[3].options.Store, lastIndex+1, false)
+		require.NoError(t, <-result)
+	})
+}
+
 func TestInvalidQueryIsRefused(t *testing.T) {
 	for _, query := range []string{"", "index=-1&priority=1&delta=false", "index=2&priority=4&delta=false", "index=2&priority=-1&delta=false"} {
 		recorder := httptest.NewRecorder()

@@ -187,6 +187,10 @@ func (s *Service) CancelJobs() {
 // AnswerRequest returns this node's result. It blocks for about answerTimeout at most.
 func (s *Service) AnswerRequest(ctx context.Context, request Request) (Answer, error) {
 	if request.IsDelta {
+		// This is no ErrNotRetained, so the receiver waits for the flush as for an absent voter.
+		if durableIndex := s.options.Store.GetDurableIndex(); durableIndex < request.Index {
+			return Answer{}, fmt.Errorf("the last flush point is at log index %d, expected at least %d", durableIndex, request.Index)
+		}
 		statement, err := s.options.Store.HashRetainedDelta(request.Index)
 		return Answer{Statement: statement}, err
 	}

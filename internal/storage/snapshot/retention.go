@@ -71,6 +71,19 @@ func (d *Directory) Pin() (pinned Retained, release func() (isOutdated bool)) {
 	return d.retained, d.addPinLocked(new(d.retained))
 }
 
+// PinIncludingBase is Pin, but if only another pin still keeps the base at index, it keeps the files of that pin.
+func (d *Directory) PinIncludingBase(index cluster.LogIndex) (pinned Retained, release func() (isOutdated bool)) {
+	d.retentionMutex.Lock()
+	defer d.retentionMutex.Unlock()
+	pinned = d.retained
+	for pin := range d.pins {
+		if index < pinned.OldestBase.Index && pin.retainsBase(index) {
+			pinned = *pin
+		}
+	}
+	return pinned, d.addPinLocked(new(pinned))
+}
+
 // RestorePin is Pin for the result of an earlier process's call. It precedes ApplyRetention.
 func (d *Directory) RestorePin(pinned Retained) (release func() (isOutdated bool)) {
 	d.retentionMutex.Lock()

@@ -68,7 +68,8 @@ func (s *Store) retainState(linked *snapshot.Directory, index cluster.LogIndex) 
 
 // linkState fills linked with the newest base through index, and the deltas from there to index.
 func (s *Store) linkState(linked *snapshot.Directory, index cluster.LogIndex) error {
-	pin := s.PinSnapshots()
+	// A rebuilding peer's lease may be all that keeps the base whose hash it requests.
+	pin := s.newPin(s.snapshots.PinIncludingBase(index))
 	defer pin.Release()
 	contents, err := s.snapshots.ListPinned(pin.pinned)
 	if err == nil {

@@ -21,6 +21,19 @@ func init() {
 		cosign, "TestHashForARebuildSurvivesARestartAfterItsFlushPointHasExpired", "not retained")
 	register("restarting-voter-is-awaited-once", replaceText("replication/cosign/confirm.go", "time.Since(pendingAt) < absenceTimeout", "time.Since(pendingAt) < 0"),
 		cosign, "TestConfirmationAwaitsEachRestartOfAHashingVoter", "a witness is missing")
+	const catchup, loadedRebuild = "./internal/replication/catchup", "TestVotersConfirmEveryFileOfARebuildThatOutlastsTheirRetention"
+	register("only-the-source-has-a-lease", replaceText("replication/catchup/run.go", "s.holdPeerLeases(ctx)", ""),
+		catchup, loadedRebuild, "files that no majority confirmed")
+	register("resumed-copy-releases-leases", replaceText("replication/catchup/resume.go", "r.Confirmer == nil", "true"),
+		catchup, loadedRebuild, "files that no majority confirmed")
+	register("lease-renewed-less-often-than-restarts", replaceText("replication/catchup/peer_leases.go", "= time.Second", "= 15 * time.Second"),
+		catchup, loadedRebuild, "files that no majority confirmed")
+	register("leased-base-is-not-hashed", replaceText("storage/store/state_files.go", "PinIncludingBase(index)", "Pin()"),
+		catchup, loadedRebuild, "files that no majority confirmed")
+	register("later-flush-is-not-awaited", replaceText("replication/cosign/service.go", "durableIndex < request.Index {", "durableIndex < 0 {"),
+		cosign, "TestConfirmationAwaitsVotersThatFlushAfterTheSource", "a witness is missing")
+	register("only-the-first-outage-is-awaited", replaceText("replication/cosign/confirm.go", "c.absenceDeadline.Store(nil)", ""),
+		cosign, "TestConfirmationOfDeltasAwaitsEachRestartOfAVoter", "a witness is missing")
 	register("throttled-job-counts-as-stalled", replaceText("replication/cosign/service.go", " || j.isThrottled.Load()", ""),
 		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "a voter that its Throttle delays counts")
 	register("slow-job-counts-as-stalled", replaceText("replication/cosign/service.go", "j.reader.PollProgress() || ", ""),
