@@ -56,6 +56,8 @@ A new entry takes the next free number, and gets a row here.
 | [85](decisions/85-forgetting-clients.md) | How can a client be forgotten? | A date in its ID | Not measured; 12 bytes per record |
 | [150](decisions/150-one-request-identity.md) | What identifies a request? | A session, independent of principal and ledger | Replaces 795 lines of claims; 1.6% more CPU time |
 | [151](decisions/151-moving-outcomes-to-version-3.md) | How do old outcomes reach cluster version 3? | They are copied while the upgrade record is applied | One pause, of 11.2 s with three million rows |
+| [351](decisions/351-sorting-the-outcomes-before-the-upgrade.md) | How is that pause bounded? | An external sort before the record | 94 MiB and 0.8 s in one run |
+| [352](decisions/352-the-owner-of-a-legacy-session.md) | Who can expire the entries of a 0.2.0 outbox? | Only its first sender | Not measured; a limit remains until the upgrade is finalized |
 | [155](decisions/155-clients-under-one-identity.md) | How do the clients use that identity? | Every generated ID is a session | Not measured; removes the cause of 16 open cases |
 
 ## Ledger and write-ahead log

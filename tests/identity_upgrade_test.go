@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
@@ -168,4 +169,34 @@ func TestUpgradeKeepsTheAnswersOfARestoredLedger(t *testing.T) {
 	require.Equal(t, imported, w.sendTransaction(formatAddition("row", importLine, "")))
 	require.Equal(t, "1", w.sendTransaction(formatOrderedAddition(2, 0, childID)).Sums["count"])
 	require.Empty(t, sendEntry("c", parentID, childID).Error.Code, "code of an entry that was never in a batch")
+}
+
+func TestOtherPrincipalCannotExpireAnEntryOfAnEarlierOutbox(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	ledgerID, number := getLedgerID(t, c), getOutboxNumber(time.Now())
+	ownerOptions, otherOptions := addWriter(ctx, t, c, "gate"), addWriter(ctx, t, c, "other")
+	formatEntry := func(number uint64) (string, []string) {
+		return formatOutboxEntry(strings.Repeat("a", 16), 0, number, ledgerID, ledgerID)
+	}
+	first, headers := formatEntry(number)
+	require.Empty(t, newWireClient(ctx, t, ownerOptions, c.Nodes[0]).sendTransaction(first, headers...).Error.Code)
+	var foreignLines []string
+	for index := range uint64(transaction.RetainedOutcomeCount + 1) {
+		line, _ := formatEntry(number + 100 + index)
+		foreignLines = append(foreignLines, line)
+	}
+	foreignResults := newWireClient(ctx, t, otherOptions, c.Nodes[0]).sendLines(streamPath, strings.Join(foreignLines, ""), headers...)
+	require.Equal(t, make([]string, len(foreignLines)), listCodes(foreignResults))
+
+	pending, _ := formatEntry(number + 1)
+	for _, target := range []*localcluster.Cluster{restoreCurrentState(ctx, t, c), c} {
+		options := target.GetClientOptions()
+		options.Token = ownerOptions.Token
+		owner := newWireClient(ctx, t, options, target.Nodes[0])
+		expectedCode := map[bool]string{true: "", false: "ledger_restored"}[target == c]
+		require.Equal(t, expectedCode, owner.sendTransaction(pending, headers...).Error.Code, "code of the pending entry")
+		require.Equal(t, foreignResults[0], owner.sendTransaction(foreignLines[0], headers...), "result of a copy of a foreign entry")
+	}
 }

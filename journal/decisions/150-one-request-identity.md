@@ -60,4 +60,4 @@ No read was added. A session also costs one SHA-256 block on the entry node, and
 - **Each opening of an outbox that appends keeps one row.** A backup of any opening may send its entries again at any time, which must not execute, and a disk image from just before it may send other entries, which must.
   Their IDs differ only in random bits, and recognizing n random IDs without a miss takes a number of bits proportional to n.
 - **Clones of a process's memory share a session.** Their requests can be byte for byte the same.
-- **The ID of an entry that 0.2.0 appended is public** once its opening has committed anything. A writer who reads it in the history can use up its numbers, which stops that outbox and repeats nothing. That is [an open bug](../bugs/reader_decides_pending_entry_of_earlier_outbox.md), and ends with the last such entry.
+- **The ID of an entry that 0.2.0 appended is public** once its opening has committed anything. A writer who read it in the history could [use up its numbers](../bugs/reader_decides_pending_entry_of_earlier_outbox.md), until such a session got [an owner](352-the-owner-of-a-legacy-session.md).

@@ -12,7 +12,7 @@ and replicas must not behave differently before the upgrade record.
 | Look up the old keys after a miss | The principal is unknown, so a miss costs 4,000 lookups, for ever |
 | Use the claims of 0.2.0 as an index | It moves the old mechanism into the leader, and a restore has dropped some claims |
 | Copy the rows in replicated batches, as the review proposed | It bounds the memory. But no session can be decided until the last row is copied, so the outage is as long, and it needs a cursor, a batch format and a second path for restores |
-| Copy them while the upgrade record is applied | Chosen. It is atomic, and a restore calls the same function |
+| Copy them while the upgrade record is applied | Chosen. It is atomic, and a restore calls the same function. [Journal 351](351-sorting-the-outcomes-before-the-upgrade.md) later moved the work out of that step |
 
 The merge takes the union of the outcomes and the highest expired number, so it depends neither on the order of the rows nor on which outdated ones a compaction has dropped.
 A claim that recorded `ledger_restored` becomes a void outcome. Its fingerprint depends only on the principal, so one set of fingerprints recognizes all of them.

@@ -17,7 +17,7 @@ const (
 // Decision is one row for the request table. A refusal exists only in this
 // form: it has no record, key, value or version.
 type Decision struct {
-	// Client is the client ID, scoped to its principal.
+	// Client is the result of GetDecisionClient.
 	Client  []byte
 	Number  uint64
 	Outcome Outcome

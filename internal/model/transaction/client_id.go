@@ -27,6 +27,9 @@ const (
 	// ClientKeySeparator lies between the principal and the client ID in a key of the request table.
 	ClientKeySeparator = "\x00"
 
+	// legacySessionSuffix has the form of a session's hash, but no client can find a secret for it.
+	legacySessionSuffix = ledger.SessionMarker + "00000000000000000000000000000000"
+
 	importPrefix     = "import."
 	importHashDigits = 24
 	tagBytes         = len("@12345678")
@@ -75,10 +78,32 @@ func MayBeUnconvertedEntry(clientID []byte, origin Origin) bool {
 	return origin == OriginUnstated && isValid && len(tag) > 0
 }
 
-// FormatLegacySessionID returns the session that holds the entries of such an opening from cluster version 3 on.
-// Its secret is not UTF-8, so no client can give it.
-func FormatLegacySessionID(opening []byte) []byte {
-	return ledger.AppendHashedID(slices.Clip(opening), ledger.SessionMarker, append([]byte{0xff}, opening...))
+// AppendLegacySessionID appends the session that holds the entries of such an opening from cluster version 3 on.
+func AppendLegacySessionID(buffer, opening []byte) []byte {
+	return append(append(buffer, opening...), legacySessionSuffix...)
+}
+
+// IsLegacySessionKey reports whether a result of AppendClientKey is that of such a session.
+func IsLegacySessionKey(key []byte) bool {
+	return bytes.HasSuffix(key, []byte(legacySessionSuffix)) && key[0] == ClientKeySeparator[0]
+}
+
+// GetDecisionClient returns Decision.Client for a result of AppendClientKey. That of a
+// legacy session starts with the sender, since the request table keeps other principals from expiring its numbers.
+func GetDecisionClient(principal, key []byte) []byte {
+	if IsLegacySessionKey(key) {
+		return slices.Concat(principal, key)
+	}
+	return key
+}
+
+// SplitLegacyDecisionClient returns the arguments of GetDecisionClient for a legacy session.
+func SplitLegacyDecisionClient(client []byte) (principal, key []byte, isLegacy bool) {
+	if !bytes.HasSuffix(client, []byte(legacySessionSuffix)) {
+		return nil, nil, false
+	}
+	principal, _, isLegacy = bytes.Cut(client, []byte(ClientKeySeparator))
+	return principal, client[len(principal):], isLegacy
 }
 
 func cutClientTag(clientID []byte) []byte {

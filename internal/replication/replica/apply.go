@@ -161,6 +161,7 @@ func (r *Replica) verifyCheckpoint(note []byte, isFlushed bool) error {
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
 	r.applyMembership(result)
+	r.store.PrepareUpgrade(r.options.MinVersion.GetMinClusterVersion())
 	r.walTruncation.appliedAt = r.now
 	for _, flush := range result.flushes {
 		r.scheduleFlush(flush)

@@ -19,7 +19,8 @@ import (
 //  2. It raises its minimum cluster version. The network passes that minimum to
 //     each peer ahead of any later entry, and refuses a peer that is too old.
 //  3. A leader whose minimum is above the active version proposes the upgrade
-//     record, once every member is connected and supports it.
+//     record, once every member is connected and supports it, and its own store
+//     is prepared. Each member prepares its store from step 2 on, while it serves.
 //
 // Step 3 needs no request, so a later leader completes an interrupted upgrade.
 
@@ -78,7 +79,7 @@ func (r *Replica) hasUpgradeBegun(target ledger.ClusterVersion) bool {
 // advanceUpgrade runs step 3 on a leader with an active sequencer.
 func (r *Replica) advanceUpgrade() {
 	target := r.options.MinVersion.GetMinClusterVersion()
-	if target > r.applied.ClusterVersion && r.mayChangeMembers() && membership.CheckUpgrade(r.verifier.GetMembership(), target, r.getMemberBuild) == nil {
+	if target > r.applied.ClusterVersion && r.store.PrepareUpgrade(target) && r.mayChangeMembers() && membership.CheckUpgrade(r.verifier.GetMembership(), target, r.getMemberBuild) == nil {
 		r.sequencer.AddUpgrade(ledger.Upgrade{ClusterVersion: target, Principal: r.coordinator.acceptedUpgrade.Principal})
 	}
 }

@@ -85,7 +85,7 @@ func (b *batchBuilder) decideRequest(request *preparedRequest, isVoid bool) spec
 		record.Writes, record.Salt = request.recordWrites, b.state.salts.Uint64()
 		outcome.ID = b.appendRecord(&record, request.writeHashes)
 	}
-	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: request.getClientKey(), Number: request.keyNumber, Outcome: outcome})
+	b.batch.Decisions = append(b.batch.Decisions, transaction.Decision{Client: transaction.GetDecisionClient(request.Principal, request.getClientKey()), Number: request.keyNumber, Outcome: outcome})
 	b.pending.sizeBytes += layerEntryOverheadBytes * (1 + len(request.Writes))
 	decision := speculativeDecision{outcome: outcome, batch: b.pending}
 	b.state.decisions.putEntry(b.state.decisions.allocateEntry(&b.pending.decisions, request.key, decision))

@@ -75,7 +75,7 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 		}
 	}
 	if request.IsLegacyOutboxEntry {
-		request.ClientID = transaction.FormatLegacySessionID(opening)
+		request.ClientID = transaction.AppendLegacySessionID(nil, opening)
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 package requesttable
 
 import (
-	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -17,38 +17,40 @@ const testOutboxID = "abcdefghijklmnop.0"
 
 var (
 	testSessionID = ledger.FormatSessionID("", "secret")
-	testOutboxKey = "\x00" + string(transaction.FormatLegacySessionID([]byte("abcdefghijklmnop")))
+	testOutboxKey = "\x00" + string(transaction.AppendLegacySessionID(nil, []byte("abcdefghijklmnop")))
 )
 
-type storedRow struct{ name, value string }
-
-func (s *storedTable) rekeyRows(t *testing.T, rows []storedRow) {
-	rekeyer := NewRekeyer([]string{"first"})
-	for _, row := range rows {
-		require.NoError(t, rekeyer.AddRow([]byte(row.name), []byte(row.value)))
+func (s *storedTable) rekeyRows(t *testing.T) {
+	rows := maps.Clone(s.inactive)
+	require.NoError(t, s.VisitActiveRows(func(name string, row InactiveClient) error {
+		rows[name] = row
+		return nil
+	}))
+	sources := map[string][]SourceRow{}
+	for name, row := range rows {
+		if key, isSource := AppendRekeyedName(nil, []byte(name)); isSource {
+			require.True(t, IsRekeyedName(key))
+			sources[string(key)] = append(sources[string(key)], SourceRow{[]byte(name), row.Encode()})
+		}
 	}
-	rekeyer.AddActiveClients(s.Table)
-	rekeyer.StoreRows(s.Table, func(name string, row InactiveClient) {
-		var err error
-		s.inactive[name], err = DecodeInactiveClient(row.Encode())
+	s.RemoveRekeyedClients()
+	for key, group := range sources {
+		value, err := NewRowMerger([]string{"first"}).MergeRows(group)
 		require.NoError(t, err)
-	})
-}
-
-func (s *storedTable) listRows() (rows []storedRow) {
-	for name, row := range s.inactive {
-		rows = append(rows, storedRow{name, string(row.Encode())})
+		if value != nil {
+			s.inactive[key], err = DecodeInactiveClient(value)
+			require.NoError(t, err)
+		}
 	}
-	return rows
 }
 
-func TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows(t *testing.T) {
+func TestRekeyingForgetsNoRequestInAnyOrder(t *testing.T) {
 	const requestCount = 300
 	for seed := range uint64(50) {
+		// The order of the source rows is that of a map, so it differs between the two results.
 		var results [2]map[string]InactiveClient
 		for variant := range results {
 			random, table := rand.New(rand.NewPCG(seed, 0)), newStoredTable(Limits{IdleTimeout: time.Hour, MaxActiveClients: 1 + int(seed), MaxOutcomes: requestCount})
-			var outdatedRows []storedRow
 			decided := map[string]map[uint64]string{}
 			for number := uint64(1 << 32); number < 1<<32+requestCount; number++ {
 				principal := []string{"", "first", "second"}[random.IntN(3)]
@@ -61,9 +63,7 @@ func TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows(t *testing.T) {
 				if decided[key] == nil {
 					decided[key] = map[uint64]string{}
 				}
-				if decided[key][number] = name; variant == 1 && number%20 == 0 {
-					outdatedRows = append(outdatedRows, table.listRows()...)
-				}
+				decided[key][number] = name
 			}
 			lastExpired := map[string]uint64{}
 			for key, names := range decided {
@@ -73,7 +73,7 @@ func TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows(t *testing.T) {
 					}
 				}
 			}
-			table.rekeyRows(t, append(table.listRows(), outdatedRows...))
+			table.rekeyRows(t)
 			table.flushPages()
 			table.reloadPages(t)
 			for key, names := range decided {
@@ -103,7 +103,7 @@ func TestRekeyingKeepsOnlyRetiredClaims(t *testing.T) {
 	addClaim(number+1, "first(retired)")
 	addClaim(number+2, "first")
 	table.applyDecisions(t, 0, newDecision("first\x00"+testOutboxID+"@00000000", number))
-	table.rekeyRows(t, nil)
+	table.rekeyRows(t)
 	require.Equal(t, transaction.RequestDecided, table.getState(t, testOutboxKey, number), "state of an entry that the restore kept")
 	_, outcome := table.inactive[testOutboxKey].GetOutcome(number + 1)
 	require.Equal(t, transaction.VoidOutcome, outcome, "outcome of an entry that got ledger_restored")
@@ -117,7 +117,7 @@ func TestRekeyingTakesASessionOnlyFromItsOwner(t *testing.T) {
 	}
 	table.applyDecisions(t, 0, newClaim(testSessionID, "first"), newDecision("first\x00"+testSessionID+".1", 1),
 		newClaim(testSessionID+".2", "second"), newDecision("second\x00"+testSessionID+".2", 2))
-	table.rekeyRows(t, nil)
+	table.rekeyRows(t)
 	require.EqualValues(t, 1, table.inactive["\x00"+testSessionID].GetLastNumber(), "last number of the session")
 }
 
@@ -153,13 +153,10 @@ func FuzzDecodeInactiveClient(f *testing.F) {
 	})
 }
 
-// BenchmarkRekeyer has one outbox row per iteration.
-func BenchmarkRekeyer(b *testing.B) {
-	b.ReportAllocs()
-	rekeyer, rows := NewRekeyer(nil), map[string][]byte{}
-	value := InactiveClient{highest: entry{number: 1 << 60, term: 2, detail: 1 << 30}, expiredThrough: 1 << 59}.Encode()
-	for index := range b.N {
-		require.NoError(b, rekeyer.AddRow(fmt.Appendf(nil, "gate-17\x00gate-17.%020x.%d@0123abcd", index/32, index%32), value))
-	}
-	rekeyer.StoreRows(New(DefaultLimits), func(name string, row InactiveClient) { rows[name] = row.Encode() })
+func TestRekeyingGivesALegacySessionToItsLastSender(t *testing.T) {
+	table := newStoredTable(DefaultLimits)
+	table.applyDecisions(t, 0, newDecision("first\x00"+testOutboxID, 1), newDecision("second\x00"+testOutboxID, 2))
+	table.rekeyRows(t)
+	_, owner := table.inactive[testOutboxKey].GetOutcome(ownerNumber)
+	require.Equal(t, newOwnerEntry([]byte("second")).getOutcome(), owner, "owner of the session")
 }

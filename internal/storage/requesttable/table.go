@@ -124,6 +124,9 @@ func (t *Table) ApplyBatch(batch *transaction.Batch, previousTime ledger.Timesta
 	now := t.computeTime(previousTime, batch.Time)
 	for index, active := range t.loadClients(batch.Decisions) {
 		decision := &batch.Decisions[index]
+		if t.applyLegacyDecision(decision, now, stored, storeInactive) {
+			continue
+		}
 		if active == nil {
 			// An earlier decision may have activated the client.
 			active = t.clients[string(decision.Client)]
@@ -195,6 +198,9 @@ func (t *Table) deactivateClient(active *client) InactiveClient {
 	retainedCount := 1
 	if t.limits.GetClientKind([]byte(active.name)) == transaction.SessionClient {
 		retainedCount = transaction.InactiveSessionOutcomeCount
+		if transaction.IsLegacySessionKey([]byte(active.name)) {
+			retainedCount++ // The owner's entry is no outcome.
+		}
 	}
 	row := active.shrinkToRow(retainedCount)
 	t.outcomeCount -= len(active.getEntries())

@@ -107,7 +107,7 @@ func (w *Writer) rebuildSessionClaim(record *ledger.Record) {
 
 func rebuildDecision(record *ledger.Record, version ledger.ClusterVersion) transaction.Decision {
 	decision := transaction.Decision{
-		Client: transaction.AppendClientKey(nil, version, record.Principal, record.ClientID),
+		Client: transaction.GetDecisionClient(record.Principal, transaction.AppendClientKey(nil, version, record.Principal, record.ClientID)),
 		Number: record.RequestNumber, Outcome: transaction.VoidOutcome,
 	}
 	if len(record.Writes) == 0 {

@@ -85,16 +85,16 @@ func (s *Store) storeInactiveLocked(name string, row requesttable.InactiveClient
 }
 
 // readInactiveClients returns the stored rows of the inactive clients in batch.
-// It is the only disk read of the apply path.
+// Apart from an upgrade, it is the only disk read of the apply path.
 func (s *Store) readInactiveClients(batch *transaction.Batch, limits requesttable.Limits) (map[string]requesttable.InactiveClient, error) {
 	if batch == nil {
 		return nil, nil
 	}
 	var rows map[string]requesttable.InactiveClient
 	for index := range batch.Decisions {
-		name := batch.Decisions[index].Client
+		name := limits.GetTableKey(&batch.Decisions[index])
 		// A stream's decisions are adjacent, and need one lookup.
-		if s.requests.IsActive(name) || index > 0 && bytes.Equal(name, batch.Decisions[index-1].Client) {
+		if s.requests.IsActive(name) || index > 0 && bytes.Equal(batch.Decisions[index].Client, batch.Decisions[index-1].Client) {
 			continue
 		}
 		// A decision replaces the row of an idempotency key.
@@ -134,9 +134,16 @@ func (s *Store) freezeMemtable(isSnapshot bool) *Flush {
 	flush := &Flush{fillTime: time.Since(s.active.CreatedAt), metadata: s.lastFlush, memtable: s.active, pages: s.requests.TakeChanges(s.lastFlush.retention.FlushOrdinal)}
 	next := memtable.NewTable(s.applied.LastID.Version, s.active.GetKeyCount())
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	if r := s.getVisibleRekeyingLocked(); r != nil && r.memtable == s.active {
+		flush.rekeyedRows = &r.index
+	}
 	s.frozen, s.active = append(s.frozen, s.active), next
 	s.publishStateLocked()
+	isRekeyingOutdated := s.trackActiveMemtableLocked()
+	s.mutex.Unlock()
+	if isRekeyingOutdated {
+		s.discardRekeying()
+	}
 	return flush
 }
 

@@ -38,6 +38,31 @@ func (w *deltaWriter) addRow(space keyspace, key string, value []byte) {
 	w.err = w.table.AddRow(w.key, value)
 }
 
+// addEncodedRows adds rows, and each merged row of rekeyed that rows does not replace. rekeyed may be nil.
+func (w *deltaWriter) addEncodedRows(rows map[string][]byte, rekeyed *rekeyIndex) {
+	rowKeys := slices.Sorted(maps.Keys(rows))
+	addNextRow := func() {
+		w.addRow(keyspace(rowKeys[0][0]), rowKeys[0][1:], rows[rowKeys[0]])
+		rowKeys = rowKeys[1:]
+	}
+	if rekeyed != nil {
+		err := rekeyed.visitMergedRows(engine.KeyRange{}, func(name, value []byte) error {
+			mergedKey := string(keyspaceInactive.encodeKey(name))
+			for len(rowKeys) > 0 && rowKeys[0] < mergedKey {
+				addNextRow()
+			}
+			if rows[mergedKey] == nil {
+				w.addRow(keyspaceInactive, mergedKey[1:], value)
+			}
+			return w.err
+		})
+		w.err = cmp.Or(w.err, err)
+	}
+	for len(rowKeys) > 0 {
+		addNextRow()
+	}
+}
+
 // addLiveRows adds a group of writes, and appends the deletes among them to deletes.
 func (w *deltaWriter) addLiveRows(writes *memtable.WriteList, group, deletes []memtable.SortedWrite) []memtable.SortedWrite {
 	writes.LoadWrites(group)
@@ -80,9 +105,7 @@ func (s *Store) writeDeltaFile(options Options, path string, flush *Flush, pace 
 		}
 		writer.addRow(keyspacePages, memtable.AliasString(page.Key), page.Value)
 	}
-	for _, rowKey := range slices.Sorted(maps.Keys(flush.memtable.Rows)) {
-		writer.addRow(keyspace(rowKey[0]), rowKey[1:], flush.memtable.Rows[rowKey])
-	}
+	writer.addEncodedRows(flush.memtable.Rows, flush.rekeyedRows)
 	writes, sorted := flush.memtable.GetWrites(), flush.memtable.SortWrites(func(progress float64) {
 		pace(progressAfterPages + progress*(progressAfterSort-progressAfterPages))
 	})

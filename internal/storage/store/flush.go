@@ -21,6 +21,8 @@ type Flush struct {
 	metadata metadata
 	memtable *memtable.Table
 	pages    requesttable.Changes
+	// rekeyedRows is nil unless memtable has the upgrade to cluster version 3.
+	rekeyedRows *rekeyIndex
 }
 
 // GetPosition returns the position at the flush point.
@@ -45,9 +47,12 @@ func (s *Store) WriteFlush(flush *Flush, root ledger.Hash) error {
 	s.flushDuration.Add(uint64(time.Since(startTime)))
 	s.scanner.AdvanceEmptyRanges()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.dropFlushedMemtableLocked()
 	s.flushLoad.recordFlush(len(s.frozen) > 0)
+	s.mutex.Unlock()
+	if flush.rekeyedRows != nil {
+		s.discardRekeying()
+	}
 	return nil
 }
 

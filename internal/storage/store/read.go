@@ -29,17 +29,27 @@ func (s *Store) readRow(rowKey []byte, answerLocked func() bool) (value []byte, 
 		return nil, err
 	}
 	var view *engine.View
+	var rekeyed *rekeying
 	s.mutex.RLock()
 	if !answerLocked() {
+		rekeyed = s.acquireRekeyingLocked(rowKey)
 		if value = s.findRowLocked(rowKey); value == nil {
 			_, view = s.acquireState()
 		}
 	}
 	s.mutex.RUnlock()
+	if view != nil {
+		defer view.Release()
+	}
+	if rekeyed != nil {
+		defer rekeyed.lookups.Done()
+		if merged, err := rekeyed.index.readMergedRow(rowKey[1:]); merged != nil || err != nil {
+			return merged, err
+		}
+	}
 	if view == nil {
 		return value, nil
 	}
-	defer view.Release()
 	value, err = view.GetRow(rowKey)
 	return value, s.database.CheckError(err)
 }
@@ -111,7 +121,19 @@ func (s *Store) GetItems(keys [][]byte, maxBytes int) (transaction.Page, error) 
 }
 
 // GetOutcome looks up a request ID in the committed request table.
-func (s *Store) GetOutcome(client []byte, number uint64) (state transaction.RequestState, outcome transaction.Outcome, err error) {
+func (s *Store) GetOutcome(client []byte, number uint64) (transaction.RequestState, transaction.Outcome, error) {
+	state, outcome, err := s.readClientOutcome(client, number)
+	if err != nil || state == transaction.RequestDecided || !transaction.IsLegacySessionKey(client) {
+		return state, outcome, err
+	}
+	foreignState, foreignOutcome, err := s.readClientOutcome(requesttable.FormatForeignEntryName(client, number), number)
+	if foreignState == transaction.RequestDecided {
+		return foreignState, foreignOutcome, err
+	}
+	return state, outcome, err
+}
+
+func (s *Store) readClientOutcome(client []byte, number uint64) (state transaction.RequestState, outcome transaction.Outcome, err error) {
 	inactive, found, err := s.readInactiveClient(client, func() (isActive bool) {
 		state, outcome, isActive = s.requests.GetOutcome(client, number)
 		return isActive

@@ -21,7 +21,8 @@ func (s *Store) CheckKeyUnchanged(key []byte, version ledger.Version) (isUnchang
 
 // GetActiveOutcome is GetOutcome for a client that is in memory. It never waits, and reports false while an entry is being applied.
 func (s *Store) GetActiveOutcome(client []byte, number uint64) (_ transaction.RequestState, _ transaction.Outcome, found bool) {
-	if s.checkUsable() != nil || !s.mutex.TryRLock() {
+	// An outcome of a legacy session can be on disk although the session is in memory.
+	if transaction.IsLegacySessionKey(client) || s.checkUsable() != nil || !s.mutex.TryRLock() {
 		return 0, transaction.Outcome{}, false
 	}
 	defer s.mutex.RUnlock()

@@ -32,6 +32,10 @@ func (s *Store) ExportRefusals(maxBytes int, checkCanceled func() error) ([]byte
 		}
 	}
 	s.mutex.RLock()
+	if s.getVisibleRekeyingLocked() != nil {
+		s.mutex.RUnlock()
+		return nil, errors.New("the upgrade to cluster version 3 is still being flushed")
+	}
 	forgotten := s.applied.Expiry.ForgottenDates
 	s.requests.VisitActiveRefusals(addRow)
 	for _, table := range append(slices.Clone(s.frozen), s.active) {

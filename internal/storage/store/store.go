@@ -153,7 +153,7 @@ type Store struct {
 	// removals counts the goroutines that remove expired bases.
 	removals     sync.WaitGroup
 	restoredPins atomic.Pointer[map[string]*Pin]
-	// readerCount numbers the readers of retained states.
+	// readerCount numbers the directories of state readers and of rekeyings.
 	readerCount atomic.Uint64
 	// scanStateBytes counts each open scan state as a copy of the store, since its tables outlast their links.
 	scanStateBytes atomic.Int64
@@ -176,6 +176,8 @@ type Store struct {
 	systemVersion atomic.Uint64
 	// visible is replaced under mutex, and read without it.
 	visible atomic.Pointer[visibleState]
+	// rekeying is nil except around the upgrade to cluster version 3. It is replaced while mutex is held, also for reading.
+	rekeying atomic.Pointer[rekeying]
 
 	// Owned by the apply goroutine.
 	lastFlush      metadata
@@ -225,7 +227,8 @@ func (s *Store) recoverFiles() (err error) {
 	if err := durable.CreateDirectoryIfMissing(s.options.FS, s.options.getPath(datadir.SnapshotsDirectoryName), directoryMode); err != nil {
 		return err
 	}
-	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.restorePins(), s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName))); err != nil {
+	if err := errors.Join(s.snapshots.RemoveTemporaryFiles(), s.restorePins(),
+		s.options.FS.RemoveAll(s.options.getPath(readersDirectoryName)), s.options.FS.RemoveAll(s.options.getPath(rekeyDirectoryName))); err != nil {
 		return err
 	}
 	// The node needs the request table to serve at all, and gigabytes of filters would slow its loading.
@@ -302,10 +305,15 @@ func (s *Store) Close() (err error) {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
+	// The scan of a rekeying takes databaseMutex, and a flush reads its index under that lock.
+	if r := s.rekeying.Load(); r != nil {
+		<-r.scanned
+	}
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
 	s.databaseMutex.Lock()
 	defer s.databaseMutex.Unlock()
+	s.discardRekeying()
 	s.removals.Wait()
 	if s.database != nil {
 		err = s.database.Close()

@@ -225,6 +225,10 @@ func (s *Store) ApplyDeltas(paths ...string) error {
 		return err
 	}
 
+	// The deltas have rows that a prepared index would lack.
+	if s.GetPosition().ClusterVersion < ledger.ClusterVersion3 {
+		s.discardRekeying()
+	}
 	s.databaseMutex.Lock()
 	defer s.databaseMutex.Unlock()
 	if len(s.frozen) > 0 {

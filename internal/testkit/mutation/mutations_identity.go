@@ -7,6 +7,8 @@ func init() {
 		requestTable, sessions         = "./internal/storage/requesttable", "TestRandomSessions"
 		ordered, upgrade, restored     = "TestOrderedRequestsKeepTheirOrderAndTheirVoidsOutlastRestores", "TestUpgradeRepeatsNoEntryOfAnOutbox", "TestUpgradeKeepsTheAnswersOfARestoredLedger"
 		evaluate, version2             = "replication/sequencer/evaluate.go", "server/service/identity_version2.go"
+		store, prepared                = "./internal/storage/store", "TestRekeyedRowsDoNotDependOnThePreparation"
+		foreign, foreignProcess        = "TestOnlyItsOwnerExpiresTheEntriesOfALegacySession", "TestOtherPrincipalCannotExpireAnEntryOfAnEarlierOutbox"
 	)
 	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
 		{"session-is-scoped-to-principal", process, "TestSessionExecutesOnceUnderAnyPrincipal", "result of the second principal",
@@ -33,15 +35,22 @@ func init() {
 		{"restore-keeps-old-keys", process, upgrade, "results of a copy", "storage/store/inherit.go", "s.rekeyRequestsLocked(rekeyer)", "_ = rekeyer"},
 		{"request-follows-upgrade-record", sequencer, "TestNoRequestIsEvaluatedAfterAnUpgradeRecord", "batches of the speculation",
 			"replication/sequencer/batch.go", "s.hasProposedUpgrade, b.batch.RequestsFlush = true, true", "s.clusterVersion, b.batch.RequestsFlush, b.endsWithSnapshot = s.upgrade.ClusterVersion, true, true"},
-		{"rekeying-forgets-expiry", requestTable, "TestRekeyingForgetsNoRequestAndIgnoresOutdatedRows", "state of",
-			"storage/requesttable/rekey.go", "target.expiredThrough = max(target.expiredThrough, source.expiredThrough)", ""},
-		{"rekeying-forgets-retired-claims", process, restored, "code of an image without the batch", "storage/requesttable/rekey.go", "if r.retiredClaims[claim.fingerprint] {", "if false {"},
-		{"rekeying-takes-any-writer", requestTable, "TestRekeyingTakesASessionOnlyFromItsOwner", "last number of the session", "storage/requesttable/rekey.go", "len(claims) == 0 ||", "true ||"},
+		{"rekeying-forgets-expiry", requestTable, "TestRekeyingForgetsNoRequestInAnyOrder", "state of",
+			"storage/requesttable/rekey.go", "merged.expiredThrough = max(merged.expiredThrough, row.expiredThrough)", ""},
+		{"rekeying-forgets-retired-claims", process, restored, "code of an image without the batch", "storage/requesttable/rekey.go", "if m.retiredClaims[claim.fingerprint] {", "if false {"},
+		{"rekeying-takes-any-writer", requestTable, "TestRekeyingTakesASessionOnlyFromItsOwner", "last number of the session", "storage/requesttable/rekey.go", "len(claims) > 0 &&", "false &&"},
+		{"rekeying-omits-later-rows", store, prepared, "outcome of", "storage/store/apply.go", "s.trackActiveMemtableLocked()", "false"},
+		{"rekeying-keeps-forgotten-rows", store, prepared, "deltas with", "storage/store/rekey_index.go", "!isActive && x.forgotten", "false && !isActive && x.forgotten"},
+		{"lookup-misses-unflushed-rekeying", store, prepared, "outcome of", "storage/store/read.go", "rekeyed = s.acquireRekeyingLocked(rowKey)", ""},
+		{"any-sender-expires-legacy-entries", store, foreign, "state of the pending entry", "storage/requesttable/legacy_session.go", "owner.Fingerprint == senderEntry.fingerprint", "true || owner.Fingerprint == 0"},
+		{"lookup-misses-foreign-entry", store, foreign, "state of a foreign entry", "storage/store/read.go", "if foreignState == transaction.RequestDecided {", "if false && foreignState == 0 {"},
+		{"decision-lacks-legacy-sender", process, foreignProcess, "code of the pending entry", "replication/sequencer/batch.go", "GetDecisionClient(request.Principal,", "GetDecisionClient(nil,"},
+		{"restore-forgets-legacy-sender", process, foreignProcess, "code of the pending entry", "storage/statewriter/writer.go", "GetDecisionClient(record.Principal,", "GetDecisionClient(nil,"},
 		{"unconverted-entry-executes", sequencer, "TestUnconvertedOutboxEntryNeverExecutesAtVersion3", "replies by origin", evaluate, "&& !request.Reserved && transaction", "&& request.Reserved && transaction"},
 		{"line-overtakes-unconverted-entry", "./internal/server/service", "TestNoLineOvertakesAnUnconvertedEntry", "count of committed lines",
 			"server/service/stream.go", "if end < requestCount &&", "if false &&"},
 		{"void-receipt-is-committed", process, ordered, "verdict on a void record", "cli/clientcmd/receipt.go", "isVoid := isTransaction &&", "isVoid := false &&"},
-		{"legacy-entry-keeps-its-key", process, upgrade, "results of a copy", "server/service/identity.go", "request.ClientID = transaction.FormatLegacySessionID(opening)", ""},
+		{"legacy-entry-keeps-its-key", process, upgrade, "results of a copy", "server/service/identity.go", "request.ClientID = transaction.AppendLegacySessionID(nil, opening)", ""},
 		{"version-2-makes-no-claim", process, upgrade, "code of a second principal at version 2", version2, "if len(claims) == 0 {", "if len(claims) >= 0 {"},
 		{"version-2-ignores-after", process, upgrade, "code of an order across requests", version2, "case request.Order.After != 0 &&", "case false &&"},
 		{"version-2-ignores-restore", process, restored, "code at version 2", version2, "request.IsLegacyOutboxEntry && s.mayPrecedeRestore(request)", "false"},
