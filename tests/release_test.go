@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/admin/recovery"
+	"hubbard.example/ledgerkv/internal/base/buildinfo"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -28,7 +30,7 @@ import (
 
 const releaseNodeCount = 3
 
-var releaseOutputPath = flag.String("write-release", "", "save this build's stored formats in this new ZIP file")
+var releaseOutputDirectory = flag.String("write-release", "", "save this build's stored formats as new ZIP files in this directory")
 
 // A file in testdata/releases is never changed or removed: a build that fails on it needs a migration.
 func TestDataOfEveryReleaseOpens(t *testing.T) {
@@ -39,18 +41,40 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			checkRelease(t, loadRelease(t, strings.TrimSuffix(filepath.Base(path), ".zip")))
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			checkFixture(t, strings.TrimSuffix(path, ".zip"), content)
 		})
 	}
 }
 
 func TestDataOfThisBuildOpens(t *testing.T) {
 	t.Parallel()
-	content := writeRelease(t)
-	checkRelease(t, extractRelease(t, content))
-	if *releaseOutputPath != "" {
-		require.NoFileExists(t, *releaseOutputPath)
-		require.NoError(t, os.WriteFile(*releaseOutputPath, content, 0o600))
+	for suffix, writeFixture := range map[string]func(*testing.T) []byte{
+		"-killed":   releaseKind{}.writeRelease,
+		"-stopped":  releaseKind{isStopped: true}.writeRelease,
+		"-upgraded": releaseKind{startsWithPreviousRelease: true}.writeRelease,
+		fmt.Sprint("-at-version-", previousClusterVersion): releaseKind{startsWithPreviousRelease: true, isUnfinalized: true}.writeRelease,
+		successionSuffix: writeSuccession,
+	} {
+		name := buildinfo.Version + suffix
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			content := writeFixture(t)
+			if checkFixture(t, name, content); *releaseOutputDirectory != "" && !t.Failed() {
+				path := filepath.Join(*releaseOutputDirectory, name+".zip")
+				require.NoFileExists(t, path)
+				require.NoError(t, os.WriteFile(path, content, 0o600))
+			}
+		})
+	}
+}
+
+func checkFixture(t *testing.T, name string, content []byte) {
+	if strings.HasSuffix(name, successionSuffix) {
+		checkSuccession(t, extractFiles(t, content))
+	} else {
+		checkRelease(t, extractRelease(t, content))
 	}
 }
 
@@ -78,16 +102,18 @@ func checkRelease(t *testing.T, directory string) {
 	c := startMigratedCluster(ctx, t, localcluster.Options{Directory: directory, NodeCount: releaseNodeCount, UseTLS: true})
 	clerk := connectAsPrincipal(t, c, getPath("clerk"))
 	requireReleaseState(ctx, t, clerk, answers.Requests)
-	requireReleaseHistory(ctx, t, clerk, answers.Requests)
+	requireReleaseHistory(ctx, t, clerk, "clerk", answers.Requests)
 	_, err := connectAsPrincipal(t, c, getPath("revoked")).Get(ctx, answers.Requests[0].Key)
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
-	for _, request := range answers.Requests[len(answers.Requests)-20:] {
-		result, err := clerk.Commit(ctx, request.getTransaction())
-		require.Equal(t, request.ID, result.TransactionID, "a retry has its first answer: %v", err)
-		require.Equal(t, request.ID.IsZero(), err != nil, "%v", err)
-	}
+	requireFirstAnswers(ctx, t, clerk, answers.Requests)
+	requireReleaseExchanges(ctx, t, c, directory, answers)
 	finalizeUpgrade(ctx, t, c)
 	requireReleaseState(ctx, t, clerk, answers.Requests)
+	requireReleaseExchanges(ctx, t, c, directory, answers)
+	requireReleaseOutboxes(ctx, t, c, directory)
+	if answers.Settings != nil {
+		requireReleaseSettings(ctx, t, c, answers.Settings)
+	}
 	_, err = clerk.Put(ctx, "container/new", []byte("value"))
 	require.NoError(t, err)
 	_, err = c.WaitUntilConverged(ctx)
@@ -95,9 +121,7 @@ func checkRelease(t *testing.T, directory string) {
 	require.NoError(t, c.Stop(ctx))
 	for _, node := range c.Nodes {
 		auditLedger(node.GetLedgerDirectory())
-		log, err := os.ReadFile(node.LogPath)
-		require.NoError(t, err)
-		require.NotRegexp(t, `msg="[^"]*(damage|repair|rebuilt)`, string(log), "a node must open its own files, not replace them")
+		requireNoRepair(t, node.LogPath)
 	}
 
 	restored := startMigratedCluster(ctx, t, localcluster.Options{Directory: getPath("restored"), NodeCount: 1})
@@ -107,6 +131,23 @@ func checkRelease(t *testing.T, directory string) {
 
 	child, _ := startChildCluster(ctx, t, c, 1, "restore", getPath("backup"))
 	requireReleaseState(ctx, t, connectAsPrincipal(t, child, getPath("clerk")), answers.Requests[:answers.BackedUpCount])
+}
+
+// requireFirstAnswers repeats the last request of each client.
+func requireFirstAnswers(ctx context.Context, t *testing.T, sender *client.Client, requests []releaseRequest) {
+	for _, request := range requests[len(requests)-releaseClientCount:] {
+		result, err := sender.Commit(ctx, request.getTransaction())
+		require.Equal(t, request.ID, result.TransactionID, "a retry has its first answer: %v", err)
+		require.Equal(t, request.ID.IsZero(), err != nil, "%v", err)
+	}
+}
+
+func requireNoRepair(t *testing.T, logPaths ...string) {
+	for _, path := range logPaths {
+		log, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotRegexp(t, `msg="[^"]*(damage|repair|rebuilt)`, string(log), "a node must open its own files, not replace them")
+	}
 }
 
 func readReleaseAnswers(t *testing.T, directory string) (answers releaseAnswers) {
@@ -183,7 +224,7 @@ func requireReleaseState(ctx context.Context, t *testing.T, reader *client.Clien
 	require.Equal(t, expected, actual)
 }
 
-func requireReleaseHistory(ctx context.Context, t *testing.T, reader *client.Client, requests []releaseRequest) {
+func requireReleaseHistory(ctx context.Context, t *testing.T, reader *client.Client, principal string, requests []releaseRequest) {
 	expected := map[string][]client.TransactionID{}
 	for _, request := range slices.Backward(requests) {
 		if !request.ID.IsZero() {
@@ -194,7 +235,7 @@ func requireReleaseHistory(ctx context.Context, t *testing.T, reader *client.Cli
 		var ids []client.TransactionID
 		for entry, err := range reader.IterateHistory(ctx, key, client.HistoryOptions{}) {
 			require.NoError(t, err)
-			require.Equal(t, "clerk", entry.Principal)
+			require.Equal(t, principal, entry.Principal)
 			ids = append(ids, entry.TransactionID)
 		}
 		require.Equal(t, expectedIDs, ids, "history of %q", key)

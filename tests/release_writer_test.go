@@ -5,6 +5,7 @@ package tests
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,17 +52,65 @@ type releaseAnswers struct {
 	Requests []releaseRequest `json:"requests"`
 	// BackedUpCount requests preceded the backup.
 	BackedUpCount int `json:"backed_up_count"`
+	// Exchanges is empty before release 0.3.0, and Settings is nil below cluster version 3.
+	Exchanges []releaseExchange `json:"exchanges,omitempty"`
+	Settings  *releaseSettings  `json:"settings,omitempty"`
+}
+
+// releaseClientCount chosen IDs take turns.
+const releaseClientCount = 20
+
+// sendRequests sends count more requests, of which some are deletes and some are refused.
+func (a *releaseAnswers) sendRequests(ctx context.Context, t *testing.T, sender *client.Client, count int) {
+	for range count {
+		index := len(a.Requests)
+		request := releaseRequest{
+			ClientID: fmt.Sprintf("gate-%d", index%releaseClientCount), Number: uint64(index/releaseClientCount + 1),
+			Key: fmt.Sprintf("container/Å%d", index%37), RequiresAbsent: index%5 == 4,
+		}
+		if index%7 != 6 {
+			request.Value = bytes.Repeat([]byte{0, 0xff, byte(index)}, index%30)
+		}
+		result, err := sender.Commit(ctx, request.getTransaction())
+		if request.ID = result.TransactionID; err != nil {
+			require.ErrorIs(t, err, client.ErrConditionFailed)
+		}
+		a.Requests = append(a.Requests, request)
+	}
+}
+
+// encodeFixture returns a ZIP file with answers.json and the files in directory.
+func (a *releaseAnswers) encodeFixture(t *testing.T, directory string) []byte {
+	require.True(t, slices.ContainsFunc(a.Requests, func(r releaseRequest) bool { return r.ID.IsZero() }), "no request was refused")
+	encoded, err := json.Marshal(a)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "answers.json"), encoded, 0o600))
+	var content bytes.Buffer
+	writer := zip.NewWriter(&content)
+	require.NoError(t, writer.AddFS(os.DirFS(directory)))
+	require.NoError(t, writer.Close())
+	return content.Bytes()
+}
+
+// releaseKind is the history of a fixture's cluster. By default, this build creates it, and its nodes are killed.
+type releaseKind struct {
+	// With startsWithPreviousRelease, this build takes over before the backup, and finalizes after it, unless isUnfinalized.
+	startsWithPreviousRelease, isUnfinalized bool
+	isStopped                                bool
 }
 
 // writeRelease returns a ZIP file with every stored format: the configuration and
-// data of three killed nodes, their archive, a backup, a restored cluster, a
-// receipt and a checkpoint.
-func writeRelease(t *testing.T) []byte {
+// data of three nodes, their archive, a backup, a restored cluster, a
+// receipt, a checkpoint and outboxes.
+func (k releaseKind) writeRelease(t *testing.T) []byte {
 	ctx, directory := newContext(t), t.TempDir()
 	getPath := func(name string) string { return filepath.Join(directory, name) }
-	archive := t.TempDir()
+	archive, firstBinary := t.TempDir(), binaryPath
+	if k.startsWithPreviousRelease {
+		firstBinary = getPreviousBinary(t)
+	}
 	c, err := localcluster.StartCluster(ctx, localcluster.Options{
-		Binary: binaryPath, Directory: directory, NodeCount: 2, UseTLS: true, ChunkSizeBytes: 16 << 10, SnapshotInterval: 10,
+		Binary: firstBinary, Directory: directory, NodeCount: 2, UseTLS: true, ChunkSizeBytes: 16 << 10, SnapshotInterval: 10,
 		Archive: config.ArchiveOptions{Location: archive, LocalRetention: "0"},
 	})
 	require.NoError(t, err)
@@ -72,6 +121,9 @@ func writeRelease(t *testing.T) []byte {
 	for _, name := range []string{"clerk", "revoked"} {
 		runAsAdmin("principal", "add", name, "--grant", "read,write:container/", "--output-dir", getPath(name))
 	}
+	for _, name := range []string{"gate", "crane"} {
+		runAsAdmin("principal", "add", name, "--grant", "read,write", "--output-dir", getPath(name))
+	}
 	runAsAdmin("principal", "revoke", "revoked")
 	added, err := c.AddMember(ctx, 0)
 	require.NoError(t, err)
@@ -80,24 +132,15 @@ func writeRelease(t *testing.T) []byte {
 
 	var answers releaseAnswers
 	clerk := connectAsPrincipal(t, c, getPath("clerk"))
-	sendRequests := func(count int) {
-		for range count {
-			index := len(answers.Requests)
-			request := releaseRequest{
-				ClientID: fmt.Sprintf("gate-%d", index%20), Number: uint64(index/20 + 1),
-				Key: fmt.Sprintf("container/Å%d", index%37), RequiresAbsent: index%5 == 4,
-			}
-			if index%7 != 6 {
-				request.Value = bytes.Repeat([]byte{0, 0xff, byte(index)}, index%30)
-			}
-			result, err := clerk.Commit(ctx, request.getTransaction())
-			if request.ID = result.TransactionID; err != nil {
-				require.ErrorIs(t, err, client.ErrConditionFailed)
-			}
-			answers.Requests = append(answers.Requests, request)
-		}
+	sendRequests := func(count int) { answers.sendRequests(ctx, t, clerk, count) }
+	writer := releaseWriter{cluster: c, directory: directory, answers: &answers}
+	writer.sendLegacyEntry(ctx, t, "gate")
+	sendRequests(165)
+	if k.startsWithPreviousRelease {
+		replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
 	}
-	sendRequests(330)
+	writer.sendSessionRequests(ctx, t)
+	sendRequests(165)
 	answers.BackedUpCount = len(answers.Requests)
 	require.NoError(t, os.Mkdir(getPath("backup"), 0o750))
 	runAsAdmin("backup", getPath("backup"))
@@ -108,6 +151,15 @@ func writeRelease(t *testing.T) []byte {
 	})
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(restored.Stop(ctx), restored.Close(), os.Remove(restored.Nodes[0].LogPath)))
+	if !k.isUnfinalized {
+		finalizeUpgrade(ctx, t, c)
+		writer.writeVersion3State(ctx, t, runAsAdmin)
+	}
+	// Only a saved fixture needs every client's toolchain. One kind for each cluster version has outboxes.
+	if *releaseOutputDirectory != "" && (k == releaseKind{} || k.isUnfinalized) {
+		writer.writeOutboxes(ctx, t)
+	}
+	sendRequests(30)
 	waitUntil(ctx, t, "a chunk is pruned and a snapshot is archived", func() bool {
 		sendRequests(1)
 		status, err := c.Nodes[0].GetStatus(ctx)
@@ -118,6 +170,9 @@ func writeRelease(t *testing.T) []byte {
 	sendRequests(30)
 	_, err = c.WaitUntilConverged(ctx)
 	require.NoError(t, err)
+	if k.isStopped {
+		require.NoError(t, c.Stop(ctx))
+	}
 	forEachNode(t, c.Nodes, (*localcluster.Node).Kill)
 
 	require.NoError(t, os.CopyFS(getPath("archive"), os.DirFS(archive)))
@@ -128,16 +183,7 @@ func writeRelease(t *testing.T) []byte {
 		})
 		require.NoError(t, os.Remove(node.LogPath))
 	}
-	require.True(t, slices.ContainsFunc(answers.Requests, func(r releaseRequest) bool { return r.ID.IsZero() }), "no request was refused")
-	encoded, err := json.Marshal(answers)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(getPath("answers.json"), encoded, 0o600))
-
-	var content bytes.Buffer
-	writer := zip.NewWriter(&content)
-	require.NoError(t, writer.AddFS(os.DirFS(directory)))
-	require.NoError(t, writer.Close())
-	return content.Bytes()
+	return answers.encodeFixture(t, directory)
 }
 
 // connectAsPrincipal uses the token in directory, and the cluster's current addresses and CA.
