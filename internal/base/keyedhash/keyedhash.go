@@ -1,8 +1,8 @@
-// Package keyedhash recognizes bytes that this process has seen before, at several times the speed of SHA-256.
+// Package keyedhash recognizes bytes that the owner of a key has seen before, at several times the speed of SHA-256.
 //
-// The hash is GMAC under a random key. Two inputs of n bytes that were chosen without knowledge of the key agree
+// The hash is GMAC under a secret key. Two inputs of n bytes that were chosen without knowledge of the key agree
 // in 64 given bits with a probability of at most about n/16 * 2^-64. That holds only while no hash is
-// disclosed, so a Hash must never be stored in a file, logged or sent.
+// disclosed, so a Hash must never be logged or sent, and is stored only in encrypted form.
 package keyedhash
 
 import (
@@ -18,10 +18,21 @@ type Hash struct {
 	Slot, Tag uint64
 }
 
-var authenticator = func() cipher.AEAD {
-	var key [16]byte
-	_, _ = rand.Read(key[:]) // It never fails.
-	block, err := aes.NewCipher(key[:])
+// Key selects a hash function. It is safe for concurrent use.
+type Key struct {
+	authenticator cipher.AEAD
+}
+
+// ProcessKey is random, and never leaves the process.
+var ProcessKey = func() *Key {
+	var secret [16]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	return NewKey(secret)
+}()
+
+// NewKey takes a secret that has no other use.
+func NewKey(secret [16]byte) *Key {
+	block, err := aes.NewCipher(secret[:])
 	if err != nil {
 		panic(err)
 	}
@@ -29,8 +40,8 @@ var authenticator = func() cipher.AEAD {
 	if err != nil {
 		panic(err)
 	}
-	return mode
-}()
+	return &Key{mode}
+}
 
 // scratch holds the arguments of Seal, which would otherwise be allocated for each call.
 type scratch struct {
@@ -41,23 +52,23 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) computeHash(number uint64, content []byte) Hash {
+func (s *scratch) computeHash(key *Key, number uint64, content []byte) Hash {
 	binary.LittleEndian.PutUint64(s.nonce[:], number)
-	output := authenticator.Seal(s.output[:0], s.nonce[:], nil, content)
+	output := key.authenticator.Seal(s.output[:0], s.nonce[:], nil, content)
 	return Hash{binary.LittleEndian.Uint64(output), binary.LittleEndian.Uint64(output[8:])}
 }
 
-// HashBytes covers number and content.
+// HashBytes covers number and content, under ProcessKey.
 func HashBytes(number uint64, content []byte) Hash {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	return s.computeHash(number, content)
+	return s.computeHash(ProcessKey, number, content)
 }
 
 // HashPair covers two short strings, and where the first ends. It copies both.
-func HashPair(first, second []byte) Hash {
+func (k *Key) HashPair(first, second []byte) Hash {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	s.input = append(append(s.input[:0], first...), second...)
-	return s.computeHash(uint64(len(first)), s.input)
+	return s.computeHash(k, uint64(len(first)), s.input)
 }

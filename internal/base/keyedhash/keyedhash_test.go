@@ -21,7 +21,7 @@ func TestEveryInputBitChangesTheTag(t *testing.T) {
 	}
 	for size := range content {
 		requireNewTag(HashBytes(1<<40, content[:size]))
-		requireNewTag(HashPair(content[:size], content[size:]))
+		requireNewTag(ProcessKey.HashPair(content[:size], content[size:]))
 	}
 }
 
@@ -46,7 +46,7 @@ func BenchmarkHash(b *testing.B) {
 	content := make([]byte, 4096)
 	for name, compute := range map[string]func(){
 		"block": func() { HashBytes(0, content) }, "block-sha256": func() { sha256.Sum256(content) },
-		"row": func() { HashPair(content[:23], content[:128]) }, "row-sha256": func() { sha256.Sum256(content[:164]) },
+		"row": func() { ProcessKey.HashPair(content[:23], content[:128]) }, "row-sha256": func() { sha256.Sum256(content[:164]) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -7,6 +7,7 @@ package config
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -58,6 +59,8 @@ type Config struct {
 	Archive *Archive
 	Genesis *ledger.Genesis
 	Signer  *ledger.Signer
+	// CacheSecret is derived from the signing key, and protects the caches in the data directory.
+	CacheSecret []byte
 	// Standby is nil unless the node waits for a promotion. Genesis is then Standby.Successor.
 	Standby *Standby
 }
@@ -93,6 +96,8 @@ func Load(path string) (*Config, error) {
 	if owner := config.Signer.GetNodeID(); owner != config.NodeID {
 		return nil, source.newKeyError("node_id", fmt.Errorf("is %d, but %s belongs to node %d", config.NodeID, keyPath, owner))
 	}
+	secret := sha256.Sum256([]byte("ledgerkv cache secret\n" + strings.TrimSpace(string(key))))
+	config.CacheSecret = secret[:]
 	return config, nil
 }
 

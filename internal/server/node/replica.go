@@ -30,6 +30,7 @@ func (n *Node) getStoreOptions() store.Options {
 		Genesis:          n.config.Genesis,
 		CacheBytes:       n.config.GetCacheBytes(),
 		ReserveCache:     n.options.reserveCache,
+		Secret:           n.config.CacheSecret,
 		OpenThrottle:     n.openThrottle,
 		OnUnhashedTables: func() error { return n.scrubs.RecordUnhashedTables(n.disk.GetPath(datadir.ScrubFileName)) },
 		Logger:           n.logger,

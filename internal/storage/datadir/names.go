@@ -13,6 +13,9 @@ const (
 	SnapshotsDirectoryName = "snapshots"
 )
 
+// FingerprintsDirectoryName holds a cache that the store can compute again from its tables.
+const FingerprintsDirectoryName = "fingerprints"
+
 // DamagedSuffix follows the name of a subdirectory of the data directory in that of the directory for its damaged originals.
 const DamagedSuffix = ".damaged"
 

@@ -30,6 +30,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
 const directoryMode = 0o750
@@ -48,7 +49,9 @@ type Options struct {
 	ReserveMemory func(neededBytes int64) int64
 	// TailGate, unless nil, delays the loading of filters and indexes, and the compaction of a backlog, until it is closed. Deterministic ignores it.
 	TailGate <-chan struct{}
-	Shape    Shape
+	// FingerprintFiles, unless nil, keeps the fingerprints across restarts. The Engine is its only user until Close.
+	FingerprintFiles *fingerprint.Directory
+	Shape            Shape
 	// ShortLivedKeysEnd bounds the keys that are few, and soon deleted. Steps merge them directly into
 	// the bottom run, so that a scan of them passes no deleted rows beyond those of the first tier.
 	ShortLivedKeysEnd []byte
@@ -97,7 +100,8 @@ func newEngine(options Options, directory string) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{options: options, directory: directory}
 	e.background, e.stopBackground = context.WithCancel(context.Background())
-	e.fingerprints.requests = make(chan struct{}, 1)
+	e.fingerprints.requests, e.fingerprints.key = make(chan struct{}, 1), options.FingerprintFiles.GetHashKey()
+	e.fingerprints.fileLimiter = newFingerprintFileLimiter()
 	e.width.initialize(options.Shape)
 	e.current.Store(e.newView(layout{}))
 	return e

@@ -81,7 +81,7 @@ func (e *Engine) CreateTable(fs vfs.FS, path string, storesFingerprints bool) (T
 func (e *Engine) newPagedWriter(id tableID, storesFingerprints bool) *pagedWriter {
 	return &pagedWriter{
 		id: id, storesFingerprints: storesFingerprints,
-		unclaimedHints: &e.unclaimedHints, residentFingerprints: fingerprint.NewBuilder(e.fingerprints.getPrefixes()),
+		unclaimedHints: &e.unclaimedHints, residentFingerprints: fingerprint.NewBuilder(e.fingerprints.key, e.fingerprints.getPrefixes()),
 	}
 }
 

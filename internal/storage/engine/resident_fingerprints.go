@@ -8,13 +8,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"hubbard.example/ledgerkv/internal/base/keyedhash"
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
-// A table gets its fingerprints from its writer. One that an earlier process wrote, or that
-// lacks a prefix, is read once in the background after enough lookups have needed it.
+// A table gets its fingerprints from its writer. After a restart it gets them from its fingerprint file.
+// One that has no such file, or that lacks a prefix, is read once in the background after enough lookups have needed it.
 const (
 	// A table without fingerprints is read after one lookup per this many pages. One with
 	// some is read again only when lookups have read as many pages as it has.
@@ -29,13 +30,15 @@ const (
 
 // fingerprintState is shared by an Engine and its views.
 type fingerprintState struct {
-	demand fingerprint.Demand
+	key         *keyedhash.Key
+	fileLimiter *rate.Limiter
+	demand      fingerprint.Demand
 	// budgetBytes is the memory that the tails leave.
 	budgetBytes atomic.Int64
 	// missCount counts the lookups that no fingerprints covered since missCountResetAt, which the loader owns.
 	missCount        atomic.Int64
 	missCountResetAt time.Time
-	// requests has an element if a table may have reached its getMissLimit.
+	// requests has an element if a table may have reached its getMissLimit, or if the fingerprint files may be out of date.
 	requests chan struct{}
 }
 
@@ -67,12 +70,16 @@ func (s *fingerprintState) confirmRow(listed *table, key, payload []byte) []byte
 	}
 	if s.missCount.Add(1); listed.missCount.Add(1) >= listed.getMissLimit() {
 		listed.missedKey.Store(new(string(key)))
-		select {
-		case s.requests <- struct{}{}:
-		default:
-		}
+		s.requestUpdate()
 	}
 	return nil
+}
+
+func (s *fingerprintState) requestUpdate() {
+	select {
+	case s.requests <- struct{}{}:
+	default:
+	}
 }
 
 // chooseLoadRate returns bytes per second, and starts a new interval of missCount.
@@ -114,8 +121,7 @@ func (e *Engine) serveFingerprintRequests() {
 	for e.waitForTailGate(); e.background.Err() == nil; {
 		select {
 		case <-e.fingerprints.requests:
-			for e.loadNextFingerprints() {
-			}
+			e.updateFingerprints()
 			// Lookups repeat the request for as long as a table does not fit.
 			timing.SleepContext(e.background, fingerprintRequestInterval)
 		case <-e.background.Done():
@@ -123,14 +129,26 @@ func (e *Engine) serveFingerprintRequests() {
 	}
 }
 
-// loadNextFingerprints reads the newest table that lookups have requested and that fits, and reports whether there was one.
+// updateFingerprints saves between the loads, which take minutes if a large store has no fingerprint files.
+func (e *Engine) updateFingerprints() {
+	for e.saveFingerprints(); e.background.Err() == nil && e.loadNextFingerprints(); {
+		e.saveFingerprints()
+	}
+}
+
+// loadNextFingerprints loads the newest fingerprint file that is needed and fits, or else reads the
+// newest table that lookups have requested and that fits. It reports whether there was either.
 func (e *Engine) loadNextFingerprints() bool {
 	view := e.AcquireView()
 	defer view.Release()
-	prefixes, freeBytes := e.fingerprints.getPrefixes(), e.reserveMemory(view)
+	freeBytes := e.reserveMemory(view)
 	for _, listed := range view.tables {
 		freeBytes -= listed.getMemoryBytes()
 	}
+	if e.loadNextFingerprintFile(view, freeBytes) {
+		return true
+	}
+	prefixes := e.fingerprints.getPrefixes()
 	for _, listed := range view.tables {
 		key := listed.missedKey.Swap(nil)
 		if key == nil || !prefixes.CoversKey([]byte(*key)) || listed.size.rowCount*fingerprint.EstimatedRowBytes > freeBytes {
@@ -142,6 +160,7 @@ func (e *Engine) loadNextFingerprints() bool {
 			return false
 		}
 		listed.fingerprints.Store(set)
+		listed.hasUnsavedFingerprints.Store(true)
 		listed.missedKey.Store(nil)
 		return true
 	}
@@ -150,7 +169,7 @@ func (e *Engine) loadNextFingerprints() bool {
 
 func (e *Engine) readFingerprints(listed *table, prefixes fingerprint.Prefixes) (*fingerprint.Set, error) {
 	bytesPerSecond := e.fingerprints.chooseLoadRate(e.options.Governor.GetSpareRate())
-	limiter, builder := rate.NewLimiter(rate.Limit(bytesPerSecond), pacing.BurstBytes), fingerprint.NewBuilder(prefixes)
+	limiter, builder := rate.NewLimiter(rate.Limit(bytesPerSecond), pacing.BurstBytes), fingerprint.NewBuilder(e.fingerprints.key, prefixes)
 	bounds, err := listed.readBounds()
 	if err != nil {
 		return nil, listed.describeError(err)

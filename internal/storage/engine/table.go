@@ -75,6 +75,8 @@ type table struct {
 	fingerprints atomic.Pointer[fingerprint.Set]
 	missCount    atomic.Int64
 	missedKey    atomic.Pointer[string]
+	// hasUnsavedFingerprints is set while fingerprints has rows that the table's fingerprint file lacks.
+	hasUnsavedFingerprints atomic.Bool
 	// referenceCount counts the views that hold the table. The last one closes it.
 	referenceCount atomic.Int32
 	// isObsolete is set once compactions have consumed the table. A snapshot may keep its file for another minute.
@@ -170,6 +172,7 @@ func (e *Engine) openNewTable(number uint64) (span, error) {
 	}
 	hints := e.unclaimedHints.claimHints(whole.table.hashTree.root)
 	whole.table.fingerprints.Store(hints.fingerprints)
+	whole.table.hasUnsavedFingerprints.Store(true)
 	for _, hash := range hints.blockHashes {
 		whole.table.tail.Load().verifiedBlocks.AddHash(hash)
 	}

@@ -148,6 +148,9 @@ func (e *Engine) balanceTails() {
 	if view.index.copyFilters(); view != e.current.Load() {
 		view.index.filters.Store(nil)
 	}
-	for e.options.Deterministic && e.loadNextFingerprints() {
+	if e.options.Deterministic {
+		e.updateFingerprints()
+	} else if e.options.FingerprintFiles != nil {
+		e.fingerprints.requestUpdate()
 	}
 }

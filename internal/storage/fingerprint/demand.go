@@ -10,6 +10,7 @@ import (
 
 const (
 	sampleCount    = 1024
+	minSampleCount = sampleCount / 4
 	maxSampleBytes = 64
 	// Every sampleInterval-th key is a sample, and more until there are sampleCount.
 	sampleInterval, initialSampleInterval = 256, 4
@@ -58,6 +59,8 @@ type Demand struct {
 	mutex      sync.Mutex
 	samples    [][]byte
 	nextSample int
+	// assumed replaces the inferred prefixes until there are minSampleCount samples.
+	assumed Prefixes
 }
 
 // RecordKey counts a lookup that has an eligible payload.
@@ -76,11 +79,24 @@ func (d *Demand) RecordKey(key []byte) {
 	}
 }
 
+// AssumePrefixes supplies the demand of an earlier process, for the tables that are written before clients return.
+// Only the first call with a prefix has an effect.
+func (d *Demand) AssumePrefixes(prefixes Prefixes) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.assumed) == 0 {
+		d.assumed = prefixes
+	}
+}
+
 // GetPrefixes returns prefixes that cover nearly all of the recently recorded keys.
 func (d *Demand) GetPrefixes() Prefixes {
 	d.mutex.Lock()
-	samples := slices.Clone(d.samples)
+	samples, assumed := slices.Clone(d.samples), d.assumed
 	d.mutex.Unlock()
+	if len(samples) < minSampleCount && len(assumed) > 0 {
+		return assumed
+	}
 	return inferPrefixes(samples)
 }
 

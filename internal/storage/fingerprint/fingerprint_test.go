@@ -10,12 +10,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/keyedhash"
 )
 
 func TestSetConfirmsExactlyTheCoveredRows(t *testing.T) {
 	for seed := range uint64(20) {
 		random, prefixes := rand.New(rand.NewPCG(seed, 0)), Prefixes{[]byte("001"), []byte("02"), []byte("0399")}
-		builder, values := NewBuilder(prefixes), make([][]byte, random.IntN(5000))
+		builder, values := NewBuilder(keyedhash.ProcessKey, prefixes), make([][]byte, random.IntN(5000))
 		for index := range values {
 			header := binary.AppendUvarint(binary.AppendUvarint(nil, random.Uint64()>>random.IntN(64)), random.Uint64()>>random.IntN(64))
 			if values[index] = append(header, make([]byte, random.IntN(1<<random.IntN(14)))...); random.IntN(10) == 0 {

@@ -1,8 +1,8 @@
 // Package fingerprint lets a reader that already has a row's payload, such as the value of
 // a condition, confirm it and learn the row's header without reading the table.
 //
-// A row's value is a header of two varints, and the payload. A Set exists only in memory, and describes one immutable
-// table, so it is never out of date. It holds only the rows under the prefixes that a Demand has seen in use.
+// A row's value is a header of two varints, and the payload. A Set describes one immutable table, so it is never out of date.
+// It holds only the rows under the prefixes that a Demand has seen in use. A Directory keeps sets across restarts.
 // A wrong payload matches with a probability of about 2^-61, or 2^-53 if it is chosen for that; see package keyedhash.
 package fingerprint
 
@@ -48,6 +48,7 @@ func IsEligible(payload []byte) bool {
 
 // Set holds the puts of one table, and is immutable. A nil Set is empty.
 type Set struct {
+	key      *keyedhash.Key
 	prefixes Prefixes
 	// segments is in key order.
 	segments  []segment
@@ -93,7 +94,7 @@ func (s *Set) SelectRanges(isNeeded func(firstKey, lastKey []byte) bool) *Set {
 	if s == nil || !slices.ContainsFunc(s.segments, isUnneeded) {
 		return s
 	}
-	selected := &Set{prefixes: s.prefixes}
+	selected := &Set{key: s.key, prefixes: s.prefixes}
 	for _, part := range s.segments {
 		if !isUnneeded(part) {
 			selected.appendSegment(part)
@@ -111,7 +112,7 @@ func (s *Set) ConfirmRow(key, payload []byte) []byte {
 	if index == len(s.segments) {
 		return nil
 	}
-	part, hash := &s.segments[index], keyedhash.HashPair(key, payload)
+	part, hash := &s.segments[index], s.key.HashPair(key, payload)
 	bucket := selectBucket(uint32(hash.Slot), len(part.starts)-1)
 	for entries := part.entries[part.starts[bucket]:part.starts[bucket+1]]; len(entries) > 0; {
 		header, remainder := SplitValue(entries[tagBytes:])
@@ -139,8 +140,8 @@ type addedRow struct {
 }
 
 // NewBuilder returns a builder of the rows under prefixes.
-func NewBuilder(prefixes Prefixes) Builder {
-	return Builder{set: Set{prefixes: prefixes}, unvisited: prefixes}
+func NewBuilder(key *keyedhash.Key, prefixes Prefixes) Builder {
+	return Builder{set: Set{key: key, prefixes: prefixes}, unvisited: prefixes}
 }
 
 // AddRow takes the newest write of each key, in key order. value is nil for a delete.
@@ -155,7 +156,7 @@ func (b *Builder) AddRow(key, value []byte) {
 	if b.lastKey = append(b.lastKey[:0], key...); len(b.rows) == 0 {
 		b.firstKey = append(b.firstKey[:0], key...)
 	}
-	hash := keyedhash.HashPair(key, payload)
+	hash := b.set.key.HashPair(key, payload)
 	b.rows = append(b.rows, addedRow{uint32(hash.Slot), uint32(tagBytes + len(header))})
 	b.entries = append(binary.LittleEndian.AppendUint64(b.entries, hash.Tag), header...)
 	if len(b.rows) == rowsPerSegment {

@@ -31,6 +31,7 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/filehashes"
+	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/memtable"
 	"hubbard.example/ledgerkv/internal/storage/migrate"
@@ -53,6 +54,8 @@ type Options struct {
 	CacheBytes int64
 	// ReserveCache, if set, replaces CacheBytes; see engine.Options.ReserveMemory.
 	ReserveCache func(neededBytes int64) int64
+	// Secret, if set, lets the store keep its fingerprints across restarts. It must not be stored in DataDirectory.
+	Secret []byte
 	// FlushBytes overrides the cluster version's parameter in a test. It must be equal on all replicas.
 	FlushBytes int
 	// SpareDeltaBytes bounds the deltas that are kept from before the oldest base.
@@ -235,6 +238,9 @@ func (s *Store) recoverFiles() (err error) {
 	engineOptions, recovered := s.options.getEngineOptions(), make(chan struct{})
 	defer close(recovered)
 	engineOptions.TailGate = recovered
+	if len(s.options.Secret) > 0 {
+		engineOptions.FingerprintFiles = fingerprint.OpenDirectory(s.options.FS, s.options.getPath(datadir.FingerprintsDirectoryName), s.options.Secret)
+	}
 	if !s.options.hasVerifiedBase {
 		engineOptions.VerifyUnhashedRows = s.verifyUnhashedRows
 	}

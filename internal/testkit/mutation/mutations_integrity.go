@@ -39,6 +39,10 @@ func init() {
 			replaceText("storage/engine/block_digest.go", "HashBytes(uint64(offset), block)", "HashBytes(uint64(offset), nil)")),
 		newMutation("fingerprint-omits-the-payload", "./internal/storage/engine", "TestNewTableConfirmsRequestedRowsWithoutARead", "Not equal",
 			replaceText("base/keyedhash/keyedhash.go", "first...), second...)", "first...), second[:0]...)")),
+		newMutation("fingerprint-file-of-another-table", engine, "TestFingerprintFileOfAnotherTableDecidesNothing", "Not equal",
+			replaceText("storage/fingerprint/file.go", "slices.Concat(salt, tableHash)", "slices.Concat(salt, tableHash[:0])")),
+		newMutation("fingerprint-file-of-another-node", "./internal/storage/fingerprint", "TestOnlyTheWrittenFileIsAccepted", "An error is expected",
+			replaceText("storage/fingerprint/file.go", "hmac.New(sha256.New, secret)", "hmac.New(sha256.New, secret[:0])")),
 		newMutation("manifest-omits-root", engine, "TestForgedTableIsDamage", "last_forged_part=root",
 			replaceText("storage/engine/table_hash.go", "listed.number), paged.fixedBlocksDigest[:]", "listed.number), paged.fixedBlocksDigest[:0]")),
 	)
