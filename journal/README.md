@@ -91,6 +91,7 @@ A new entry takes the next free number, and gets a row here.
 | [261](decisions/261-wide-tiers.md) | Can one rewrite be saved? | Up to 128 runs per tier, while writes outweigh scans | From 1,015 to 656 compaction bytes in the scale model |
 | [263](decisions/263-flushes-in-the-p99.md) | What do flushes add to the p99? | All their work is paced, after a random delay | The p50 varies by 0.6 ms instead of 1.7 to 2.8; a gain in p99 is not proven |
 | [262](decisions/262-the-default-memory-budget.md) | What memory does a large store get by default? | The budget grows with the store's need | Not measured |
+| [330](decisions/330-fingerprint-files.md) | How do fingerprints survive a restart? | An encrypted file per table | Not measured at 200 GB |
 | [84](decisions/84-expiring-tombstones.md) | How can tombstones expire without losing histories? | A deletion index, and a replicated horizon | 202 MiB of store instead of 947 after 24 million deletes |
 | [285](decisions/285-retention.md) | How do keys expire without a delete each? | Replicated cuts, with the digest in buckets | A million keys go in one record; the store stayed at 608 MB |
 | [91](decisions/91-cheap-restarts.md) | What makes a restart slow? | Bounded replay, WAL summaries and concurrent opening | From 1.2-1.7 s to 0.3-0.5 s after bulk writes |

@@ -1,0 +1,28 @@
+# 330. Fingerprint files
+
+## Problem
+
+A node with 1.2 billion keys needed 13 to 20 minutes after each start to compute its 8 GiB of fingerprints from the rows, and read the device twice per handoff meanwhile ([270](270-five-nodes-at-full-size.md)).
+With a fault every minute, no node ever had them. [262](262-the-default-memory-budget.md) had not stored them, because a reader of the disk could then craft a value that passes a condition.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read the rows faster | One minute would need over 2 GB/s and several cores, beside the commits |
+| Fingerprint blocks inside the tables, as in release 0.2.0 | A delta's bytes are equal on all replicas, so the hash could have no secret key. That takes 17 bytes per row and two passes of SHA-256 ([196](196-the-lookup-path.md)) |
+| One file of all sets, written at a shutdown or periodically | A kill writes nothing, and a periodic copy rewrites 8 GiB |
+| A plain file per table, with a checksum | GMAC is linear: two stored hashes of known rows disclose its key |
+| A file in `store/` | Release 0.2.0 would delete it, which is tidy. But `recover` copies that directory as a base, and a base's files go to peers |
+| **An encrypted file per table, in its own directory** | Chosen |
+
+The hash key and each file's key are derived from the node's signing key, whose holder can already act as that node. The file's key also covers the table's hash, which the `MANIFEST` binds.
+So there is no state to keep consistent: a file either decrypts and describes exactly these rows, or it is deleted. No rename, directory sync or crash recovery is needed, and no failure of a file is damage.
+
+The first loaded file also supplies the prefixes in demand. A restarted node has no clients at first, and the tables that it wrote in that time used to get no fingerprints.
+
+## What it does not cover
+
+- A rebuilt, restored or upgraded node has no files, and computes its sets from the rows once. So does a store that `experiments/fullsize` builds offline.
+- The files take at most a quarter of the free space. That is no limit with the [recommended disk](../../docs/operations/cluster.md#sizing). On the 32 GiB disks of 270, whose padded rows are smaller than their fingerprints, only a part would be saved.
+- A set that is damaged in memory between its computation and its file now outlasts a restart, as a damaged row would. The scrub does not compare the files with the rows.
