@@ -75,7 +75,7 @@ func (n *Node) GetStatus() cluster.Status {
 	}
 	members := n.peers.ListStatuses()
 	if local.Detail == "" {
-		local.Detail = cmp.Or(describeMissingLinks(local, members), n.copies.DescribeUnconfirmedCopies())
+		local.Detail = cmp.Or(describeMissingLinks(local, members), n.copies.DescribeUnconfirmedCopies(), describePendingFilters(n.getPendingFilterBytes()))
 	}
 	status := cluster.Status{
 		NodeID:            n.config.NodeID,

@@ -7,6 +7,25 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/replica"
 )
 
+// maxPendingFilterBytes load within about the delay before the members send clients back to a ready node.
+const maxPendingFilterBytes = 64 << 20
+
+// describePendingFilters is empty unless a large store still loads its filters. The node answers requests
+// meanwhile, but a lookup reads every run that lacks its filter, so clients should stay with the other nodes.
+func describePendingFilters(pendingBytes int64) string {
+	if pendingBytes <= maxPendingFilterBytes {
+		return ""
+	}
+	return fmt.Sprintf("loading the store's filters, of which %d MiB remain", pendingBytes>>20)
+}
+
+func (n *Node) getPendingFilterBytes() int64 {
+	if current := n.replicas.Load(); current != nil {
+		return current.Replica.GetStore().GetPendingFilterBytes()
+	}
+	return 0
+}
+
 // describeMissingLinks is empty if the node has the links that a request needs.
 func describeMissingLinks(status replica.Status, members []cluster.MemberStatus) string {
 	if status.Role == cluster.RoleLeader {

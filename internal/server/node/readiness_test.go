@@ -20,3 +20,8 @@ func TestReadinessNeedsTheLinksOfTheRole(t *testing.T) {
 	require.Empty(t, describeMissingLinks(leader, members))
 	require.Empty(t, describeMissingLinks(follower, members))
 }
+
+func TestReadinessWaitsOnlyForManyFilters(t *testing.T) {
+	require.Empty(t, describePendingFilters(maxPendingFilterBytes))
+	require.Contains(t, describePendingFilters(3<<30), "3072 MiB remain")
+}

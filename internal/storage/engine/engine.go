@@ -85,6 +85,8 @@ type Engine struct {
 	workers, servers sync.WaitGroup
 	// tailMutex serializes balanceTails.
 	tailMutex sync.Mutex
+	// initialTailBytes counts down during the first call of loadTails.
+	initialTailBytes atomic.Pointer[atomic.Int64]
 
 	// mutex serializes changes of the layout, and guards the fields below.
 	mutex      sync.Mutex

@@ -13,9 +13,8 @@ import (
 	"hubbard.example/ledgerkv/internal/storage/fingerprint"
 )
 
-// After a start, lookups without filters would leave a single worker of a large store little CPU time.
 // A small store loads its tails in milliseconds anyway, and more workers would only fill the disk's queue.
-const tablesPerTailWorker, maxTailWorkerCount = 128, 16
+const tablesPerTailWorker = 128
 
 // tableTail is the part of a table after its data blocks: the index and the filter.
 // With it in memory, a lookup reads at most one block from the file.
@@ -120,6 +119,40 @@ func (e *Engine) reserveMemory(view *View) int64 {
 	return e.options.ReserveMemory(e.getNeededBytes(view.measureMemory()) + 2*maxRowCount*fingerprint.EstimatedRowBytes)
 }
 
+// loadTails loads those of missing, in order. The caller holds e.tailMutex.
+func (e *Engine) loadTails(missing []*table, workerCount int) {
+	pendingBytes := new(atomic.Int64)
+	for _, listed := range missing {
+		pendingBytes.Add(listed.getTailBytes())
+	}
+	e.initialTailBytes.CompareAndSwap(nil, pendingBytes)
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	for _, listed := range missing {
+		load := func() error {
+			defer pendingBytes.Add(-listed.getTailBytes())
+			if e.background.Err() != nil {
+				return nil
+			}
+			return listed.loadTail()
+		}
+		if e.options.Deterministic {
+			e.RecordFailure(load())
+		} else {
+			workers.Go(load)
+		}
+	}
+	e.RecordFailure(workers.Wait())
+}
+
+// GetPendingTailBytes returns the size of the filters and indexes that the load after Open has yet to read. It never blocks.
+func (e *Engine) GetPendingTailBytes() int64 {
+	if pendingBytes := e.initialTailBytes.Load(); pendingBytes != nil {
+		return pendingBytes.Load()
+	}
+	return 0
+}
+
 // balanceTails keeps the tails of the newest tables in memory, up to the result of reserveMemory.
 // Open does not wait for it: a lookup without a tail is slower, but right.
 func (e *Engine) balanceTails() {
@@ -130,21 +163,18 @@ func (e *Engine) balanceTails() {
 	defer view.Release()
 	remainingBytes := e.reserveMemory(view)
 	e.fitWidth(view.measureMemory(), remainingBytes)
-	var workers errgroup.Group
-	workers.SetLimit(min(1+len(view.tables)/tablesPerTailWorker, maxTailWorkerCount))
+	var missing []*table
 	for _, listed := range view.tables {
 		switch remainingBytes -= listed.getTailBytes(); {
 		case remainingBytes < 0:
 			listed.tail.Store(nil)
-		case listed.tail.Load() != nil, e.background.Err() != nil:
-		case e.options.Deterministic:
-			e.RecordFailure(listed.loadTail())
-		default:
-			workers.Go(listed.loadTail)
+		case listed.tail.Load() == nil:
+			missing = append(missing, listed)
 		}
 	}
 	e.balanceFingerprints(view, max(remainingBytes, 0))
-	e.RecordFailure(workers.Wait())
+	// The other half of the processors replays the log meanwhile.
+	e.loadTails(missing, min(1+len(view.tables)/tablesPerTailWorker, max(host.GetBusyProcessorCount()/2, 1)))
 	if view.index.copyFilters(); view != e.current.Load() {
 		view.index.filters.Store(nil)
 	}

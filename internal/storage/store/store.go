@@ -350,6 +350,11 @@ func (s *Store) GetWriteFailure() error {
 	return s.database.GetWriteFailure()
 }
 
+// GetPendingFilterBytes returns the size of the filters and indexes that the store has yet to load after Open.
+func (s *Store) GetPendingFilterBytes() int64 {
+	return s.database.GetPendingTailBytes()
+}
+
 // GetPosition returns the position after the last applied entry.
 func (s *Store) GetPosition() Position {
 	return s.visible.Load().Position
