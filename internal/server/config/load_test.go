@@ -54,11 +54,12 @@ func TestNodeDirectoryIsSelfContained(t *testing.T) {
 	actual, err := config.Load("config.toml")
 	require.NoError(t, err)
 	require.EqualValues(t, 2, actual.Signer.GetNodeID())
+	require.Len(t, actual.CacheSecret, 32)
 	require.Equal(t, &config.Config{
 		Directory: movedDirectory, FileName: "config.toml", NodeID: 2, Members: newClusterOptions().Members, Insecure: true,
 		MemoryBudgetBytes: 2 << 30, WALRetentionBytes: 2 << 30, WALRetentionDuration: 20 * time.Minute, TombstoneLimit: 1_000_000,
 		ScrubBytesPerSecond: 8 << 20,
-		Genesis:             genesis, Signer: actual.Signer,
+		Genesis:             genesis, Signer: actual.Signer, CacheSecret: actual.CacheSecret,
 	}, actual)
 
 	info, err := os.Stat(config.SigningKeyFileName)
