@@ -44,7 +44,7 @@ func TestOnlyTheWrittenFileIsAccepted(t *testing.T) {
 	}
 	requireRejected(content, []byte("other secret"), testTableHash)
 	requireRejected(content, testSecret, []byte("other table"))
-	for offset := 0; offset < len(content); offset++ {
+	for offset := range content {
 		if offset > 100 && offset < len(content)-200 && offset%1009 != 0 {
 			continue
 		}
