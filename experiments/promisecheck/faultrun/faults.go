@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"slices"
 	"time"
 
@@ -107,12 +109,25 @@ func (r *faultRun) advanceUpgrade(ctx context.Context, remainingIndexes []int) e
 	}
 	if len(remainingIndexes) == 0 {
 		log.Print("finalize the upgrade")
-		return r.runCommand(ctx, "finalize.txt", r.binary, "upgrade", "finalize", "--cluster-dir", r.cluster.GetConfigDirectory())
+		return r.finalizeUpgrade(ctx)
 	}
 	node := r.cluster.Nodes[remainingIndexes[0]]
 	log.Printf("upgrade node %d", node.ID)
 	node.SetBinary(r.binary)
 	return errors.Join(node.Terminate(ctx), node.Start())
+}
+
+// finalizeUpgrade repeats the command while it is refused for a member that is ready, but still behind after the last fault.
+func (r *faultRun) finalizeUpgrade(ctx context.Context) error {
+	for {
+		err := r.runCommand(ctx, "finalize.txt", r.binary, "upgrade", "finalize", "--cluster-dir", r.cluster.GetConfigDirectory())
+		output, readErr := os.ReadFile(r.getPath("finalize.txt"))
+		if err == nil || ctx.Err() != nil || !bytes.Contains(output, []byte("has not caught up")) {
+			return errors.Join(err, readErr)
+		}
+		log.Print("the finalize step was refused, because a member has not caught up")
+		timing.SleepContext(ctx, faultGap)
+	}
 }
 
 func (r *faultRun) runStep(ctx context.Context, s step) error {
