@@ -78,8 +78,8 @@ func (c *checker) checkRecords() {
 		case !record.isRequest():
 			c.checkDeletes(record)
 		case c.checkRule(ruleRecordWasSent, first != nil && c.isRecordOf(first, record), record):
-			c.checkRequestRecord(record, first, lastNumbers[record.ClientID])
-			lastNumbers[record.ClientID] = record.RequestNumber
+			c.checkRequestRecord(record, first, lastNumbers[record.getClientID()])
+			lastNumbers[record.getClientID()] = record.RequestNumber
 			if first.StartTime.After(latestStartTime) {
 				latestStartTime = first.StartTime
 			}
@@ -110,7 +110,7 @@ func (c *checker) isRecordOf(o *operation, record *transaction) bool {
 		return requested == recorded || requested.Add != 0 && requested.Key == recorded.Key
 	}
 	return o.Mode != modeConflict && slices.EqualFunc(sent.Writes, record.Writes, isSameWrite) && record.Principal == cmp.Or(o.Principal, c.options.adminName) &&
-		(sent.ClientID == "" || sent.getPublicID() == record.ClientID && sent.RequestNumber == record.RequestNumber)
+		(sent.ClientID == "" || sent.getPublicID() == record.getClientID() && sent.RequestNumber == record.RequestNumber)
 }
 
 // countPossibleRecords returns how many records precede the first one whose request was sent after instant.

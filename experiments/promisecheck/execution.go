@@ -147,7 +147,7 @@ func (c *checker) checkRefusal(o *operation, minVersion int64) {
 	if actual.Code == "request_superseded" {
 		isSuperseded, publicID := false, o.Transaction.getPublicID()
 		for index := len(possible) - 1; index >= 0 && !isSuperseded; index-- {
-			isSuperseded = possible[index].ClientID == publicID && possible[index].RequestNumber > o.Transaction.RequestNumber
+			isSuperseded = strings.HasPrefix(possible[index].ClientID, publicID) && possible[index].RequestNumber > o.Transaction.RequestNumber
 		}
 		c.checkRule(ruleSuperseded, isSuperseded && o.Transaction.After != nil, o)
 		return

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -76,6 +77,13 @@ func (t *transaction) getPublicID() string {
 	}
 	hash := sha256.Sum256([]byte(t.Session))
 	return fmt.Sprintf("%s~s%x", t.ClientID, hash[:16])
+}
+
+var sessionIndexPattern = regexp.MustCompile(`(~s[0-9a-f]{32})\.[0-9]+$`)
+
+// getClientID returns that of the record t, without the index that a node adds to a session until it has applied cluster version 3.
+func (t *transaction) getClientID() string {
+	return sessionIndexPattern.ReplaceAllString(t.ClientID, "$1")
 }
 
 // failure is an element of the list in a refusal.
