@@ -1192,7 +1192,7 @@ paths:
     put:
       operationId: setFence
       tags: [succession]
-      summary: Set or lift the fence of a planned switch
+      summary: Set or lift the fence of a planned switch, or make it final
       description: Needs `admin` on the empty prefix. A fenced cluster answers clients with 503. It may be repeated after any failure.
       requestBody:
         required: true
@@ -1202,7 +1202,11 @@ paths:
               type: object
               additionalProperties: false
               required: [successor_id, fenced]
-              properties: {successor_id: {type: string}, fenced: {type: boolean}}
+              properties:
+                successor_id: {type: string}
+                fenced: {type: boolean}
+                final_version: {type: integer, format: int64, description: "With `fenced`, makes the fence final. Refused unless the fence has been in force since this version."}
+                standby_stopped: {type: boolean, description: "Confirms that the successor never runs. Only this lifts a final fence."}
       responses:
         "200":
           description: The settings and the fence.
@@ -1969,7 +1973,7 @@ components:
         completed_at: {type: string, format: date-time}
     SuccessionState:
       type: object
-      required: [public_key, standby_addresses, statements, settings_version, fenced_for, fence_version]
+      required: [public_key, standby_addresses, statements, settings_version, fenced_for, fence_version, final_version]
       properties:
         public_key: {type: string, description: Empty if the cluster has no succession key.}
         standby_addresses: {type: array, items: {type: string}}
@@ -1977,6 +1981,7 @@ components:
         settings_version: {$ref: "#/components/schemas/Version"}
         fenced_for: {type: string, description: "The intended successor's ledger ID, or empty."}
         fence_version: {$ref: "#/components/schemas/Version"}
+        final_version: {type: integer, format: int64, description: "The version that set the fence once that is final, and otherwise 0."}
     NodeStatus:
       type: object
       required: [node_id, role, leader_id, term, rollback_epoch, committed, members, cluster_name, ledger_id, ready, checkpoint_version, checkpoint_root]

@@ -9,9 +9,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -159,6 +162,7 @@ func TestStandbyServesReadsAndKeepsIdenticalChunks(t *testing.T) {
 	receipt := runCommand(ctx, t, "receipt", "get", second.TransactionID.String(), "--credentials", credentials, "--endpoints", node.Endpoint)
 	runWithInput(ctx, t, 0, strings.NewReader(receipt), "receipt", "verify", "-", "--trust", cluster.TrustPath)
 	require.Contains(t, runFailingCommand(ctx, t, 1, "put", "key", "x", "--credentials", cluster.AdminDirectory, "--endpoints", node.Endpoint, "--timeout", "1s"), "not_submitted")
+	require.Contains(t, runFailingCommand(ctx, t, 1, "get", "key", "--credentials", standby.AdminDirectory, "--endpoints", node.Endpoint, "--ledger-id", getStatus(ctx, t, node).LedgerID, "--timeout", "3s"), "only with the promotion")
 	require.Contains(t, runCommand(ctx, t, "standby", "status", standby.GetConfigDirectory()), "standby")
 
 	revokedID, err := writer.RevokePrincipal(ctx, "reader")
@@ -366,14 +370,71 @@ func TestFenceStopsTheClusterUntilCanceled(t *testing.T) {
 	arguments := listSwitchArguments(cluster, standby)
 	arguments[1] = "cancel"
 	runCommand(ctx, t, arguments...)
-	written, err := newClient(t, endpoint).Put(ctx, "key", nil, client.RequireAbsent("key"))
+	_, err := newClient(t, endpoint).Put(ctx, "key", nil, client.RequireAbsent("key"))
 	require.NoError(t, err)
+
+	// A standby node that is down does not keep the cluster fenced.
+	require.Equal(t, 200, sendPut(ctx, t, endpoint+"/v1/succession/fence", fence))
+	killNodes(t, standby.Nodes...)
+	require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "may still be held")
+	written, err := newClient(t, endpoint).Put(ctx, "key", nil)
+	require.NoError(t, err)
+	startNodes(t, standby.Nodes...)
 	waitForStandby(ctx, t, written.TransactionID, standby.Nodes...)
 
 	arguments = append(listRemoveArguments(cluster, standby), "--stopped-for-good")
 	require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "still runs")
 	require.NoError(t, standby.Stop(ctx))
 	runCommand(ctx, t, arguments...)
+}
+
+// A proxy runs the requests of a concurrent cancellation just before and just after the step that makes the fence final.
+func TestCancellationThatRacesWithASwitchLosesNothing(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	endpoint := cluster.Nodes[0].Endpoint
+	target, err := url.Parse(endpoint)
+	require.NoError(t, err)
+	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) }}
+	cancelArguments := slices.Replace(listSwitchArguments(cluster, standby), 1, 2, "cancel")
+	var finalCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The node refuses an incomplete one.
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		var change succession.FenceChange
+		switch isFinal := json.Unmarshal(body, &change) == nil && change.FinalVersion != 0; {
+		case !isFinal:
+			forwarder.ServeHTTP(writer, request)
+		case finalCount.Add(1) == 1:
+			assert.Equal(t, 200, sendPut(ctx, t, endpoint+"/v1/succession/fence", fmt.Sprintf(`{"successor_id":%q,"fenced":false}`, change.SuccessorID)))
+			assert.Equal(t, 200, sendPut(ctx, t, endpoint+"/v1/kv/confirmed", "value"))
+			assert.Equal(t, 200, sendPut(ctx, t, endpoint+"/v1/succession/fence", fmt.Sprintf(`{"successor_id":%q,"fenced":true}`, change.SuccessorID)))
+			forwarder.ServeHTTP(writer, request)
+		default:
+			// The command does not get the answer, as if it had been interrupted.
+			response := httptest.NewRecorder()
+			forwarder.ServeHTTP(response, request)
+			assert.Equal(t, 200, response.Code)
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	arguments := listSwitchArguments(cluster, standby)
+	arguments[len(arguments)-1] = proxy.URL
+	waitUntil(ctx, t, "two switches have reached their decision", func() bool {
+		require.False(t, tryJSONCommand(ctx, t, new(promotion.Result), arguments...), "a switch was completed without a final fence")
+		return finalCount.Load() >= 2
+	})
+	output, err := exec.CommandContext(ctx, binaryPath, cancelArguments...).CombinedOutput()
+	require.Error(t, err, "a cancellation lifted a final fence")
+	require.Contains(t, string(output), "is decided")
+	require.Equal(t, 503, sendPut(ctx, t, endpoint+"/v1/kv/late?timeout=1s", "value"))
+
+	switchToStandby(ctx, t, cluster, standby)
+	_, err = newClient(t, standby.GetEndpoints()...).Get(ctx, "confirmed")
+	require.NoError(t, err)
 }
 
 // The drill of docs/guides/standby.md.

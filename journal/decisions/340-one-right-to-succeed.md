@@ -28,3 +28,18 @@ Two standbys can therefore both find the right only if the first address was rem
 | `init` of a fourth standby with the first address of A | **Both were the oldest**, and a majority of A can run without that address. `init` now refuses a registered address |
 
 A wrong confirmation, or a restore beside a promotion, still gives two ledgers. The refusal of a failover whose records end with the fence for another standby stays, and catches some wrong confirmations.
+
+## The final fence
+
+The order of `cancel` and `promote` showed a loss. `cancel` resumed the nodes and then lifted the fence, and a switch could prepare them in between. A run of `promote` that failed because another had overtaken it
+lifted the fence too. The old cluster then confirmed writes until it received the statement, while the switch reported that nothing was lost. This was found by reading the code.
+
+| Option | Verdict |
+|---|---|
+| A lock on the standby's directory | Not built. The manual advises keeping copies of that directory |
+| Lift the fence only after every node has resumed | What `cancel` did. It leaves the race, and one node that is down keeps the port fenced |
+| The switch makes the fence final, on condition of its version, before it decides | Chosen. The old ledger orders that write and each cancellation. It adds one commit to the pause |
+
+A fence that is not final has no promotion behind it, so `cancel` now lifts it first, and needs no standby node for that.
+
+`upgrade finalize` still does not check a standby's binaries. No such step exists yet: a standby needs cluster version 3, the highest. The release that adds version 4 must make the check, and each standby node already reports its build.

@@ -136,7 +136,7 @@ func (s *Standby) Remove(ctx context.Context, options client.Options) error {
 	}
 	target := NewCluster(options, s.GetFollowedLedgerID())
 	defer target.Close()
-	if _, err := target.setFence(ctx, s.settings.Successor.LedgerID, false); err != nil {
+	if _, err := target.setFence(ctx, succession.FenceChange{SuccessorID: s.settings.Successor.LedgerID, IsStandbyStopped: true}); err != nil {
 		return err
 	}
 	if _, err := target.ChangeSettings(ctx, succession.SettingsChange{RemovedAddresses: s.listAddresses()}); err != nil || s.scheme == "http://" {

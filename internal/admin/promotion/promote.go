@@ -105,6 +105,9 @@ func (s *Standby) Promote(ctx context.Context, options Options) (*Result, error)
 			return nil, fmt.Errorf("read %s: %w", s.getDecisionPath(), err)
 		}
 		options.Report("Continuing the promotion that an earlier run decided.")
+		for index, warning := range decided.Warnings {
+			decided.Warnings[index] = "at the time of that decision, " + warning
+		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	} else if decided, err = p.decidePromotion(ctx); err != nil {
@@ -132,10 +135,11 @@ func (p *promoter) decidePromotion(ctx context.Context) (decided decision, err e
 		}
 	}()
 	request := &standby.StepRequest{IsPlanned: p.result.IsPlanned}
+	fence := succession.FenceChange{SuccessorID: p.result.LedgerID, IsFenced: true}
 	if request.IsPlanned {
 		p.fencedAt = time.Now()
-		state, err := p.Cluster.setFence(ctx, p.result.LedgerID, true)
-		if request.Version = state.FenceVersion; err != nil {
+		state, err := p.Cluster.setFence(ctx, fence)
+		if request.Version, fence.FinalVersion = state.FenceVersion, state.FenceVersion; err != nil {
 			return decided, fmt.Errorf("fence the cluster: %w", err)
 		}
 		p.Report(fmt.Sprintf("Fenced ledger %s at version %d.", p.result.PredecessorID, state.FenceVersion))
@@ -152,6 +156,11 @@ func (p *promoter) decidePromotion(ctx context.Context) (decided decision, err e
 	}
 	if decided.Promotion, err = p.buildPromotion(); err != nil {
 		return decided, err
+	}
+	if request.IsPlanned {
+		if _, err := p.Cluster.setFence(ctx, fence); err != nil {
+			return decided, fmt.Errorf("make the fence final: %w", err)
+		}
 	}
 	decided.Result = p.result
 	content, err := json.MarshalIndent(decided, "", "  ")
@@ -346,16 +355,9 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	return promotion, nil
 }
 
-// undoPreparation lets the cluster serve first, since no statement exists.
-func (p *promoter) undoPreparation(ctx context.Context, members []config.Member) (failures error) {
-	if p.Cluster != nil {
-		_, failures = p.Cluster.setFence(ctx, p.result.LedgerID, false)
-	}
-	for _, result := range p.executeStep(ctx, p.Key, members, standby.StepResume, &standby.StepRequest{}, stepTimeout) {
-		failures = errors.Join(failures, result.Err)
-	}
-	if failures != nil {
-		return fmt.Errorf("nothing was promoted, but a fence or a hold may remain; run `ledgerkv standby cancel`: %w", failures)
+func (p *promoter) undoPreparation(ctx context.Context, members []config.Member) error {
+	if err := p.resumeNodes(ctx, p.Options, members); err != nil {
+		return fmt.Errorf("this run promoted nothing, but a fence or a hold may remain; repeat it, or run `ledgerkv standby cancel`: %w", err)
 	}
 	p.Report("Nothing was promoted, and no fence remains.")
 	return nil
@@ -366,18 +368,23 @@ func (s *Standby) Cancel(ctx context.Context, options Options) error {
 	if s.hasDecision() {
 		return fmt.Errorf("the promotion in %s is decided, and cannot be undone; complete it with `ledgerkv standby promote`", s.getDecisionPath())
 	}
-	// A node that resumes has accepted no promotion, and no longer has the state for one.
-	var failures error
-	for _, result := range s.executeStep(ctx, options.Key, s.members, standby.StepResume, &standby.StepRequest{}, stepTimeout) {
-		failures = errors.Join(failures, result.Err)
+	return s.resumeNodes(ctx, options, s.members)
+}
+
+// resumeNodes lets the cluster serve, and then members follow it. It changes nothing if the fence is final.
+func (s *Standby) resumeNodes(ctx context.Context, options Options, members []config.Member) (failures error) {
+	if options.Cluster != nil {
+		_, failures = options.Cluster.setFence(ctx, succession.FenceChange{SuccessorID: s.settings.Successor.LedgerID})
+		if getStatusCode(failures) == http.StatusConflict {
+			return failures
+		}
 	}
-	if options.Cluster == nil {
-		return failures
-	} else if failures != nil {
-		return fmt.Errorf("a node that does not resume may be promoted, so any fence stays; if the standby is gone for good, `ledgerkv standby remove` lifts it: %w", failures)
+	for _, result := range s.executeStep(ctx, options.Key, members, standby.StepResume, &standby.StepRequest{}, stepTimeout) {
+		if result.Err != nil {
+			failures = errors.Join(failures, fmt.Errorf("a standby node may still be held: %w", result.Err))
+		}
 	}
-	_, err := options.Cluster.setFence(ctx, s.settings.Successor.LedgerID, false)
-	return err
+	return failures
 }
 
 // commitPreparedNodes returns nil once a majority has accepted the promotion. Until then, no node discards its state, and the cluster sees no statement.
@@ -404,7 +411,7 @@ func (p *promoter) commitPreparedNodes(ctx context.Context, decided *decision) (
 		}
 	}
 	if majority := cluster.GetMajority(len(p.members)); acceptedCount == 0 && len(p.members)-refusedCount < majority {
-		return errors.Join(errors.New("the promotion was canceled meanwhile; if the cluster is still fenced, repeat this command or `ledgerkv standby cancel`"), os.Remove(p.getDecisionPath()))
+		return errors.Join(errors.New("the promotion was canceled meanwhile; if the cluster is still fenced, repeat this command"), os.Remove(p.getDecisionPath()))
 	} else if acceptedCount < majority {
 		return fmt.Errorf("%d standby nodes have accepted the promotion, expected at least %d; repeat this command: %w", acceptedCount, majority, failures)
 	}

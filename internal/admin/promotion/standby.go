@@ -2,8 +2,9 @@
 //
 // Invariants:
 //  1. A promotion is decided when its file is durable in the standby's directory. Until then a failure resumes the cluster
-//     and the standby. Afterwards every run delivers that one decision, so two runs never create two ledgers.
+//     and the standby, unless the fence is already final. Afterwards every run delivers that one decision, so two runs never create two ledgers.
 //  2. A planned switch signs its statement only for a state that has every record and every refusal of the fenced cluster.
+//     It makes the fence final before that statement leaves the process, so no concurrent command lets the cluster resume.
 //  3. Only the oldest standby is promoted, with or without a fence, so standbys that cannot reach each other start one successor at most.
 //     That right passes to another standby only on the operator's explicit confirmation that its holder is stopped for good.
 package promotion
@@ -258,8 +259,8 @@ func (c *Cluster) GetState(ctx context.Context) (succession.State, error) {
 	return c.exchangeState(ctx, "/v1/succession/settings", nil)
 }
 
-func (c *Cluster) setFence(ctx context.Context, successorID string, isFenced bool) (succession.State, error) {
-	return c.exchangeState(ctx, "/v1/succession/fence", succession.FenceChange{SuccessorID: successorID, IsFenced: isFenced})
+func (c *Cluster) setFence(ctx context.Context, change succession.FenceChange) (succession.State, error) {
+	return c.exchangeState(ctx, "/v1/succession/fence", change)
 }
 
 // announceSuccessor spares the nodes that answer within timeout the wait for their next poll.

@@ -279,7 +279,7 @@ func newStandbyCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel STANDBY_DIR",
 		Short:   "End an interrupted promotion, and lift its fence",
-		Long:    "End a promotion that was interrupted before its decision. The standby's nodes follow again, and the cluster serves again. Every node of the standby must answer.",
+		Long:    "End a promotion that was interrupted before its decision. The cluster serves again, and the standby's nodes follow again. Repeat the command once a node that was down has returned.",
 		Example: "  ledgerkv standby cancel standby --cluster-dir cluster",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -1,9 +1,6 @@
 package succession
 
-import (
-	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/ledger"
-)
+import "hubbard.example/ledgerkv/ledger"
 
 // SettingsChange is the body of PUT /v1/succession/settings. Repeating it changes nothing.
 type SettingsChange struct {
@@ -21,14 +18,6 @@ type State struct {
 	Fence
 }
 
-// Fence is the value of FenceKey in one ledger.
-type Fence struct {
-	// FencedFor is the ID of the intended successor, or empty while the ledger accepts writes.
-	FencedFor string `json:"fenced_for"`
-	// FenceVersion is that of the last write of FenceKey, or 0.
-	FenceVersion ledger.Version `json:"fence_version"`
-}
-
 // Position is the response to GET /v1/backup/position: the end of the ledger at some time during the request.
 type Position struct {
 	LastID ledger.TransactionID `json:"transaction_id"`
@@ -36,16 +25,4 @@ type Position struct {
 	Root string `json:"root"`
 	// IsFenced is set if a successor may already have later writes.
 	IsFenced bool `json:"fenced"`
-}
-
-// FenceChange is the body of PUT /v1/succession/fence.
-type FenceChange struct {
-	SuccessorID string `json:"successor_id"`
-	// IsFenced is false to lift the fence for that successor.
-	IsFenced bool `json:"fenced"`
-}
-
-// IsFenceChange reports whether a transaction with these writes passes a fence.
-func IsFenceChange(writes []transaction.Write) bool {
-	return len(writes) == 1 && string(writes[0].Key) == FenceKey
 }

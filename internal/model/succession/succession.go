@@ -23,7 +23,7 @@ const (
 	// SettingsKey is the system key whose value is the JSON of Settings.
 	SettingsKey = ledger.SystemKeyPrefix + "succession"
 	// FenceKey is the system key that, while its value is not empty, keeps the leader from deciding any other request.
-	// The value is the ID of the intended successor. A value from an ancestor has no effect.
+	// The value is that of Fence.Encode. A value from an ancestor has no effect.
 	FenceKey = ledger.SystemKeyPrefix + "fence"
 
 	// AnnouncementHeader holds an Announcement in a response.

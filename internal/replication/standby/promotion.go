@@ -172,7 +172,7 @@ func (f *Follower) describeState() (*Report, error) {
 	if err != nil {
 		return nil, err
 	} else if fence.ID.Version > f.genesis.GetID().Version { // An ancestor's fence is not in force.
-		report.FencedFor = string(fence.Value)
+		report.FencedFor = succession.DecodeFence(fence.Value, fence.ID.Version).FencedFor
 	}
 	var record ledger.Record
 	for _, frame := range f.records.ListUnsignedFrames() {
@@ -187,7 +187,7 @@ func (f *Follower) describeState() (*Report, error) {
 				report.UnsignedWrites = append(report.UnsignedWrites, SystemWrite{record.ID, write.Key, write.Value})
 			}
 			if string(write.Key) == succession.FenceKey {
-				report.FencedFor = string(write.Value)
+				report.FencedFor = succession.DecodeFence(write.Value, record.ID.Version).FencedFor
 			}
 		}
 	}

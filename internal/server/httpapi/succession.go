@@ -71,7 +71,7 @@ func (s *Server) handleFence(e *exchange) *service.Error {
 	if failure := e.decodeJSONBody(&body); failure != nil {
 		return failure
 	}
-	state, failure := s.service.SetFence(e.call, body.SuccessorID, body.IsFenced)
+	state, failure := s.service.SetFence(e.call, body)
 	return s.writeResult(e, state, failure)
 }
 

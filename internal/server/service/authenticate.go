@@ -49,6 +49,9 @@ func (s *Service) authenticateRequest(call *Call) *Error {
 
 // recordFirstAdmin makes the first admin's record precede everything that it does.
 func (s *Service) recordFirstAdmin(call *Call) *Error {
+	if s.promotion != nil {
+		return NewError(CodeUnavailable, "this node is a standby, and its own admin gets rights only with the promotion; until then, use a credential of the cluster")
+	}
 	if code := s.submitRequest(call, access.PlanFirstRecord(call.principal), false).Code; code != transaction.Committed && code != transaction.ConditionFailed {
 		return NewError(CodeUnavailable, "this node reached no leader to record the first admin; send the same request again to any node")
 	}

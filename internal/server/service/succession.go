@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/successor"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // StandbySource is what a node supplies to the standbys of its ledger, under the rules of Backend. Both methods are linearizable.
@@ -68,7 +69,7 @@ func (s *Service) GetSuccession(call *Call) (succession.State, *Error) {
 
 // ChangeSuccession names the succession key, and adds or removes the addresses of standby nodes.
 func (s *Service) ChangeSuccession(call *Call, change succession.SettingsChange) (succession.State, *Error) {
-	return s.writeSuccessionKey(call, succession.SettingsKey, func(previous []byte) ([]byte, *Error) {
+	return s.writeSuccessionKey(call, succession.SettingsKey, func(previous []byte, _ ledger.Version) ([]byte, *Error) {
 		settings, err := succession.DecodeSettings(previous)
 		if err != nil {
 			return nil, s.ConvertError(err)
@@ -96,26 +97,22 @@ func (s *Service) ChangeSuccession(call *Call, change succession.SettingsChange)
 	})
 }
 
-// SetFence makes the cluster decide no further request, in favour of ledger successorID. With isFenced false, it lifts that fence, and leaves any other.
-func (s *Service) SetFence(call *Call, successorID string, isFenced bool) (succession.State, *Error) {
-	if !succession.IsLedgerID(successorID) {
-		return succession.State{}, NewError(CodeInvalidRequest, "successor_id is %.64q, expected 32 lowercase hexadecimal digits", successorID)
+// SetFence sets or lifts the fence that makes the cluster decide no further request, or makes it final.
+func (s *Service) SetFence(call *Call, change succession.FenceChange) (succession.State, *Error) {
+	if !succession.IsLedgerID(change.SuccessorID) {
+		return succession.State{}, NewError(CodeInvalidRequest, "successor_id is %.64q, expected 32 lowercase hexadecimal digits", change.SuccessorID)
 	}
-	return s.writeSuccessionKey(call, succession.FenceKey, func(previous []byte) ([]byte, *Error) {
-		switch {
-		case isFenced && len(previous) > 0 && string(previous) != successorID:
-			return nil, NewError(CodeChangeRefused, "the cluster is already fenced for ledger %s, expected no fence or one for %s", previous, successorID)
-		case isFenced:
-			return []byte(successorID), nil
-		case string(previous) == successorID:
-			return []byte{}, nil
+	return s.writeSuccessionKey(call, succession.FenceKey, func(previous []byte, version ledger.Version) ([]byte, *Error) {
+		fence, err := succession.DecodeFence(previous, version).ApplyChange(change)
+		if err != nil {
+			return nil, NewError(CodeChangeRefused, "%v", err)
 		}
-		return previous, nil
+		return fence.Encode(), nil
 	})
 }
 
 // writeSuccessionKey replaces the value of key by the result of update, unless that is equal. It repeats the call after a concurrent change.
-func (s *Service) writeSuccessionKey(call *Call, key string, update func(previous []byte) ([]byte, *Error)) (succession.State, *Error) {
+func (s *Service) writeSuccessionKey(call *Call, key string, update func(previous []byte, version ledger.Version) ([]byte, *Error)) (succession.State, *Error) {
 	if failure := s.requireClusterVersion3(call, "a standby"); failure != nil {
 		return succession.State{}, failure
 	}
@@ -132,7 +129,7 @@ func (s *Service) writeSuccessionKey(call *Call, key string, update func(previou
 				previous = item.Value
 			}
 		}
-		value, failure := update(previous)
+		value, failure := update(previous, condition.ID.Version)
 		if failure != nil {
 			return succession.State{}, failure
 		} else if slices.Equal(value, previous) {

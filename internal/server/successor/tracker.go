@@ -123,7 +123,7 @@ func (t *Tracker) ApplyItems(items []transaction.Item) {
 			case key == succession.SettingsKey && version > view.SettingsVersion:
 				t.applySettings(view, item)
 			case key == succession.FenceKey && version > max(view.FenceVersion, t.genesis.GetID().Version):
-				view.Fence = succession.Fence{FencedFor: string(item.Value), FenceVersion: version}
+				view.Fence = succession.DecodeFence(item.Value, version)
 			}
 		}
 		if view.KeyCount = min(uint64(view.SettingsVersion), 1); view.hasFenceKey {

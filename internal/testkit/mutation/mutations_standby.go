@@ -7,6 +7,7 @@ func init() {
 		return mutation{name: name, edits: edits, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
 	}
 	const processes, planned = "./tests", "TestPlannedSwitchLosesNothing"
+	const racing = "TestCancellationThatRacesWithASwitchLosesNothing"
 	const overtaking = "TestNoStandbyOvertakesTheOldestWithoutConfirmation"
 	registerMutations(
 		newMutation("standby/statement-not-verified", "./internal/model/succession", "TestOnlyTheSignedStatementOpens", "a statement of another key",
@@ -27,6 +28,10 @@ func init() {
 			replaceText("cli/operatorcmd/standby.go", "if !isStoppedForGood {", "if false {")),
 		newMutation("standby/address-registered-twice", processes, overtaking, "two standbys share the oldest address",
 			replaceText("admin/promotion/create.go", "&& !options.AreOtherStandbysStopped {", "&& false {")),
+		newMutation("standby/lifted-fence-becomes-final", processes, racing, "a switch was completed without a final fence",
+			replaceText("model/succession/fence.go", " && f.FenceVersion == change.FinalVersion:", ":")),
+		newMutation("standby/final-fence-lifted", processes, racing, "a cancellation lifted a final fence",
+			replaceText("model/succession/fence.go", "&& !change.IsStandbyStopped:", "&& false:")),
 		newMutation("standby/failover-beside-a-planned-switch", processes, "TestFenceForAnotherStandbyRefusesAFailover", "a standby was promoted beside",
 			replaceText("admin/promotion/promote.go", "fencedFor == p.result.LedgerID", "true")),
 		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
