@@ -3,7 +3,9 @@
 package tests
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,6 +48,7 @@ func TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem(t *testing.T) {
 	fromArchive := runJSONCommand[restore.Result](ctx, t, listArguments(location)...)
 	require.Greater(t, fromArchive.UncheckedVersion, lost.LastVersion)
 	require.Greater(t, fromArchive.Parent.SharedVersion, fromArchive.UncheckedVersion)
+	require.Contains(t, strings.Join(fromArchive.Warnings, " "), fmt.Sprintf("chunks through version %d are not", fromArchive.UncheckedVersion))
 	accepted := runJSONCommand[restore.Result](ctx, t, append(listArguments(location), "--accept-missing-history")...)
 	require.Equal(t, lost.LastVersion+1, accepted.Parent.FirstVersion, "the new ledger starts after the lost chunk")
 	options.CreateCommand = []string{"restore", location, "--trust", parent.TrustPath}

@@ -135,9 +135,6 @@ func printNewLedger(stdout io.Writer, target restore.Target, created *restore.Ne
 	for _, warning := range created.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}
-	if created.UncheckedVersion != 0 {
-		fmt.Fprintf(stdout, "The chunks through version %d stay in the archive, and were not checked. The new nodes check them in the background, and raise an alarm for a defect.\n", created.UncheckedVersion)
-	}
 	for _, change := range created.LaterPrincipals {
 		fmt.Fprintf(stdout, "Principal %q was changed later, by %s: %s.\n", change.Name, change.TransactionID, describePrincipalChange(change))
 	}
