@@ -4,8 +4,14 @@ package tests
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
+	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 )
 
 func TestAuditCompareFailsIfAVoterHasNotAttested(t *testing.T) {
@@ -26,4 +32,54 @@ func TestAuditCompareFailsIfAVoterHasNotAttested(t *testing.T) {
 	require.NotRegexp(t, "voter [12] has not", output)
 	require.Regexp(t, `^{"ok":false,.*"missing":\[{"node_id":3,`, runWithInput(c.ctx, t, 1, nil, append(arguments, "--json")...))
 	require.Contains(t, runCommand(c.ctx, t, append(arguments, "--allow-missing-attestations")...), "voter 3 has not attested")
+}
+
+func TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10, Archive: config.ArchiveOptions{Location: t.TempDir()}})
+	writer := newClient(t, cluster.GetEndpoints()[:2]...)
+	archiveChunks := func() {
+		result, err := writer.Put(ctx, "key", make([]byte, 3000))
+		require.NoError(t, err)
+		waitUntil(ctx, t, "nodes 1 and 2 have attested the write", func() bool {
+			_, err := writer.Put(ctx, "key", make([]byte, 3000))
+			require.NoError(t, err)
+			return min(getStatus(ctx, t, cluster.Nodes[0]).Archive.ArchivedVersion, getStatus(ctx, t, cluster.Nodes[1]).Archive.ArchivedVersion) >= result.TransactionID.Version
+		})
+	}
+	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
+	require.NoError(t, err)
+	nodeConfig, err := config.Load(config.GetConfigPath(cluster.GetConfigDirectory(), 1))
+	require.NoError(t, err)
+	bucket, err := nodeConfig.OpenArchive()
+	require.NoError(t, err)
+	countGaps := func(removalInterval time.Duration) (missingCount, removedCount int) {
+		source := archiveaudit.NewSource(ctx, archive.NewWithAncestors(bucket, genesis), "")
+		source.RemovalInterval = removalInterval
+		report, err := source.CompareAttestations(genesis, 0)
+		require.NoError(t, err)
+		for _, gap := range report.Missing {
+			if gap.NodeID == 3 {
+				missingCount++
+			}
+		}
+		return missingCount, len(report.Removed)
+	}
+	killNodes(t, cluster.Nodes[2])
+	archiveChunks()
+	missingCount, removedCount := countGaps(time.Hour)
+	require.Equal(t, []int{1, 0}, []int{missingCount, removedCount}, "a voter that was never removed is excused")
+
+	const downtime = time.Second
+	time.Sleep(2 * downtime)
+	waitUntil(ctx, t, "node 3 is removed", func() bool {
+		_, err := writer.RemoveMemberWithLostDisk(ctx, 3)
+		return err == nil
+	})
+	archiveChunks()
+	missingCount, removedCount = countGaps(time.Hour)
+	require.Equal(t, []int{0, 1}, []int{missingCount, removedCount})
+	missingCount, removedCount = countGaps(downtime)
+	require.Equal(t, []int{1, 0}, []int{missingCount, removedCount}, "a voter that was down for longer than the interval is excused")
 }

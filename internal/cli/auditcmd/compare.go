@@ -22,6 +22,9 @@ import (
 // attestationTimeout exceeds the time in which a running cluster attests an uploaded chunk.
 const attestationTimeout = 10 * time.Second
 
+// removalInterval covers the time that a running voter takes to attest a sealed chunk.
+const removalInterval = time.Minute
+
 type auditCompareFlags struct {
 	archive    *archiveFlags
 	trustPath  string
@@ -126,7 +129,7 @@ func (f *auditCompareFlags) compareReplicas(ctx context.Context, directories []s
 			return report, err
 		}
 	}
-	archived.AttestationTimeout, archived.LastComparedVersion = attestationTimeout, f.versions.To
+	archived.AttestationTimeout, archived.RemovalInterval, archived.LastComparedVersion = attestationTimeout, removalInterval, f.versions.To
 	// A backup has no attestation, and is compared with directories only.
 	if report.Attestations, err = archived.CompareAttestations(genesis, f.versions.From); err == nil && len(report.Attestations.Replicas)+len(report.Attestations.Missing)+len(directories) == 0 {
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.versions.From, 1))
@@ -166,7 +169,7 @@ func (r compareReport) checkAllVotersAttested() error {
 		nodeIDs = append(nodeIDs, missing.NodeID)
 	}
 	return fmt.Errorf("the audit is incomplete: the voters %v have not attested every chunk, so their replicas are not compared; "+
-		"start them or, for a node that was rebuilt or removed, use --from or --allow-missing-attestations", slices.Compact(nodeIDs))
+		"start them or, for a node that was rebuilt or lost, use --from or --allow-missing-attestations", slices.Compact(nodeIDs))
 }
 
 func (r compareReport) printText(stdout io.Writer) {
@@ -190,6 +193,9 @@ func (r compareReport) printText(stdout io.Writer) {
 			verdict, len(r.Attestations.Replicas), r.Attestations.UnattestedCount, r.Attestations.ChunkCount)
 		for _, attested := range r.Attestations.Replicas {
 			fmt.Fprintf(stdout, "node %d attests %d chunks between versions %d and %d\n", attested.NodeID, attested.ChunkCount, attested.FirstVersion, attested.LastVersion)
+		}
+		for _, removed := range r.Attestations.Removed {
+			fmt.Fprintf(stdout, "node %d was removed just after the %d chunks from version %d to %d were sealed; its copies of those are not compared\n", removed.NodeID, removed.ChunkCount, removed.FirstVersion, removed.LastVersion)
 		}
 		for _, missing := range r.Attestations.Missing {
 			fmt.Fprintf(stdout, "voter %d has not attested the %d chunks from version %d to %d\n", missing.NodeID, missing.ChunkCount, missing.FirstVersion, missing.LastVersion)

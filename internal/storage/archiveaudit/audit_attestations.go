@@ -32,6 +32,8 @@ type AttestationReport struct {
 	Replicas        []AttestedRange `json:"replicas"`
 	// Missing holds each run of chunks that a node has not attested, although it was a voter at their ends.
 	Missing []AttestedRange `json:"missing"`
+	// Removed holds, instead of Missing, each such run that was sealed within RemovalInterval before that node's removal.
+	Removed []AttestedRange `json:"removed"`
 }
 
 // CompareAttestations checks the signature of every attestation from version
@@ -60,7 +62,16 @@ func (s *Source) CompareAttestations(genesis *ledger.Genesis, from ledger.Versio
 	if err != nil {
 		return nil, err
 	}
-	report := &AttestationReport{ChunkCount: len(names), Replicas: []AttestedRange{}, Missing: missing}
+	report := &AttestationReport{ChunkCount: len(names), Replicas: []AttestedRange{}, Missing: []AttestedRange{}, Removed: []AttestedRange{}}
+	for _, gap := range missing {
+		if isRemoved, err := comparison.precedesRemoval(gap, names); err != nil {
+			return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+		} else if isRemoved {
+			report.Removed = append(report.Removed, gap)
+		} else {
+			report.Missing = append(report.Missing, gap)
+		}
+	}
 	for _, name := range names {
 		if len(comparison.attesterIDs[name.LastVersion]) == 0 {
 			report.UnattestedCount++

@@ -2,11 +2,13 @@ package archiveaudit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -37,6 +39,33 @@ func (c *attestationComparison) waitForVoters(genesis *ledger.Genesis, chunks []
 			return nil, err
 		}
 	}
+}
+
+// precedesRemoval reports whether the node of gap lost its vote within RemovalInterval after the first chunk of gap was sealed.
+// A node attests a chunk after its upload, and stops at its removal, so even a healthy one leaves such a gap. One that had been down for longer leaves an older gap.
+func (c *attestationComparison) precedesRemoval(gap AttestedRange, chunks []ledger.ChunkName) (bool, error) {
+	first := chunks[slices.IndexFunc(chunks, func(name ledger.ChunkName) bool { return name.FirstVersion == gap.FirstVersion })]
+	for _, handover := range c.verifier.GetChain(math.MaxUint64) {
+		var change ledger.Record
+		if err := change.DecodeBody(handover.Record); err != nil {
+			return false, err
+		}
+		if change.ID.Version < gap.LastVersion || c.verifier.GetSigningMembership(change.ID.Version+1).IsVoter(gap.NodeID) {
+			continue
+		}
+		// Only another node's attestation authenticates the time in the chunk.
+		if len(c.attesterIDs[first.LastVersion]) == 0 {
+			return false, nil
+		}
+		content, err := c.OpenChunk(first)
+		if err != nil {
+			return false, err
+		}
+		var last ledger.Record
+		err = transfer.VisitObjectFrames(content, first.LastVersion, first.LastVersion, func(frame []byte) error { return last.DecodeBody(frame[ledger.FrameHeaderBytes:]) })
+		return change.Time.Subtract(last.Time) <= c.RemovalInterval, err
+	}
+	return false, nil
 }
 
 // findMissingRanges omits the chunks that end before genesis, since the voters of a parent ledger wrote those.

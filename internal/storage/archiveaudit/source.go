@@ -34,6 +34,8 @@ type Source struct {
 	RejectsForeignFiles bool
 	// AttestationTimeout is how long CompareAttestations waits for the voters to attest the newest chunks.
 	AttestationTimeout time.Duration
+	// RemovalInterval is the ledger time before a voter's removal in which it need not have attested the chunks that were sealed.
+	RemovalInterval time.Duration
 	// LastComparedVersion, unless 0, is in the last chunk that CompareAttestations examines.
 	LastComparedVersion ledger.Version
 	// Genesis, unless nil, replaces the archive's copy of trust.json.

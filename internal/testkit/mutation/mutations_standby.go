@@ -36,6 +36,8 @@ func init() {
 			replaceText("admin/promotion/promote.go", "fencedFor == p.result.LedgerID", "true")),
 		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
 			replaceText("../client/call.go", "h.checkSuccession(time.Now())", "")),
+		newMutation("audit/removal-excuses-any-gap", processes, "TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter", "down for longer than the interval",
+			replaceText("storage/archiveaudit/audit_voters.go", "<= c.RemovalInterval, err", "<= c.RemovalInterval || true, err")),
 		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
 			replaceText("server/service/succession.go", "!s.promotion.VerifyProof(proof)", "false")),
 		newMutation("standby/successor-forgotten", processes, "TestSuccessionNeedsTheKey", "a restart forgot the successor",
