@@ -164,6 +164,9 @@ func (d *drill) promoteStandby(standby *localcluster.Cluster, flags ...string) (
 		output, err := d.newCommand(append([]string{"standby", "promote", standby.GetConfigDirectory(), "--succession-key", d.keyPath, "--json"}, flags...)...).Output()
 		return err == nil && json.Unmarshal(output, &result) == nil && len(result.PendingIDs) == 0
 	})
+	for _, warning := range result.Warnings {
+		d.Log(warning)
+	}
 	return result
 }
 

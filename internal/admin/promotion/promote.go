@@ -202,7 +202,10 @@ func (p *promoter) advanceParticipants(ctx context.Context, step standby.Step, r
 	if request.IsPlanned {
 		timeout = plannedStepTimeout
 	}
-	return p.keepParticipants("completed the step "+string(step), p.executeStep(ctx, p.Key, p.listParticipants(), step, request, timeout))
+	startTime := time.Now()
+	results := p.executeStep(ctx, p.Key, p.listParticipants(), step, request, timeout)
+	p.Report(fmt.Sprintf("The step %s took %.2f s.", step, time.Since(startTime).Seconds()))
+	return p.keepParticipants("completed the step "+string(step), results)
 }
 
 // inspectNodes changes nothing. It selects the nodes that the later steps wait for.
