@@ -40,5 +40,6 @@ func (c storeCollector) Collect(output chan<- prometheus.Metric) {
 	addMetric("flushes_total", "Flush points written.", prometheus.CounterValue, float64(metrics.FlushCount))
 	addMetric("flush_seconds_total", "Time spent writing flush points.", prometheus.CounterValue, metrics.FlushDuration.Seconds())
 	addMetric("flush_bytes_total", "Bytes of deltas written.", prometheus.CounterValue, float64(metrics.FlushBytes))
+	addMetric("fingerprint_bytes_total", "Bytes written to the files of fingerprints.", prometheus.CounterValue, float64(metrics.SavedFingerprintBytes))
 	addMetric("compaction_bytes_total", "Bytes that compactions have written.", prometheus.CounterValue, float64(metrics.CompactionBytes))
 }

@@ -41,7 +41,9 @@ func (e *Engine) saveFingerprints() {
 			e.options.Logger.Warn("cannot save fingerprints; the next start computes them from the table", "error", err)
 			return
 		}
-		spareBytes -= set.GetSizeBytes()
+		fileBytes, _ := files.GetFileBytes(listed.number)
+		spareBytes -= fileBytes
+		e.counters.savedFingerprintBytes.Add(uint64(fileBytes))
 	}
 }
 

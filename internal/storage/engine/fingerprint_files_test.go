@@ -44,6 +44,7 @@ func writeFingerprintedStore(t *testing.T, options Options) (values [][]byte, pa
 	values = ingestRandomRows(t, e)
 	seekWithPayloads(t, e, values, 0)
 	e.balanceTails()
+	require.Greater(t, e.GetMetrics().SavedFingerprintBytes, e.GetMetrics().FingerprintBytes)
 	require.NoError(t, e.Close())
 	return values, fmt.Sprintf("%s/%06d.fingerprints", fingerprintsPath, e.lastNumber)
 }

@@ -25,6 +25,7 @@ type counters struct {
 	seekCount, shortLivedBytes  atomic.Uint64
 	tierBytes                   [maxTierCount]atomic.Uint64
 	obsoleteBytes               atomic.Int64
+	savedFingerprintBytes       atomic.Uint64
 }
 
 // Metrics are an Engine's gauges, and its counters since Open.
@@ -39,8 +40,8 @@ type Metrics struct {
 	UnmergedBytes uint64
 	// TailBytes is the size of all indexes and filters, and ResidentTailBytes that of those in memory.
 	TailBytes, ResidentTailBytes uint64
-	// FingerprintBytes is the memory of the fingerprints.
-	FingerprintBytes uint64
+	// FingerprintBytes is the memory of the fingerprints. SavedFingerprintBytes counts what was written to their files.
+	FingerprintBytes, SavedFingerprintBytes uint64
 	// SeekCount is the number of tables that have answered a lookup, from a data block or a fingerprint.
 	SeekCount uint64
 	// The read bytes include those from the page cache.
@@ -58,6 +59,7 @@ func (e *Engine) GetMetrics() Metrics {
 		NormalFirstTierRunCount: e.getNormalFirstTierRunCount(), SeekCount: e.counters.seekCount.Load(), ShortLivedCompactionBytes: e.counters.shortLivedBytes.Load(),
 		LookupReadBytes: e.counters.lookups.readBytes.Load(), ScanReadBytes: e.counters.scans.readBytes.Load(),
 		CompactionReadBytes: e.counters.compactions.readBytes.Load(), ObsoleteBytes: uint64(e.counters.obsoleteBytes.Load()),
+		SavedFingerprintBytes: e.counters.savedFingerprintBytes.Load(),
 	}
 	metrics.CompactionBytes = metrics.ShortLivedCompactionBytes
 	for tierIndex := range maxTierCount {

@@ -101,6 +101,7 @@ var (
 		{"ledger", "ledgerkv_ledger_written_bytes_total"},
 		{"delta", "ledgerkv_store_flush_bytes_total"},
 		{"compaction", "ledgerkv_store_compaction_bytes_total"},
+		{"fingerprints", "ledgerkv_store_fingerprint_bytes_total"},
 		{"archive", "ledgerkv_archive_written_bytes_total"},
 		{"catch-up", "ledgerkv_catch_up_received_bytes_total"},
 	}
