@@ -18,6 +18,9 @@ def check_behavior():
     first_id = cluster.put_value("container", "first")
     cluster.put_value("container", "second")
     cluster.import_rows("padding", 1000)
+    # The flushes follow the import, and a backup takes the newest snapshot that has been flushed.
+    manifest_path = cluster.get_data_directory(1) / "snapshots" / f"{1000:020d}.manifest"
+    harness.require_setup(harness.wait_until(manifest_path.exists, 20), "the snapshot of version 1000", "none")
     snapshot_version = json.loads(cluster.run_client("backup", server.location, "--json").stdout)["snapshot_version"]
     earlier_names = [name for name in server.list_names(".chunk") if int(name.removesuffix(".chunk")[-20:]) < snapshot_version]
     harness.require_setup(len(earlier_names) > 3, "more than 3 chunks before the snapshot", earlier_names)
