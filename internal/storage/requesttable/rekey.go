@@ -65,8 +65,11 @@ func AppendRekeyedName(buffer, name []byte) (_ []byte, isSource bool) {
 
 // IsRekeyedName reports whether name can be a result of AppendRekeyedName. A row of that name is then one of its own sources.
 func IsRekeyedName(name []byte) bool {
-	rekeyed, isSource := AppendRekeyedName(nil, name)
-	return isSource && bytes.Equal(rekeyed, name)
+	if kind, _, _ := classifySource(name); kind != sessionSource && kind != importSource {
+		return false
+	}
+	rekeyed, _ := AppendRekeyedName(nil, name)
+	return bytes.Equal(rekeyed, name)
 }
 
 // VisitActiveRows passes each active client to visit, in no order, as a row with all its outcomes.

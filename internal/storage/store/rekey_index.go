@@ -2,16 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 )
@@ -24,16 +23,25 @@ var maxRekeyRunBytes = 8 << 20
 type rekeyIndex struct {
 	fs        vfs.FS
 	directory string
-	// pending maps each new key to its encoded sources, oldest first.
-	pending      map[string][]byte
-	pendingBytes int
-	nameBuffer   []byte
-	runPaths     []string
+	// pending has the bytes of groups. All buffers are reused, since garbage would raise the node's peak memory.
+	pending    []byte
+	groups     []sourceGroup
+	nameBuffer []byte
+	runPaths   []string
 
 	view   *engine.View
 	merger requesttable.RowMerger
 	// forgotten is that at the upgrade record, so no result depends on when a row was added.
 	forgotten requesttable.ForgottenDates
+}
+
+// sourceGroup holds the offsets of a new key, and of the encoded sources that were added for it in succession.
+type sourceGroup struct {
+	start, sourcesStart, end int
+}
+
+func (x *rekeyIndex) getGroupName(group sourceGroup) []byte {
+	return x.pending[group.start:group.sourcesStart]
 }
 
 // encodeIndexPrefix keeps the order of names, and no result is a prefix of another.
@@ -48,11 +56,15 @@ func (x *rekeyIndex) addRow(name, value []byte, isActive bool) error {
 		return nil
 	}
 	if x.pending == nil {
-		x.pending = map[string][]byte{}
+		const typicalGroupBytes = 100
+		x.pending, x.groups = make([]byte, 0, maxRekeyRunBytes+maxRekeyRunBytes/8), make([]sourceGroup, 0, maxRekeyRunBytes/typicalGroupBytes)
 	}
-	sources := x.pending[string(x.nameBuffer)]
-	x.pending[string(x.nameBuffer)] = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(sources, name), value), isActive)
-	if x.pendingBytes += len(name) + len(value); x.pendingBytes < maxRekeyRunBytes {
+	if len(x.groups) == 0 || !bytes.Equal(x.getGroupName(x.groups[len(x.groups)-1]), x.nameBuffer) {
+		x.groups = append(x.groups, sourceGroup{start: len(x.pending), sourcesStart: len(x.pending) + len(x.nameBuffer)})
+		x.pending = append(x.pending, x.nameBuffer...)
+	}
+	x.pending = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(x.pending, name), value), isActive)
+	if x.groups[len(x.groups)-1].end = len(x.pending); len(x.pending) < maxRekeyRunBytes {
 		return nil
 	}
 	return x.writeRun()
@@ -71,12 +83,18 @@ func (x *rekeyIndex) writeRun() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(x.pending)) {
-		if err = table.AddRow(binary.BigEndian.AppendUint32(encodeIndexPrefix([]byte(name)), ordinal), x.pending[name]); err != nil {
-			break
+	slices.SortFunc(x.groups, func(left, right sourceGroup) int {
+		return cmp.Or(bytes.Compare(x.getGroupName(left), x.getGroupName(right)), left.start-right.start)
+	})
+	var sources []byte
+	for index := 0; index < len(x.groups) && err == nil; index++ {
+		group := x.groups[index]
+		sources = append(sources, x.pending[group.sourcesStart:group.end]...)
+		if name := x.getGroupName(group); index+1 == len(x.groups) || !bytes.Equal(name, x.getGroupName(x.groups[index+1])) {
+			err, sources = table.AddRow(binary.BigEndian.AppendUint32(encodeIndexPrefix(name), ordinal), sources), sources[:0]
 		}
 	}
-	x.pending, x.pendingBytes, x.runPaths = nil, 0, append(x.runPaths, path)
+	x.pending, x.groups, x.runPaths = x.pending[:0], x.groups[:0], append(x.runPaths, path)
 	return errors.Join(err, table.Close())
 }
 
@@ -85,7 +103,7 @@ func (x *rekeyIndex) openRuns(merger requesttable.RowMerger, forgotten requestta
 	if err := x.writeRun(); err != nil {
 		return err
 	}
-	x.merger, x.forgotten = merger, forgotten
+	x.pending, x.groups, x.merger, x.forgotten = nil, nil, merger, forgotten
 	x.view, err = engine.OpenView(engine.Options{FS: x.fs}, "", x.runPaths...)
 	return err
 }
@@ -113,11 +131,12 @@ func (x *rekeyIndex) readMergedRow(name []byte) (value []byte, _ error) {
 func (x *rekeyIndex) visitMergedRows(indexKeys engine.KeyRange, visit func(name, value []byte) error) error {
 	const ordinalBytes = 4
 	var prefix, encodedSources []byte
-	visitPending := func() error {
+	var sources []requesttable.SourceRow
+	visitPending := func() (err error) {
 		if len(encodedSources) == 0 {
 			return nil
 		}
-		sources, err := x.decodeCurrentSources(encodedSources)
+		sources, err = x.decodeCurrentSources(sources[:0], encodedSources)
 		if encodedSources = encodedSources[:0]; err != nil || len(sources) == 0 {
 			return err
 		}
@@ -141,9 +160,8 @@ func (x *rekeyIndex) visitMergedRows(indexKeys engine.KeyRange, visit func(name,
 	return visitPending()
 }
 
-// decodeCurrentSources returns the last row of each client, unless the request table has forgotten it. The result aliases encoded.
-func (x *rekeyIndex) decodeCurrentSources(encoded []byte) ([]requesttable.SourceRow, error) {
-	sources := make([]requesttable.SourceRow, 0, transaction.InactiveSessionOutcomeCount)
+// decodeCurrentSources returns the last row of each client, unless the request table has forgotten it. sources is an empty buffer, and the result aliases encoded.
+func (x *rekeyIndex) decodeCurrentSources(sources []requesttable.SourceRow, encoded []byte) ([]requesttable.SourceRow, error) {
 	for len(encoded) > 0 {
 		decoder := codec.NewDecoder(encoded)
 		source := requesttable.SourceRow{Name: decoder.ReadBytes(), Value: decoder.ReadBytes()}

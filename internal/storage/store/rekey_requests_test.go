@@ -22,12 +22,12 @@ type upgradingStore struct {
 	flushes []*Flush
 }
 
-func openUpgradingStore(t *testing.T, options Options) *upgradingStore {
+func openUpgradingStore(t testing.TB, options Options) *upgradingStore {
 	options.Genesis.FormatVersion = int(ledger.ClusterVersion2)
 	return &upgradingStore{Store: openTestStore(t, options)}
 }
 
-func (s *upgradingStore) applyBatch(t *testing.T, batch transaction.Batch) {
+func (s *upgradingStore) applyBatch(t testing.TB, batch transaction.Batch) {
 	position := s.GetPosition()
 	batch.Term, batch.FirstVersion, batch.Time = 1, position.LastID.Version+1, position.Time+1e6
 	flush, err := s.ApplyEntry(cluster.LogPosition{Term: 1, Index: position.Log.Index + 1}, &batch)
@@ -37,7 +37,7 @@ func (s *upgradingStore) applyBatch(t *testing.T, batch transaction.Batch) {
 	}
 }
 
-func (s *upgradingStore) applyUpgrade(t *testing.T) {
+func (s *upgradingStore) applyUpgrade(t testing.TB) {
 	position, upgrade := s.GetPosition(), ledger.Upgrade{ClusterVersion: ledger.ClusterVersion3}
 	record := ledger.Record{Kind: ledger.KindUpgrade, ID: ledger.TransactionID{Term: 1, Version: position.LastID.Version + 1}, Time: position.Time, Payload: upgrade.AppendPayload(nil)}
 	s.applyBatch(t, transaction.Batch{BatchHeader: transaction.BatchHeader{RecordCount: 1, RequestsFlush: true}, Frames: record.AppendFrame(nil)})
@@ -48,7 +48,7 @@ func (s *upgradingStore) applyRefusal(t *testing.T, client []byte, number uint64
 	s.applyBatch(t, transaction.Batch{BatchHeader: transaction.BatchHeader{RequestsFlush: requestsFlush}, Decisions: []transaction.Decision{decision}})
 }
 
-func (s *upgradingStore) writeFlushes(t *testing.T, remainingCount int) {
+func (s *upgradingStore) writeFlushes(t testing.TB, remainingCount int) {
 	for ; len(s.flushes) > remainingCount; s.flushes = s.flushes[1:] {
 		require.NoError(t, writeTestFlush(s.Store, s.flushes[0]))
 	}
@@ -160,4 +160,34 @@ func TestOnlyItsOwnerExpiresTheEntriesOfALegacySession(t *testing.T) {
 	sendEntries("first", pendingNumber)
 	require.Equal(t, transaction.RequestEvicted, store.getState(t, key, pendingNumber))
 	require.Equal(t, transaction.RequestDecided, store.getState(t, key, firstForeignNumber))
+}
+
+// BenchmarkUpgrade reports the three steps for a request table with the rows of outboxes. Use -benchtime 1x.
+func BenchmarkUpgrade(b *testing.B) {
+	const batchSize = 5000
+	for _, rowCount := range []int{500_000, 1_500_000, 4_500_000} {
+		b.Run(fmt.Sprint("rows=", rowCount), func(b *testing.B) {
+			store := openUpgradingStore(b, Options{DataDirectory: b.TempDir(), Genesis: newExpiryOptions().Genesis})
+			for first := 0; first < rowCount; first += batchSize {
+				batch := transaction.Batch{BatchHeader: transaction.BatchHeader{RequestsFlush: first%(20*batchSize) == 0}}
+				for index := first; index < first+batchSize; index++ {
+					batch.Decisions = append(batch.Decisions, transaction.Decision{Client: fmt.Appendf(nil, "gate\x00gate.%020x.%d@0123abcd", index/32, index%32), Number: 1<<60 + uint64(index)})
+				}
+				store.applyBatch(b, batch)
+				store.writeFlushes(b, 0)
+			}
+			measureStep := func(unit string, run func()) {
+				startTime := time.Now()
+				run()
+				b.ReportMetric(time.Since(startTime).Seconds(), unit)
+			}
+			measureStep("sort-s", func() {
+				for !store.PrepareUpgrade(ledger.ClusterVersion3) {
+					time.Sleep(time.Millisecond)
+				}
+			})
+			measureStep("apply-s", func() { store.applyUpgrade(b) })
+			measureStep("flush-s", func() { store.writeFlushes(b, 0) })
+		})
+	}
 }
