@@ -25,7 +25,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "fullsize", Short: "Measure a cluster on a state that was built offline", SilenceUsage: true}
-	root.AddCommand(newInitCommand(), newBuildCommand(), newServeCommand(), newLoadCommand(), newVerifyCommand(), newCompareCommand())
+	root.AddCommand(newInitCommand(), newBuildCommand(), newServeCommand(), newLoadCommand(), newVerifyCommand(), newCompareCommand(), newHashCommand())
 	return root
 }
 

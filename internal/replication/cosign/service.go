@@ -281,7 +281,7 @@ func (s *Service) startJobLocked(request Request) (*job, error) {
 	return started, nil
 }
 
-// computeStatement follows the priority of the job as it rises. One processor reaches about the highest rate that a job may have.
+// computeStatement follows the priority of the job as it rises.
 func (s *Service) computeStatement(ctx context.Context, running *job, reader *store.StateReader) (ledger.StateStatement, error) {
 	var throttle pacing.Throttle
 	priority := PriorityNone

@@ -27,8 +27,8 @@ import (
 const (
 	// exportHashBytesPerSecond is the default rate of a backup, whose copy the hash overlaps.
 	exportHashBytesPerSecond = 64 << 20
-	// rebuildHashBytesPerSecond is about the rate at which a node copies and then verifies a base.
-	rebuildHashBytesPerSecond = 200 << 20
+	// rebuildHashBytesPerSecond is the highest rate of the copy, which the hash overlaps.
+	rebuildHashBytesPerSecond = 384 << 20
 	maxComparisonRetryDelay   = 10 * time.Minute
 )
 

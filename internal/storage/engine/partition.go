@@ -14,8 +14,8 @@ const (
 // PartitionKeyspace returns ascending keys that divide the keys with firstByte, which is below 255, into
 // ranges of at least minBytes on disk. It bisects the keyspace and reads index
 // blocks only. The bounds of tables would not do: after a bulk load most rows
-// are in deltas, each of which spans every keyspace.
-func (v *View) PartitionKeyspace(firstByte byte, minBytes uint64) (boundaries [][]byte, err error) {
+// are in deltas, each of which spans every keyspace. onProgress precedes each step of the search.
+func (v *View) PartitionKeyspace(firstByte byte, minBytes uint64, onProgress func()) (boundaries [][]byte, err error) {
 	start := []byte{firstByte}
 	totalBytes, err := v.EstimateBytes(KeyRange{Start: start, End: []byte{firstByte + 1}})
 	rangeBytes := max(totalBytes/PartitionCount, minBytes)
@@ -34,6 +34,7 @@ func (v *View) PartitionKeyspace(firstByte byte, minBytes uint64) (boundaries []
 			bisect(key, 0, 256, lowOffset, highOffset)
 			return
 		}
+		onProgress()
 		var offset uint64
 		offset, err = v.EstimateBytes(KeyRange{Start: start, End: key})
 		bisect(prefix, low, middle, lowOffset, offset)

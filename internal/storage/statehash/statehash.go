@@ -9,7 +9,6 @@ package statehash
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
@@ -68,53 +67,28 @@ type Part func(addRow func(Row) error) error
 // ErrRowOrder reports rows that are not ascending, or a part that starts within a segment.
 var ErrRowOrder = errors.New("invalid order of rows")
 
-// HashRows returns the hash of the rows of parts, each of which but the first starts
-// a segment. runTasks starts its tasks in order, and may run them concurrently.
+// HashRows returns the hash of the rows of parts. Its parameters are those of Hasher.AddParts.
 func HashRows(runTasks func(count int, run func(index int) error) error, parts ...Part) (ledger.Hash, error) {
-	outer := newOuterHash()
-	// turns[index] is closed once the parts before index have written to outer.
-	turns := make([]chan struct{}, len(parts)+1)
-	for index := range turns {
-		turns[index] = make(chan struct{})
-	}
-	close(turns[0])
-	err := runTasks(len(parts), func(index int) error {
-		defer close(turns[index+1])
-		hasher := partHasher{outer: outer, turn: turns[index], segment: sha256.New(), isFirstPart: index == 0}
-		err := parts[index](hasher.addRow)
-		hasher.finishSegment()
-		hasher.writeSegmentHashes()
-		return err
-	})
-	return ledger.Hash(outer.Sum(nil)), err
+	hasher := NewHasher()
+	err := hasher.AddParts(runTasks, func(int) {}, parts...)
+	return hasher.FinishHash(), err
 }
 
-func newOuterHash() hash.Hash {
-	outer := sha256.New()
-	outer.Write([]byte(domainPrefix))
-	return outer
-}
-
+// partHasher computes the hashes of consecutive segments. Its last segment stays open, since more rows may follow.
 type partHasher struct {
-	outer, segment hash.Hash
-	turn           <-chan struct{}
-	isFirstPart    bool
-	rows           []byte
-	segmentHashes  []byte
+	segment       hash.Hash
+	rows          []byte
+	segmentHashes []byte
 	// lastRow has no value, and kind 0 before the first row.
 	lastRow Row
 }
 
 func (h *partHasher) addRow(row Row) error {
-	switch {
-	case cmp.Or(cmp.Compare(row.Kind, h.lastRow.Kind), bytes.Compare(row.Key, h.lastRow.Key)) <= 0:
+	if cmp.Or(cmp.Compare(row.Kind, h.lastRow.Kind), bytes.Compare(row.Key, h.lastRow.Key)) <= 0 {
 		return fmt.Errorf("%w: a row of kind %d follows one of kind %d", ErrRowOrder, row.Kind, h.lastRow.Kind)
-	case StartsSegment(row.Key):
-		if h.finishSegment(); len(h.segmentHashes) >= maxWaitingBytes {
-			h.writeSegmentHashes()
-		}
-	case h.lastRow.Kind == 0 && !h.isFirstPart:
-		return fmt.Errorf("%w: a part starts with a key that starts no segment", ErrRowOrder)
+	}
+	if StartsSegment(row.Key) {
+		h.finishSegment()
 	}
 	h.lastRow.Kind, h.lastRow.Key = row.Kind, append(h.lastRow.Key[:0], row.Key...)
 	if h.rows = codec.AppendBytes(codec.AppendBytes(append(h.rows, byte(row.Kind)), row.Key), row.Value); len(h.rows) >= bufferBytes {
@@ -134,10 +108,4 @@ func (h *partHasher) finishSegment() {
 		h.segmentHashes = h.segment.Sum(h.segmentHashes)
 		h.segment.Reset()
 	}
-}
-
-func (h *partHasher) writeSegmentHashes() {
-	<-h.turn
-	h.outer.Write(h.segmentHashes)
-	h.segmentHashes = h.segmentHashes[:0]
 }

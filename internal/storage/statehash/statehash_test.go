@@ -2,7 +2,9 @@ package statehash
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -40,6 +42,35 @@ func TestHashFollowsTheSpecification(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestNoPartCountsAsAddedAfterAFailedOne(t *testing.T) {
+	errRead := errors.New("read failed")
+	var addedIndexes []int
+	err := NewHasher().AddParts(runConcurrently, func(index int) { addedIndexes = append(addedIndexes, index) },
+		newPart(testRows[:2]...), func(func(Row) error) error { return errRead }, newPart(testRows[2]))
+	require.ErrorIs(t, err, errRead)
+	require.Equal(t, []int{0}, addedIndexes)
+}
+
+func TestPartWithManySegmentsHasTheSequentialHash(t *testing.T) {
+	// A key that ends with the complement of its prefix's CRC has the CRC of four bytes 0xff. XOR with suffixMask selects another constant.
+	var suffixMask uint32
+	for !StartsSegment(binary.LittleEndian.AppendUint32(nil, ^suffixMask)) {
+		suffixMask++
+	}
+	var rows []Row
+	for index := range uint32(maxWaitingBytes/sha256.Size + 100) {
+		key := binary.BigEndian.AppendUint32(nil, index)
+		key = binary.LittleEndian.AppendUint32(key, ^crc32.Checksum(key, crcTable)^suffixMask)
+		require.True(t, StartsSegment(key))
+		rows = append(rows, Row{Kind: KindKey, Key: key})
+	}
+	expected, err := HashRows(runConcurrently, newPart(rows...))
+	require.NoError(t, err)
+	actual, err := HashRows(runConcurrently, newPart(rows[:10]...), newPart(rows[10:]...))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestInvalidOrderIsRefused(t *testing.T) {

@@ -11,11 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/liverows"
 	"hubbard.example/ledgerkv/internal/storage/snapshot"
+	"hubbard.example/ledgerkv/internal/storage/statehash"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -36,7 +38,7 @@ func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 
 	view := store.database.AcquireView()
 	defer view.Release()
-	boundaries, err := view.PartitionKeyspace(liverows.Keyspace, 1)
+	boundaries, err := view.PartitionKeyspace(liverows.Keyspace, 1, func() {})
 	require.NoError(t, err)
 	require.True(t, slices.IsSortedFunc(boundaries, bytes.Compare))
 	require.LessOrEqual(t, len(boundaries), engine.PartitionCount)
@@ -48,13 +50,16 @@ func TestRowsOfOverlappingDeltasArePartitionedEvenly(t *testing.T) {
 		start = end
 	}
 
-	boundaries, err = view.PartitionKeyspace(liverows.Keyspace, minPartitionBytes)
+	boundaries, err = view.PartitionKeyspace(liverows.Keyspace, minPartitionBytes, func() {})
 	require.NoError(t, err)
 	require.Empty(t, boundaries)
 }
 
-func TestStateHashIsIndependentOfThePartition(t *testing.T) {
-	const keyCount, writesPerDelta = 40_000, 2500
+const partitionedKeyCount = 40_000
+
+// openPartitionedStore returns a store with several segments of the state hash, in a base and later deltas.
+func openPartitionedStore(t *testing.T) (*Store, Options) {
+	const keyCount, writesPerDelta = partitionedKeyCount, 2500
 	options := newTestOptions(vfs.NewMem())
 	options.Genesis.SnapshotInterval, options.Shape.StepBytes = 1000, 128<<10
 	store, random := openTestStore(t, options), rand.New(rand.NewPCG(1, 2))
@@ -73,6 +78,50 @@ func TestStateHashIsIndependentOfThePartition(t *testing.T) {
 		}
 		applyAndFlushRecord(t, store, &record)
 	}
+	return store, options
+}
+
+func TestParallelPassResumesFromEachCursor(t *testing.T) {
+	store, _ := openPartitionedStore(t)
+	expected := scrubState(t, store)
+	reader, err := store.OpenRetainedState(store.GetDurableIndex())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, reader.Close()) }()
+	reader.options.Deterministic = false
+	errInterrupted := errors.New("interrupted")
+	// The first step size gives one region, and the second several.
+	for _, stepBytes := range []int64{16 << 10, 2 << 10} {
+		reader.options.Shape.StepBytes = stepBytes
+		var cursors []DigestCursor
+		var totalBytes int
+		runPass := func(pass *digestPass, failingOffset int) (ledger.StateStatement, error) {
+			totalBytes = 0
+			throttle := pacing.Throttle(func(bytes int) error {
+				// Only one part fails, so later ones can complete.
+				if totalBytes += bytes; totalBytes-bytes <= failingOffset && failingOffset < totalBytes {
+					return errInterrupted
+				}
+				return nil
+			})
+			return pass.hashRemainingRowsInParallel(throttle.SerializeCalls(), func(cursor DigestCursor) { cursors = append(cursors, cursor) }, nil)
+		}
+		newPass := func() *digestPass { return &digestPass{reader: reader, hasher: statehash.NewHasher()} }
+		actual, err := runPass(newPass(), -1)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.Greater(t, len(cursors), 2, "parts with step size %d", stepBytes)
+		_, err = runPass(newPass(), totalBytes/3)
+		require.ErrorIs(t, err, errInterrupted)
+		for _, cursor := range slices.Clone(cursors) {
+			actual, err := runPass(decodeDigestPass(reader, cursor), -1)
+			require.NoError(t, err, "the resumed pass")
+			require.Equal(t, expected, actual, "the resumed pass")
+		}
+	}
+}
+
+func TestStateHashIsIndependentOfThePartition(t *testing.T) {
+	store, options := openPartitionedStore(t)
 	reader, err := store.OpenRetainedState(store.GetDurableIndex())
 	require.NoError(t, err)
 	reader.options.Deterministic = false
@@ -91,7 +140,7 @@ func TestStateHashIsIndependentOfThePartition(t *testing.T) {
 	restored, err := RestoreSignedSnapshot(options, snapshotsPath, actual)
 	require.NoError(t, err)
 	require.Equal(t, actual, scrubState(t, restored))
-	for index := range keyCount {
+	for index := range partitionedKeyCount {
 		key := fmt.Appendf(nil, "key/%06d", index)
 		expected, err := store.GetEntry(key)
 		require.NoError(t, err)

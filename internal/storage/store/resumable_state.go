@@ -63,9 +63,10 @@ func (r *StateReader) resumeStatement(throttle pacing.Throttle) (ledger.StateSta
 	_, _ = file.ReadAt(stored, 0)
 	decoder, cursorCount := codec.NewDecoder(stored), 0
 	pass := cmp.Or(decodeDigestPass(r, decoder.ReadBytes()), &digestPass{reader: r, hasher: statehash.NewHasher()})
-	return pass.hashRemainingRows(throttle.WaitForBytes, func(cursor DigestCursor) {
+	writeCursor := func(cursor DigestCursor) { _, _ = file.WriteAt(codec.AppendBytes(nil, cursor), 0) }
+	return pass.hashRemainingRowsInParallel(throttle.SerializeCalls(), writeCursor, func(cursor DigestCursor) {
 		if cursorCount++; cursorCount%cursorsPerWrite == 1 {
-			_, _ = file.WriteAt(codec.AppendBytes(nil, cursor), 0)
+			writeCursor(cursor)
 		}
 	})
 }

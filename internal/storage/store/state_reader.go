@@ -106,13 +106,19 @@ func (r *StateReader) VisitKeys(visit func(key, value []byte, id ledger.Transact
 
 // findPartBoundaries returns live keys that start a segment, and divide the state into ranges of about minBytes or more.
 func (r *StateReader) findPartBoundaries(minBytes uint64) (boundaries [][]byte, err error) {
-	estimates, err := r.view.PartitionKeyspace(liverows.Keyspace, minBytes)
+	estimates, err := r.view.PartitionKeyspace(liverows.Keyspace, minBytes, r.recordProgress)
 	if err != nil {
 		return nil, err
 	}
-	boundaries = make([][]byte, len(estimates))
-	err = r.options.RunTasks(len(estimates), func(index int) error {
-		keys := engine.KeyRange{Start: estimates[index][1:]}
+	return r.findSegmentStarts(estimates, nil)
+}
+
+// findSegmentStarts returns the first live key that starts a segment in each range from one of estimates,
+// which are database keys of live rows, to the next. The last range ends before the logical key endKey, unless that is nil.
+func (r *StateReader) findSegmentStarts(estimates [][]byte, endKey []byte) ([][]byte, error) {
+	boundaries := make([][]byte, len(estimates))
+	err := r.options.RunTasks(len(estimates), func(index int) error {
+		keys := engine.KeyRange{Start: estimates[index][1:], End: endKey}
 		if index+1 < len(estimates) {
 			keys.End = estimates[index+1][1:]
 		}
@@ -153,8 +159,7 @@ func (r *StateReader) hashState(boundaries [][]byte, throttle pacing.Throttle, o
 	stateHash, err := statehash.HashRows(r.options.RunTasks, parts...)
 	var actual Position
 	for _, sum := range sums {
-		actual.Digest.AddHash(ledger.Hash(sum.Digest))
-		actual.KeyCount += sum.KeyCount
+		actual.addSum(sum)
 	}
 	return r.buildStatement(stateHash, actual, err)
 }

@@ -51,6 +51,12 @@ func (p *Position) addLiveRow(key, value []byte, cuts ledger.Cuts) error {
 	return engine.MarkDamage(err)
 }
 
+// addSum adds the Digest and the KeyCount of other rows.
+func (p *Position) addSum(other Position) {
+	p.Digest.AddHash(ledger.Hash(other.Digest))
+	p.KeyCount += other.KeyCount
+}
+
 // VerifyDelta checks every block of the delta at path and describes it.
 func VerifyDelta(options Options, path string) (Delta, error) {
 	delta, err := verifyDeltaFile(options.applyDefaults(), path, nil)

@@ -152,16 +152,21 @@ func (p *digestPass) encodeCursor() DigestCursor {
 }
 
 func (p *digestPass) hashRemainingRows(throttle pacing.Throttle, recordCursor func(DigestCursor)) (ledger.StateStatement, error) {
+	err := p.hashRowsBefore(nil, throttle, recordCursor)
+	return p.reader.buildStatement(p.hasher.FinishHash(), p.sum, err)
+}
+
+// hashRowsBefore continues the pass up to endKey, which is that of visitRows.
+func (p *digestPass) hashRowsBefore(endKey []byte, throttle pacing.Throttle, recordCursor func(DigestCursor)) error {
 	start := p.hasher.GetLastRow()
 	if start.Kind == statehash.KindActiveClient {
 		start.Key = requesttable.AppendPageKey(nil, start.Key, math.MaxUint64)
 	}
 	start.Key = append(start.Key, 0)
-	err := p.reader.visitPacedRows(start, nil, &p.sum, func(bytes int) error {
+	return p.reader.visitPacedRows(start, endKey, &p.sum, func(bytes int) error {
 		if recordCursor != nil && p.hasher.GetLastRow().Kind != statehash.KindPosition {
 			recordCursor(p.encodeCursor())
 		}
 		return throttle(bytes)
 	}, func(row statehash.Row) error { return engine.MarkDamage(p.hasher.AddRow(row)) })
-	return p.reader.buildStatement(p.hasher.FinishHash(), p.sum, err)
 }

@@ -34,6 +34,10 @@ func init() {
 		cosign, "TestConfirmationAwaitsVotersThatFlushAfterTheSource", "a witness is missing")
 	register("only-the-first-outage-is-awaited", replaceText("replication/cosign/confirm.go", "c.absenceDeadline.Store(nil)", ""),
 		cosign, "TestConfirmationOfDeltasAwaitsEachRestartOfAVoter", "a witness is missing")
+	register("cursor-follows-a-failed-part", replaceText("storage/statehash/hasher.go", "hasFailed || err != nil", "err != nil"),
+		"./internal/storage/statehash", "TestNoPartCountsAsAddedAfterAFailedOne", "Not equal")
+	register("resumed-pass-repeats-parts", replaceText("storage/store/parallel_pass.go", "reachedKey = keyspaceLive.encodeKey(last.Key)", "reachedKey = nil"),
+		store, "TestParallelPassResumesFromEachCursor", "the resumed pass")
 	register("throttled-job-counts-as-stalled", replaceText("replication/cosign/service.go", " || j.isThrottled.Load()", ""),
 		cosign, "TestStalledJobCountsAsAbsentUntilItResumes", "a voter that its Throttle delays counts")
 	register("slow-job-counts-as-stalled", replaceText("replication/cosign/service.go", "j.reader.PollProgress() || ", ""),
