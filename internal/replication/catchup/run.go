@@ -64,7 +64,7 @@ type Options struct {
 	// DamagedChunk, unless nil, is replaced if it is sealed and still damaged.
 	DamagedChunk *chunkstore.DamageError
 	Throttle     pacing.Throttle
-	// VerificationThrottle, unless nil, receives the bytes of the rows of a base as they are hashed.
+	// VerificationThrottle, unless nil, receives the bytes that the verification of a base reads.
 	VerificationThrottle pacing.Throttle
 	// WaitForPeer, unless nil, is called after each failure of a peer, with the
 	// bytes of its base that another peer would have to send again. It returns

@@ -188,6 +188,11 @@ func (v *View) SplitRange(keys KeyRange, partCount int) (boundaries [][]byte) {
 	return slices.CompactFunc(boundaries, bytes.Equal)
 }
 
+// GetScanReadBytes counts what iterators have read from the tables of v's engine, which is v's own after OpenView.
+func (v *View) GetScanReadBytes() uint64 {
+	return v.counters.scans.readBytes.Load()
+}
+
 // ListTablePaths returns the file of each table. A compaction may have removed it.
 func (v *View) ListTablePaths() (paths []string) {
 	for _, listed := range v.tables {

@@ -120,6 +120,29 @@ func TestParallelPassResumesFromEachCursor(t *testing.T) {
 	}
 }
 
+func TestVerificationOfACompressedBaseIsPacedByItsStoredSize(t *testing.T) {
+	const valueBytes = 1000
+	options := newTestOptions(vfs.NewMem())
+	options.Genesis.SnapshotInterval, options.Shape = 1000, engine.DefaultShape
+	store := openTestStore(t, options)
+	for flushIndex := range snapshot.BaseIntervalFlushes {
+		position := store.GetPosition()
+		record := ledger.Record{Kind: ledger.KindTransaction, ID: ledger.TransactionID{Term: 2, Version: position.LastID.Version + 1}, Time: position.Time}
+		for rowIndex := range 200 {
+			record.Writes = append(record.Writes, ledger.Write{Key: fmt.Appendf(nil, "key/%02d/%03d", flushIndex, rowIndex), Value: make([]byte, valueBytes)})
+		}
+		applyAndFlushRecord(t, store, &record)
+	}
+	pacedBytes := 0
+	_, err := VerifyBaseDigest(options, store.snapshots.GetPath(snapshot.FormatBaseName(store.GetDurableIndex())), func(bytes int) error {
+		pacedBytes += bytes
+		return nil
+	})
+	require.NoError(t, err)
+	require.Positive(t, pacedBytes)
+	require.Less(t, pacedBytes, int(store.GetPosition().KeyCount)*valueBytes/2)
+}
+
 func TestStateHashIsIndependentOfThePartition(t *testing.T) {
 	store, options := openPartitionedStore(t)
 	reader, err := store.OpenRetainedState(store.GetDurableIndex())

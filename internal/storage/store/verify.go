@@ -80,10 +80,17 @@ func VerifyBase(options Options, path string, throttle pacing.Throttle) (HashedS
 }
 
 // VerifyBaseDigest is VerifyBase for a base whose tables have passed VerifyTable.
+// throttle protects a disk, so it receives the stored size of the rows if they are compressed.
 func VerifyBaseDigest(options Options, path string, throttle pacing.Throttle) (hashed HashedState, err error) {
 	_, err = readBase(options.applyDefaults(), path, func(reader *StateReader) (err error) {
 		hashed.Index = reader.point.Log.Index
-		hashed.Statement, err = reader.ComputeStatementInParallel(throttle)
+		var rowBytes, chargedBytes uint64
+		hashed.Statement, err = reader.ComputeStatementInParallel(func(bytes int) error {
+			previousBytes := chargedBytes
+			rowBytes += uint64(bytes)
+			chargedBytes = min(rowBytes, reader.view.GetScanReadBytes())
+			return throttle.WaitForBytes(int(chargedBytes - previousBytes))
+		})
 		return err
 	})
 	return hashed, err
