@@ -43,6 +43,8 @@ func newLoadCommand() *cobra.Command {
 	flags, defaults, measured := command.Flags(), bench.GetDefaultOptions(), window{}
 	measured.addFlags(flags)
 	rate := flags.Int("rate", defaults.Rate, "handoffs per second")
+	finalRate := flags.Int("final-rate", 0, "raise the rate linearly to this one during the window")
+	hasBursts := flags.Bool("bursts", false, "send 30% of each second's handoffs in its first 100 ms")
 	terminalCount := flags.Int("terminals", defaults.TerminalCount, "connections for --rate")
 	readRate := flags.Int("read-rate", 2000, "linearizable gets per second, from a twentieth as many connections")
 	attemptTimeout := flags.Duration("attempt-timeout", bench.DefaultAttemptTimeout, "wait for one node; raise it if the reconnects after a stall overload the generator")
@@ -62,6 +64,7 @@ func newLoadCommand() *cobra.Command {
 		}
 		options := plan.getOptions()
 		options.Rate, options.TerminalCount, options.ReadRate, options.ReadTerminalCount = *rate, *terminalCount, *readRate, *terminalCount/20+1
+		options.FinalRate, options.HasBursts = *finalRate, *hasBursts
 		options.Duration, options.DrainTimeout, options.Seed = measured.duration, time.Minute, uint64(measured.startSeconds)
 		host.GrowDescriptorTable()
 		if *heapGiB > 0 {

@@ -19,12 +19,18 @@ type arrivalProcess struct {
 	random *rand.Rand
 	// meanInterval is 0 in a closed loop.
 	meanInterval time.Duration
-	hasBursts    bool
-	uniformTime  time.Duration
+	// getRateFactor is nil if the rate is constant.
+	getRateFactor func(elapsed time.Duration) float64
+	hasBursts     bool
+	uniformTime   time.Duration
 }
 
 func (a *arrivalProcess) drawArrivalTime() time.Duration {
-	a.uniformTime += time.Duration(a.random.ExpFloat64() * float64(a.meanInterval))
+	interval := a.random.ExpFloat64() * float64(a.meanInterval)
+	if a.getRateFactor != nil {
+		interval /= a.getRateFactor(a.uniformTime)
+	}
+	a.uniformTime += time.Duration(interval)
 	if !a.hasBursts {
 		return a.uniformTime
 	}

@@ -161,7 +161,11 @@ func (g *generator) connectLoadTerminals(ctx context.Context) error {
 	}
 	for _, t := range terminals {
 		t.arrivals.meanInterval = getMeanInterval(options.TerminalCount, options.Rate)
-		t.arrivals.hasBursts = options.Workload == WorkloadMixed
+		t.arrivals.hasBursts = options.HasBursts || options.Workload == WorkloadMixed
+		if options.FinalRate > 0 {
+			// The warm-up of RunPrebuilt is known only after the terminals have connected.
+			t.arrivals.getRateFactor = func(elapsed time.Duration) float64 { return g.options.getRateFactor(elapsed) }
+		}
 		t.isReader = options.Workload == WorkloadGet
 		t.session.addsEvents = options.isHandoff() && g.history.keys.events.count == 0
 		if options.Workload == WorkloadHandoffStream {

@@ -47,11 +47,23 @@ func raiseMaximum(maximum *atomic.Int64, value int64) int64 {
 	}
 }
 
-func (h *histogram) recordDuration(duration time.Duration) {
+func findBucket(duration time.Duration) int {
 	microseconds := uint64(min(max(duration.Microseconds(), 0), maxMicroseconds))
 	shift := max(0, bits.Len64(microseconds)-mantissaBits-1)
-	h.counts[shift<<mantissaBits+int(microseconds>>shift)].Add(1)
+	return shift<<mantissaBits + int(microseconds>>shift)
+}
+
+func (h *histogram) recordDuration(duration time.Duration) {
+	h.counts[findBucket(duration)].Add(1)
 	raiseMaximum(&h.maximum, int64(duration))
+}
+
+// countAbove leaves out the bucket of threshold.
+func (h *histogram) countAbove(threshold Milliseconds) (count uint64) {
+	for bucket := findBucket(time.Duration(float64(threshold)*float64(time.Millisecond))) + 1; bucket < bucketCount; bucket++ {
+		count += h.counts[bucket].Load()
+	}
+	return count
 }
 
 func getBucketUpperBound(bucket int) time.Duration {

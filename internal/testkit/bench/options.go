@@ -74,6 +74,10 @@ type Options struct {
 	// Rate is the operations per second of all terminals together. With 0,
 	// each terminal sends as soon as it has an answer (closed loop).
 	Rate int `json:"rate"`
+	// FinalRate, unless 0, is the rate at the end of the window, to which Rate changes linearly.
+	FinalRate int `json:"final_rate,omitempty"`
+	// HasBursts gives any workload the bursts of WorkloadMixed.
+	HasBursts bool `json:"bursts,omitempty"`
 	// ReadRate adds linearizable gets from ReadTerminalCount more terminals.
 	ReadRate          int `json:"read_rate"`
 	ReadTerminalCount int `json:"read_terminals"`
@@ -123,6 +127,7 @@ func (o Options) Validate() error {
 		checkChoice("values", o.Values, []ValueSet{ValuesRandom, ValuesJSON, ValuesPadded}),
 		CheckRange("terminals", o.TerminalCount, 1, maxTerminalCount),
 		CheckRange("rate", o.Rate, 0, maxRate),
+		CheckRange("final-rate", o.FinalRate, 0, maxRate),
 		CheckRange("read-rate", o.ReadRate, 0, maxRate),
 		CheckRange("read-terminals", o.ReadTerminalCount, 1, maxTerminalCount),
 		CheckRange("pipeline", o.PipelineDepth, 1, MaxPipelineDepth),
@@ -155,6 +160,12 @@ func (o Options) Validate() error {
 			o.KeyCount, minKeyCount, inFlightCount)
 	}
 	return nil
+}
+
+// getRateFactor returns the rate at elapsed, which includes the warm-up, as a multiple of Rate.
+func (o Options) getRateFactor(elapsed time.Duration) float64 {
+	progress := min(max(float64(elapsed-o.Warmup)/float64(o.Duration), 0), 1)
+	return 1 + progress*(float64(o.FinalRate)/float64(o.Rate)-1)
 }
 
 func (o Options) isHandoff() bool {

@@ -64,6 +64,8 @@ type Interval struct {
 	StartSeconds     float64     `json:"start_seconds"`
 	SuccessPerSecond float64     `json:"success_per_second"`
 	Latency          Percentiles `json:"latency"`
+	// SlowestCount is the number of operations whose latency exceeds the p99 of the whole window.
+	SlowestCount uint64 `json:"slowest"`
 }
 
 // Statistics summarizes a Recorder. Latency covers all four answers.
@@ -189,6 +191,9 @@ func (r *Recorder) GetStatistics() *Statistics {
 	statistics.SuccessPerSecond = float64(successCount) / (r.end - r.start).Seconds()
 	if statistics.Latency = latencies.getPercentiles(); statistics.Latency.Count == 0 {
 		return nil
+	}
+	for index := range r.intervals {
+		statistics.Intervals[index].SlowestCount = r.intervals[index].latencies.countAbove(statistics.Latency.P99)
 	}
 	return statistics
 }

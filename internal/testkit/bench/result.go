@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 )
 
 // resultFormatVersion is the version of Result's JSON form.
@@ -16,6 +17,10 @@ type Result struct {
 	FormatVersion int     `json:"format_version"`
 	Target        string  `json:"target"`
 	Options       Options `json:"options"`
+	// WindowStart is the end of the warm-up, for a comparison with other records of the run.
+	WindowStart time.Time `json:"window_start"`
+	// WaitPhases is nil without writes, and with streams.
+	WaitPhases *WaitPhases `json:"wait_phases,omitempty"`
 	// Writes and Reads are nil if the workload has none.
 	Writes *Statistics `json:"writes,omitempty"`
 	Reads  *Statistics `json:"reads,omitempty"`
@@ -69,6 +74,7 @@ func newResult(options Options, target Target, measured *phase, usage windowUsag
 		FormatVersion: resultFormatVersion, Target: target.Description, Options: options,
 		Writes: measured.writes.GetStatistics(), Reads: measured.reads.GetStatistics(), Faults: faults,
 		PeakResidentBytes: usage.nodes.PeakResidentBytes, SchedulingLag: measured.schedulingLag.getPercentiles(),
+		WindowStart: measured.startTime.Add(measured.writes.start), WaitPhases: measured.waitPhases.getPhases(),
 	}
 	costBasis := result.Reads
 	if result.Writes != nil {

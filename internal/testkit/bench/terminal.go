@@ -29,6 +29,7 @@ type phase struct {
 	schedulingLag histogram
 	// connectedWaits covers the writes of the terminals that FaultReconnectHalf leaves connected.
 	connectedWaits histogram
+	waitPhases     waitPhaseRecorder
 }
 
 func (p *phase) getElapsed() time.Duration {
@@ -120,9 +121,13 @@ func (t *terminal) runSequential(ctx context.Context) error {
 }
 
 func (t *terminal) executeRequest(ctx context.Context, next *request) error {
+	sendTime := t.phase.getElapsed()
 	outcome, err := t.connection.Execute(ctx, &next.Transaction)
 	if err != nil {
 		return fmt.Errorf("execute request %d: %w", next.RequestNumber, err)
+	}
+	if t.phase.writes.findInterval(next.scheduledTime) != nil {
+		t.phase.waitPhases.recordWait(sendTime-next.scheduledTime, t.phase.getElapsed()-sendTime)
 	}
 	return t.finishRequest(outcome)
 }
