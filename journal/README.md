@@ -329,6 +329,7 @@ A new entry takes the next free number, and gets a row here.
 | [235](decisions/235-three-pairs-beside-release-0.2.0.md) | Three alternating pairs beside 0.2.0 | Full-size p99 of 13.8 ms against 19.8; equal CPU time; no gain with a small state |
 | [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
+| [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
 
 ## Reviews and independent checks
 
