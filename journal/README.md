@@ -91,7 +91,7 @@ A new entry takes the next free number, and gets a row here.
 | [261](decisions/261-wide-tiers.md) | Can one rewrite be saved? | Up to 128 runs per tier, while writes outweigh scans | From 1,015 to 656 compaction bytes in the scale model |
 | [263](decisions/263-flushes-in-the-p99.md) | What do flushes add to the p99? | All their work is paced, after a random delay | The p50 varies by 0.6 ms instead of 1.7 to 2.8; a gain in p99 is not proven |
 | [262](decisions/262-the-default-memory-budget.md) | What memory does a large store get by default? | The budget grows with the store's need | Not measured |
-| [330](decisions/330-fingerprint-files.md) | How do fingerprints survive a restart? | An encrypted file per table | Not measured at 200 GB |
+| [330](decisions/330-fingerprint-files.md) | How do fingerprints survive a restart? | An encrypted file per table | 37-59 s became 4-5 s at 60 million keys, on a busy machine |
 | [84](decisions/84-expiring-tombstones.md) | How can tombstones expire without losing histories? | A deletion index, and a replicated horizon | 202 MiB of store instead of 947 after 24 million deletes |
 | [285](decisions/285-retention.md) | How do keys expire without a delete each? | Replicated cuts, with the digest in buckets | A million keys go in one record; the store stayed at 608 MB |
 | [91](decisions/91-cheap-restarts.md) | What makes a restart slow? | Bounded replay, WAL summaries and concurrent opening | From 1.2-1.7 s to 0.3-0.5 s after bulk writes |
@@ -327,6 +327,7 @@ A new entry takes the next free number, and gets a row here.
 | [233](decisions/233-the-full-size-profile-after-the-redesign.md) | The full-size profile after the redesign | p99 of 16.4 ms against 19.6, in one valid run each |
 | [234](decisions/234-figures-of-release-0.2.0.md) | The manual's former performance pages | The figures of 0.2.0 beside those of 0.1.0 |
 | [235](decisions/235-three-pairs-beside-release-0.2.0.md) | Three alternating pairs beside 0.2.0 | Full-size p99 of 13.8 ms against 19.8; equal CPU time; no gain with a small state |
+| [331](decisions/331-leader-faults-at-full-size.md) | What requests wait for after a leader fault at full size | Mostly the 200 ms after the fault, on a host without spare CPU time; the target is missed |
 | [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |

@@ -46,6 +46,18 @@ var variants = []variant{
 	newEditVariant("no-direct-reads", "lookups request their blocks into the page cache, and threads wait for them (Linux)", "internal/base/diskread/file_linux.go", "if getQueue() == nil {", "if f != nil {"),
 	newEditVariant("starved-drops-entries", "a follower without enough CPU time stops replicating", "internal/replication/consensus/inbound.go", "case raftpb.MsgTimeoutNow:",
 		"case raftpb.MsgApp: if n.detector.IsStarved() { n.detector.RecordMessage(peerID, term, report); return nil }\ncase raftpb.MsgTimeoutNow:"),
+	{
+		name: "yield-after-election", description: "background work yields for 200 ms after each change of the term",
+		replacements: []overlay.Replacement{
+			insertAfter("internal/replication/replica/loop.go", "r.reads.discardConfirmations()", "\nr.options.Store.Governor.RecordFailover()"),
+			{
+				Path: "internal/base/pacing/yield.go", Old: "// YieldToSyncs waits",
+				New: "func (g *Governor) RecordFailover() { g.mutex.Lock(); defer g.mutex.Unlock(); g.congestion.failoverEndsAt = time.Now().Add(200 * time.Millisecond) }\n\n// YieldToSyncs waits",
+			},
+			insertAfter("internal/base/pacing/yield.go", "congestedUntil time.Time", "\nfailoverEndsAt time.Time"),
+			{Path: "internal/base/pacing/yield.go", Old: "time.Until(g.congestion.congestedUntil)", New: "max(time.Until(g.congestion.congestedUntil), time.Until(g.congestion.failoverEndsAt))"},
+		},
+	},
 	newBatchVariant(1),
 	newBatchVariant(50),
 	newBatchVariant(500),

@@ -21,6 +21,29 @@ So there is no state to keep consistent: a file either decrypts and describes ex
 
 The first loaded file also supplies the prefixes in demand. A restarted node has no clients at first, and the tables that it wrote in that time used to get no fingerprints.
 
+## Measurements
+
+One node held 60 million keys that `experiments/fullsize` had built offline, which is a twentieth of the full size. Its first process computed and saved 403 MB of fingerprints.
+Commits c0ba7793 and c112c3c2 then started on it alternately, after a SIGKILL and with a warm page cache, while one client sent about 2,000 value conditions a second.
+**The machine had a load average of 130 on 32 cores,** and the node had four processors, so the times are too long for both builds.
+
+| From the start until 90% of the fingerprints are in memory | Before | With files |
+|---|---|---|
+| Seconds | 41.9, 37.1, 58.5 | 3.6, 4.6, 4.9 |
+| CPU time of the process, s | 42.0, 39.1, 41.4 | 3.6, 4.2, 4.4 |
+| Table bytes scanned, MB | 317, 312, 313 | 0 |
+
+Twenty times that is 12 to 20 minutes before, as in 270, and 70 to 100 s with files. The rate limit alone would allow 32 s. **No restart with files was measured at 200 GB.**
+
+The files cost 172 written bytes per handoff and replica in one run with very frequent flushes, which was 7% of its deltas and compactions. At that share the full-size profile would write about 75 bytes more, or 3%.
+The benchmark now counts them. Their effect on the calm p99 was not measured.
+
+## Filters
+
+A start loaded its 3.5 GB of filters with up to 16 workers on eight processors, beside the replay, and reported itself ready as soon as the replay had ended. Its terminals then returned to a node on which a lookup reads every run that lacks its filter.
+The load now uses at most half of the processors, and the node is not ready while more than 64 MiB remain. It still answers what it receives. Neither change was timed.
+Starting the load only after the replay was rejected: after a restart of all nodes, the first leader would then start with no filter at all. A node can still be elected while it loads.
+
 ## What it does not cover
 
 - A rebuilt, restored or upgraded node has no files, and computes its sets from the rows once. So does a store that `experiments/fullsize` builds offline.
