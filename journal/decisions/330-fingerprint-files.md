@@ -33,7 +33,10 @@ Commits c0ba7793 and c112c3c2 then started on it alternately, after a SIGKILL an
 | CPU time of the process, s | 42.0, 39.1, 41.4 | 3.6, 4.2, 4.4 |
 | Table bytes scanned, MB | 317, 312, 313 | 0 |
 
-Twenty times that is 12 to 20 minutes before, as in 270, and 70 to 100 s with files. The rate limit alone would allow 32 s. **No restart with files was measured at 200 GB.**
+Twenty times that is 12 to 20 minutes before, as in 270, and 70 to 100 s with files. The rate limit alone would allow 32 s. **No restart with all 8 GiB in files was measured.**
+
+Five nodes with 1.2 billion keys then ran commit 36ddd9f1 at 30,000 handoffs a second, on machines with much steal time and space for only 1.1 GiB of files. After one kill, 1,091 MiB of fingerprints were in memory at 19 s.
+After another, 1,136 MiB were at 29 s. The load began after the filters, and reached 45 to 120 MiB/s. At those rates 8 GiB would take 70 to 180 s, so the aim of one minute is probably missed on such machines.
 
 The files cost 172 written bytes per handoff and replica in one run with very frequent flushes, which was 7% of its deltas and compactions. At that share the full-size profile would write about 75 bytes more, or 3%.
 The benchmark now counts them. Their effect on the calm p99 was not measured.
@@ -41,7 +44,9 @@ The benchmark now counts them. Their effect on the calm p99 was not measured.
 ## Filters
 
 A start loaded its 3.5 GB of filters with up to 16 workers on eight processors, beside the replay, and reported itself ready as soon as the replay had ended. Its terminals then returned to a node on which a lookup reads every run that lacks its filter.
-The load now uses at most half of the processors, and the node is not ready while more than 64 MiB remain. It still answers what it receives. Neither change was timed.
+The load now uses at most half of the processors, and the node is not ready while more than 64 MiB remain. It still answers what it receives. Neither change was timed by itself.
+In the run of five nodes, two killed nodes were ready after 6.8 and 5.9 s, against 3.8 to 4.6 s when readiness ignored the filters. In a cold start of all five, four took 6.4 to 11 s.
+The fifth had 57% of steal time and received requests before it was ready; it needed 27 s for its filters and 49 s to be ready. Fewer workers may have lengthened that, since lookups without filters compete with them.
 Starting the load only after the replay was rejected: after a restart of all nodes, the first leader would then start with no filter at all. A node can still be elected while it loads.
 
 ## What it does not cover
