@@ -4,8 +4,8 @@ package tests
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -60,9 +60,10 @@ func TestRebuildIsConfirmedAfterTheVotersRetentionHasPassed(t *testing.T) {
 			links := c.Network.GetBoundaryLinks(c.target.ID)
 			links.SetDelay(50*time.Millisecond, 0)
 			forEachNode(t, c.Nodes[2:], (*localcluster.Node).Kill, (*localcluster.Node).WipeDisk, (*localcluster.Node).Start)
-			waitUntil(c.ctx, t, "the target copies the base", func() bool {
-				status, _ := c.target.GetStatus(c.ctx)
-				return strings.Contains(status.Detail, "copying file")
+			// A downloaded table makes the restarted target resume with the same source and base.
+			waitUntil(c.ctx, t, "the target has a table of the base", func() bool {
+				paths, _ := filepath.Glob(filepath.Join(c.target.DataDirectory, "catchup", "downloads", "*.sst"))
+				return len(paths) > 0
 			})
 			require.NoError(t, c.target.Kill())
 			// Only a lease retains the base and its first deltas beyond these writes.
