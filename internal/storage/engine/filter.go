@@ -3,10 +3,13 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"hubbard.example/ledgerkv/internal/base/cacheline"
 )
 
 const (
@@ -68,6 +71,43 @@ func (f bloomFilter) mayContain(key []byte) bool {
 	return f.getBlock(&probe).findMissingBits(&probe) == 0
 }
 
+// loadBlocks starts to load the blocks of at most probeGroupSize keys, so that the cache misses of their probes overlap.
+func (f bloomFilter) loadBlocks(keyHashes []uint64) {
+	var loader cacheline.Loader
+	for _, keyHash := range keyHashes {
+		cacheline.AddPointer(&loader, f.getBlock(&filterProbe{blockHash: keyHash >> 32}))
+	}
+	loader.StartLoads()
+}
+
+// filterChecker confirms that a filter admits every key of its table. It probes probeGroupSize keys at a time.
+type filterChecker struct {
+	filter bloomFilter
+	// pendingHashes are those of the keys after the first checkedCount.
+	pendingHashes []uint64
+	checkedCount  int64
+}
+
+// addKey may report an earlier key. checkPendingKeys follows its last call.
+func (c *filterChecker) addKey(key []byte) error {
+	if c.pendingHashes = append(c.pendingHashes, xxhash.Sum64(key)); len(c.pendingHashes) < probeGroupSize {
+		return nil
+	}
+	return c.checkPendingKeys()
+}
+
+func (c *filterChecker) checkPendingKeys() error {
+	c.filter.loadBlocks(c.pendingHashes)
+	for _, keyHash := range c.pendingHashes {
+		if probe := newFilterProbe(keyHash); c.filter.getBlock(&probe).findMissingBits(&probe) != 0 {
+			return fmt.Errorf("the table's filter excludes the key of the row with index %d", c.checkedCount)
+		}
+		c.checkedCount++
+	}
+	c.pendingHashes = c.pendingHashes[:0]
+	return nil
+}
+
 // filterPolicy implements pebble.FilterPolicy with bloomFilter.
 type filterPolicy struct{}
 
@@ -95,12 +135,16 @@ func (w *filterWriter) AddKey(key []byte) {
 func (w *filterWriter) Finish(buffer []byte) []byte {
 	start, blockCount := len(buffer), 1+len(w.keyHashes)*(filterBitsPerKey+w.extraBitsPerKey)/(8*filterBlockBytes)
 	buffer = append(buffer, make([]byte, blockCount*filterBlockBytes)...)
-	for _, keyHash := range w.keyHashes {
-		probe := newFilterProbe(keyHash)
-		block := bloomFilter(buffer[start:]).getBlock(&probe)
-		for index, mask := range probe.masks {
-			word := block[8*index:]
-			binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+	filter := bloomFilter(buffer[start:])
+	for keyHashes := range slices.Chunk(w.keyHashes, probeGroupSize) {
+		filter.loadBlocks(keyHashes)
+		for _, keyHash := range keyHashes {
+			probe := newFilterProbe(keyHash)
+			block := filter.getBlock(&probe)
+			for index, mask := range probe.masks {
+				word := block[8*index:]
+				binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+			}
 		}
 	}
 	w.keyHashes = w.keyHashes[:0]

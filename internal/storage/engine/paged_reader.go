@@ -189,6 +189,7 @@ func (r *pagedReader) verifyBlocks() error {
 	cursor := r.newCursor(context.Background(), KeyRange{})
 	var row Row
 	var previousKey []byte
+	checker := filterChecker{filter: filter}
 	fingerprints := pagedLevel{handle: readaheadHandle{file: r.file}}
 	cursor.checkBlock = func(block blockLocations) error {
 		if block.fingerprints.SizeBytes == 0 {
@@ -203,11 +204,14 @@ func (r *pagedReader) verifyBlocks() error {
 		if found, err = cursor.readRow(&row); err == nil && !found && rowCount != r.footer.RowCount {
 			err = fmt.Errorf("table has %d rows, expected %d", rowCount, r.footer.RowCount)
 		} else if found {
-			if rowCount > 0 && bytes.Compare(previousKey, row.Key) >= 0 || !bloomFilter(filter).mayContain(row.Key) || !cursor.matchesIndexes() {
-				err = fmt.Errorf("row %.64q contradicts the table's order, filter or index", row.Key)
+			if err = checker.addKey(row.Key); rowCount > 0 && bytes.Compare(previousKey, row.Key) >= 0 || !cursor.matchesIndexes() {
+				err = fmt.Errorf("row %.64q contradicts the table's order or index", row.Key)
 			}
 			previousKey = append(previousKey[:0], row.Key...)
 		}
+	}
+	if err == nil {
+		err = checker.checkPendingKeys()
 	}
 	return errors.Join(err, cursor.closeCursor(), fingerprints.closeHandles())
 }

@@ -27,6 +27,8 @@ func init() {
 			replaceText("storage/wal/end_marker.go", "address == c.expectedAddress", "address.offset > 0")),
 		newMutation("block-digest-is-ignored", engine, "TestForgedTableIsDamage", "last_forged_part=blocks",
 			replaceText("storage/engine/block_digest.go", "if tree.root.BlockCount == 0 {", "if tree.root.BlockCount >= 0 {")),
+		newMutation("last-keys-skip-the-filter-check", engine, "TestVerifyTableFindsEachKeyThatTheFilterExcludes", "omitted_index=128",
+			replaceText("storage/engine/paged_reader.go", "err = checker.checkPendingKeys()", "err = nil")),
 		newMutation("rejected-block-counts-as-verified", "./internal/storage/engine", "TestVerifiedBlockIsRejectedAfterAnEdit", "Expected error with",
 			replaceText("storage/engine/block_digest.go", "if err == nil {\n\t\ttail.verifiedBlocks", "if true {\n\t\ttail.verifiedBlocks")),
 		newMutation("append-during-a-write-is-dropped", "./internal/storage/chunkstore", "TestAppendProceedsDuringAWrite", "error",
