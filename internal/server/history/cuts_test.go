@@ -205,8 +205,7 @@ func (l *expiringLedger) checkKeyReads(read *store.Store) {
 	require.NoError(l.t, err)
 	require.True(l.t, latest.HasValue() || omittedBytes == 0)
 	var versions []ledger.Version
-	source, _ := l.openSource()
-	require.NoError(l.t, NewGetter().VisitWrites(source, l.newFinder(nil), Query{Key: key, LatestVersion: latest.ID.Version, MaxVersion: asOf.Version}, func(record *ledger.Record, _ *ledger.Write, _ bool) bool {
+	require.NoError(l.t, NewGetter().VisitWrites(l.openSource, l.newFinder, Query{Key: key, LatestVersion: latest.ID.Version, MaxVersion: asOf.Version}, func(record *ledger.Record, _ *ledger.Write, _ bool) bool {
 		versions = append(versions, record.ID.Version)
 		return true
 	}))

@@ -14,6 +14,10 @@ import (
 
 func findNoDelete([]byte, ledger.Version, ledger.Version) (ledger.Version, error) { return 0, nil }
 
+func bindSource(source Source) SourceFactory {
+	return func() (Source, func()) { return source, func() {} }
+}
+
 func bindFinder(find DeleteFinder) DeleteFinderFactory {
 	return func(func()) DeleteFinder { return find }
 }
@@ -62,7 +66,7 @@ func TestHistoryAndReadsCrossExpiredDeletes(t *testing.T) {
 				}
 			}
 			query := Query{Key: key, LatestVersion: stored.ID.Version, MaxVersion: maxVersion}
-			require.NoError(t, NewGetter().VisitWrites(l.visitBodies, findDelete, query, func(record *ledger.Record, _ *ledger.Write, isOldest bool) bool {
+			require.NoError(t, NewGetter().VisitWrites(bindSource(l.visitBodies), bindFinder(findDelete), query, func(record *ledger.Record, _ *ledger.Write, isOldest bool) bool {
 				actual = append(actual, record.ID)
 				return !isOldest
 			}))
@@ -79,9 +83,9 @@ func TestHistoryAndReadsCrossExpiredDeletes(t *testing.T) {
 
 func TestNoWriteIsTheOldestWhileTheIndexIsUnavailable(t *testing.T) {
 	l, visitCount := newMemoryLedger(3, func(ledger.Version) []string { return []string{"key"} }), 0
-	err := NewGetter().VisitWrites(l.visitBodies, func([]byte, ledger.Version, ledger.Version) (ledger.Version, error) {
+	err := NewGetter().VisitWrites(bindSource(l.visitBodies), bindFinder(func([]byte, ledger.Version, ledger.Version) (ledger.Version, error) {
 		return 0, cluster.ErrIndexUnavailable
-	},
+	}),
 		Query{Key: []byte("key"), LatestVersion: 3, MaxVersion: 3}, func(_ *ledger.Record, _ *ledger.Write, isOldest bool) bool {
 			require.False(t, isOldest)
 			visitCount++
@@ -89,4 +93,35 @@ func TestNoWriteIsTheOldestWhileTheIndexIsUnavailable(t *testing.T) {
 		})
 	require.ErrorIs(t, err, cluster.ErrIndexUnavailable)
 	require.Equal(t, 3, visitCount)
+}
+
+// The source overwrites its buffer when it is released, as another reader of the pool would.
+func TestFirstWriteIsReadAgainOnlyAfterItsSourceWasReleased(t *testing.T) {
+	for releasesSource, expectedReadCount := range map[bool]int{false: 1, true: 2} {
+		l := newMemoryLedger(1, func(ledger.Version) []string { return []string{"key"} })
+		var buffer []byte
+		openSource := func() (Source, func()) {
+			return func(first, last ledger.Version, visit func([]byte) error) error {
+				return l.visitBodies(first, last, func(body []byte) error {
+					buffer = slices.Clone(body)
+					return visit(buffer)
+				})
+			}, func() { clear(buffer) }
+		}
+		newFinder := func(releaseSource func()) DeleteFinder {
+			return func([]byte, ledger.Version, ledger.Version) (ledger.Version, error) {
+				if releasesSource {
+					releaseSource()
+				}
+				return 0, nil
+			}
+		}
+		var keys []string
+		require.NoError(t, NewGetter().VisitWrites(openSource, newFinder, Query{Key: []byte("key"), LatestVersion: 1, MaxVersion: 1}, func(_ *ledger.Record, write *ledger.Write, _ bool) bool {
+			keys = append(keys, string(write.Key))
+			return true
+		}))
+		require.Equal(t, []string{"key"}, keys, "releases_source=%t", releasesSource)
+		require.Equal(t, expectedReadCount, l.readCount, "releases_source=%t", releasesSource)
+	}
 }

@@ -30,7 +30,15 @@ type Query struct {
 }
 
 // VisitWrites passes the selected writes to visit, newest first, reading one record for each.
-func (g *Getter) VisitWrites(source Source, findDelete DeleteFinder, query Query, visit Visitor) error {
+func (g *Getter) VisitWrites(openSource SourceFactory, newFinder DeleteFinderFactory, query Query, visit Visitor) error {
+	source, release := openSource()
+	defer release()
+	// record aliases the last body, so it is empty once findDelete has released the source.
+	var record ledger.Record
+	findDelete := newFinder(func() {
+		record = ledger.Record{}
+		release()
+	})
 	key, firstVersion := query.Key, ledger.GenesisID.Version
 	versions := map[string]ledger.Version{string(key): cmp.Or(query.LatestVersion, afterAllVersions)}
 	var err error
@@ -41,7 +49,6 @@ func (g *Getter) VisitWrites(source Source, findDelete DeleteFinder, query Query
 	if err == nil && version == 0 {
 		version, err = findExpiredDelete(source, findDelete, key, firstVersion, query.MaxVersion)
 	}
-	var record ledger.Record
 	for err == nil && version != 0 {
 		var write *ledger.Write
 		if write, err = readWrite(source, &record, key, version); err != nil {
@@ -49,9 +56,9 @@ func (g *Getter) VisitWrites(source Source, findDelete DeleteFinder, query Query
 		}
 		previous, isLinked := write.PreviousVersion, write.PreviousVersion != 0
 		if !isLinked {
-			// findDelete may release the source, and with it the body.
-			record = ledger.Record{}
 			previous, err = findDelete(key, firstVersion, version-1)
+		}
+		if record.ID.IsZero() {
 			var readErr error
 			if write, readErr = readWrite(source, &record, key, version); readErr != nil {
 				return readErr

@@ -52,7 +52,7 @@ func (l *memoryLedger) visitBodies(first, last ledger.Version, visit func([]byte
 func (l *memoryLedger) readPage(t *testing.T, key string, maxVersion ledger.Version, limit int) (versions []ledger.Version) {
 	t.Helper()
 	query := Query{Key: []byte(key), LatestVersion: l.getLatestVersion(key), MaxVersion: maxVersion}
-	require.NoError(t, NewGetter().VisitWrites(l.visitBodies, findNoDelete, query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
+	require.NoError(t, NewGetter().VisitWrites(bindSource(l.visitBodies), bindFinder(findNoDelete), query, func(record *ledger.Record, write *ledger.Write, _ bool) bool {
 		require.Equal(t, key, string(write.Key))
 		versions = append(versions, record.ID.Version)
 		return len(versions) < limit
@@ -101,7 +101,7 @@ func TestReadCountFollowsTheResult(t *testing.T) {
 		page = l.readPage(t, "frequent-0", page[len(page)-1]-1, pageSize)
 	}
 	require.Equal(t, recordCount/2, entryCount)
-	require.Equal(t, entryCount+pageCount+1, l.readCount, "each page after the first, and the oldest write, costs one extra read")
+	require.Equal(t, entryCount+pageCount, l.readCount, "each page after the first costs one extra read")
 
 	for _, key := range []string{"frequent-0", "rare"} {
 		l.readCount = 0
@@ -113,10 +113,10 @@ func TestReadCountFollowsTheResult(t *testing.T) {
 func TestErrorsEndTheSearch(t *testing.T) {
 	l := newMemoryLedger(10, func(version ledger.Version) []string { return []string{fmt.Sprint(version % 2)} })
 	acceptAll := func(*ledger.Record, *ledger.Write, bool) bool { return true }
-	require.ErrorIs(t, NewGetter().VisitWrites(l.visitBodies, findNoDelete, Query{Key: []byte("0"), LatestVersion: 9, MaxVersion: 10}, acceptAll), ledger.ErrCorrupt)
+	require.ErrorIs(t, NewGetter().VisitWrites(bindSource(l.visitBodies), bindFinder(findNoDelete), Query{Key: []byte("0"), LatestVersion: 9, MaxVersion: 10}, acceptAll), ledger.ErrCorrupt)
 
 	expire := func(ledger.Version, ledger.Version, func([]byte) error) error { return cluster.ErrTimeout }
-	require.ErrorIs(t, NewGetter().VisitWrites(expire, findNoDelete, Query{Key: []byte("0"), LatestVersion: 10, MaxVersion: 3}, acceptAll), cluster.ErrTimeout)
+	require.ErrorIs(t, NewGetter().VisitWrites(bindSource(expire), bindFinder(findNoDelete), Query{Key: []byte("0"), LatestVersion: 10, MaxVersion: 3}, acceptAll), cluster.ErrTimeout)
 }
 
 func TestRetriedHistoryContinuesItsSearch(t *testing.T) {
@@ -129,12 +129,12 @@ func TestRetriedHistoryContinuesItsSearch(t *testing.T) {
 	var versions []ledger.Version
 	attemptHistory := func() error {
 		l.readCount = 0
-		return getter.VisitWrites(func(first, last ledger.Version, visit func([]byte) error) error {
+		return getter.VisitWrites(bindSource(func(first, last ledger.Version, visit func([]byte) error) error {
 			if l.readCount >= 150 {
 				return cluster.ErrTimeout
 			}
 			return l.visitBodies(first, last, visit)
-		}, findNoDelete, Query{Key: []byte("key"), LatestVersion: 10_100, MaxVersion: 5000}, func(record *ledger.Record, _ *ledger.Write, _ bool) bool {
+		}), bindFinder(findNoDelete), Query{Key: []byte("key"), LatestVersion: 10_100, MaxVersion: 5000}, func(record *ledger.Record, _ *ledger.Write, _ bool) bool {
 			versions = append(versions, record.ID.Version)
 			return true
 		})

@@ -13,7 +13,7 @@ import (
 func TestWalkKeepsNoBodyWhileItsSourceWaits(t *testing.T) {
 	var previous weak.Pointer[byte]
 	key, visitCount := []byte("key"), 0
-	require.NoError(t, NewGetter().VisitWrites(func(version, _ ledger.Version, visit func([]byte) error) error {
+	require.NoError(t, NewGetter().VisitWrites(bindSource(func(version, _ ledger.Version, visit func([]byte) error) error {
 		runtime.GC()
 		require.Nil(t, previous.Value(), "the body before version %d", version)
 		record := ledger.Record{
@@ -23,7 +23,7 @@ func TestWalkKeepsNoBodyWhileItsSourceWaits(t *testing.T) {
 		body := record.AppendFrame(nil)[ledger.FrameHeaderBytes:]
 		previous = weak.Make(&body[0])
 		return visit(body)
-	}, findNoDelete, Query{Key: key, LatestVersion: 3, MaxVersion: 3}, func(*ledger.Record, *ledger.Write, bool) bool {
+	}), bindFinder(findNoDelete), Query{Key: key, LatestVersion: 3, MaxVersion: 3}, func(*ledger.Record, *ledger.Write, bool) bool {
 		visitCount++
 		return true
 	}))

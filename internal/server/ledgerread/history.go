@@ -46,9 +46,8 @@ func (s *Service) VisitHistory(ctx context.Context, query service.HistoryQuery, 
 			selection.MaxVersion--
 		}
 	}
-	source, release := s.newSourceFactory(ctx, current)()
-	defer release()
-	return page.ReadAt, current.Getter.VisitWrites(source, s.newDeleteFinder(ctx, current, release), selection, visit)
+	newFinder := func(releaseSource func()) history.DeleteFinder { return s.newDeleteFinder(ctx, current, releaseSource) }
+	return page.ReadAt, current.Getter.VisitWrites(s.newSourceFactory(ctx, current), newFinder, selection, visit)
 }
 
 // newSourceFactory reads the versions that the store of current has applied, until ctx ends.

@@ -14,6 +14,7 @@ func init() {
 		{"lookup-in-partial-index", "TestLookupBeforeTheAvailableRecordsFails", "Not equal", index + "index.go", "indexed < needed.Last {", "false {"},
 		{"lost-records-ignored", "TestLookupBeforeTheAvailableRecordsFails", "history is unavailable", index + "index.go", "version == 0 && first < current.FirstVersion", "false"},
 		{"history-ends-at-index-failure", "TestNoWriteIsTheOldestWhileTheIndexIsUnavailable", "Should be false", "server/history/history.go", "previous == 0 && err == nil", "previous == 0"},
+		{"history-uses-released-body", "TestFirstWriteIsReadAgainOnlyAfterItsSourceWasReleased", "Not equal", "server/history/history.go", "\t\trecord = ledger.Record{}\n", ""},
 		{"missing-key-never-existed", "TestHistoryAndReadsCrossExpiredDeletes", "Not equal", "server/history/get.go", "= afterAllVersions", "= 0"},
 		{"expired-rows-hashed", "TestStateDoesNotDependOnWhichExpiredRowsAreDropped", "Not equal", state + "expiry.go", "if e.isRowExpired(space, key, value) {", "if false {"},
 		{"forgotten-client-is-new", "TestForgottenClientNeverHasANewRequest", "Not equal", state + "read.go", "isForgotten = dates.ContainsClient(client)", ""},
