@@ -330,6 +330,7 @@ A new entry takes the next free number, and gets a row here.
 | [331](decisions/331-leader-faults-at-full-size.md) | What requests wait for after a leader fault at full size | Mostly the 200 ms after the fault, on a host without spare CPU time; the target is missed |
 | [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
+| [335](decisions/335-the-cpu-time-by-cause.md) | The CPU time by cause | No cause has over a fifth. A large filter is built five times as fast; the total is unchanged, also with profile-guided optimization |
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
 
 ## Reviews and independent checks
