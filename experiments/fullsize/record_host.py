@@ -6,6 +6,7 @@ Each line has a "kind" and a Unix "time". The probes do the least that a commit 
 
 import argparse
 import collections
+import contextlib
 import functools
 import glob
 import gzip
@@ -134,7 +135,14 @@ def serve_echoes(_, port):
 def probe_echo(emit, host, port):
     while (connection := socket.socket()).connect_ex((host, port)):
         time.sleep(0.2)
-    repeat_probe(emit, "echo", 60, lambda: (connection.sendall(bytes(MESSAGE_BYTES)), connection.recv(MESSAGE_BYTES, socket.MSG_WAITALL)))
+
+    def exchange_message():
+        connection.sendall(bytes(MESSAGE_BYTES))
+        if not connection.recv(MESSAGE_BYTES, socket.MSG_WAITALL):
+            raise ConnectionError(f"{host}:{port} has closed the connection")
+
+    with contextlib.suppress(ConnectionError):  # The other host's recording has ended.
+        repeat_probe(emit, "echo", 60, exchange_message)
 
 
 def sample_steal(emit):

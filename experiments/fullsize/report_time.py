@@ -138,7 +138,7 @@ def report_time():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("result", help="the result of fullsize load, or of ledgerkv bench --json")
     parser.add_argument("hosts", nargs="+", help="the files of record_host.py")
-    parser.add_argument("--range", nargs=2, type=float, metavar=("START", "END"), help="seconds from the start of the window; the first two rows always cover the whole window")
+    parser.add_argument("--range", nargs=2, type=float, metavar=("START", "END"), help="seconds from the start of the window; the rows of the waits always cover the whole window")
     parser.add_argument("--timeline", type=float, metavar="SECONDS", help="add a row for each period of this length")
     parser.add_argument("--components", action="store_true", help="add each node's stages and CPU time by component")
     options = parser.parse_args()
@@ -150,6 +150,8 @@ def report_time():
     phases = result["wait_phases"]
     print("p50/p99:", "; ".join(f"{name} {values['p50_ms']:.2f}/{values['p99_ms']:.2f}" for name, values in [
         ("wait", result["writes"]["latency"]), ("before send", phases["before_send"]), ("generator lag", result["scheduling_lag"]), ("in flight", phases["in_flight"])]))
+    if minutes := result["writes"].get("minutes"):
+        print("wait by minute:", *(f"{minute['p50_ms']:.1f}/{minute['p99_ms']:.1f}" for minute in minutes))
     print(f"mean of the slowest 1%: {phases['slowest_before_send_ms']:.1f} before send, {phases['slowest_in_flight_ms']:.1f} in flight")
     probes = {name: [line["ms"] for host in hosts for line in host.lines[name] if host.nodes or name == "echo"] for name in ["echo", "read", "sync"]}
     if all(probes.values()):

@@ -78,6 +78,8 @@ type Statistics struct {
 	RetryCount       uint64      `json:"retries"`
 	Latency          Percentiles `json:"latency"`
 	Intervals        []Interval  `json:"intervals"`
+	// Minutes has the latency of each full minute, over the intervals that overlap it.
+	Minutes []Percentiles `json:"minutes,omitempty"`
 }
 
 // NewRecorder returns a Recorder for the window that follows warmup and lasts duration.
@@ -194,6 +196,9 @@ func (r *Recorder) GetStatistics() *Statistics {
 	}
 	for index := range r.intervals {
 		statistics.Intervals[index].SlowestCount = r.intervals[index].latencies.countAbove(statistics.Latency.P99)
+	}
+	for end := time.Minute; end <= r.end-r.start; end += time.Minute {
+		statistics.Minutes = append(statistics.Minutes, r.getLatencyBetween(end-time.Minute, end-1))
 	}
 	return statistics
 }

@@ -41,3 +41,13 @@ func TestRateRisesEvenlyToTheFinalRate(t *testing.T) {
 	}
 	require.InEpsilonSlice(t, []float64{10_000, 20_000, 40_000}, counts, 0.05)
 }
+
+func TestStatisticsHaveTheLatencyOfEachFullMinute(t *testing.T) {
+	recorder := NewRecorder(time.Second, 150*time.Second)
+	for index, scheduledTime := range []time.Duration{60 * time.Second, 61 * time.Second, 121 * time.Second} {
+		recorder.RecordOperation(scheduledTime, scheduledTime+time.Duration(index+1)*time.Millisecond, AnswerSuccess, 0)
+	}
+	minutes := recorder.GetStatistics().Minutes
+	require.Len(t, minutes, 2)
+	require.Equal(t, []Milliseconds{1, 2}, []Milliseconds{minutes[0].Max, minutes[1].Max})
+}
