@@ -32,14 +32,17 @@ func (r *recorder) probeRestoredCluster(ctx context.Context, oldOperations []*op
 	})
 	result := restoration{keptRecords: oldRecords[:keptCount]}
 	var writes, revocations []*operation
+	keptByUniqueKey := newLedgerModel(result.keptRecords).byUniqueKey
 	for _, o := range oldOperations {
 		isRequired := o.isSuccessful() && o.EndTime.Before(keptBefore)
 		if isRequired {
 			result.requiredOperations = append(result.requiredOperations, o)
 		}
+		// An idempotency key without a kept outcome may execute.
+		neverExecutes := o.Transaction.ClientID != "" || o.Transaction.IdempotencyKey != "" && keptByUniqueKey[o.Transaction.getUniqueKey()] != nil
 		if o.Kind == kindRevokePrincipal && isRequired {
 			revocations = append(revocations, o)
-		} else if o.Kind == kindWrite && o.Transaction.ClientID != "" && o.Principal == "" && o.Mode != modeConflict {
+		} else if neverExecutes && o.Principal == "" && o.Mode != modeConflict {
 			writes = append(writes, o)
 		}
 	}

@@ -28,6 +28,7 @@ The checker takes the exported ledger as the one true order. It evaluates each r
 | Access, revocation | A new credential works at once, a read outside the grants fails, and nothing succeeds after a revocation |
 | Record times | They never decrease, and lie between the request and its answer |
 | **Standby** | It decides no write. Its reads, watches, statuses, receipts and revocations follow the rules above |
+| **Failover, old requests, old records** | After the cluster has stopped, the standby is promoted. It has every acknowledged write and revocation, with its status, receipt and history, and executes none of 5,000 old requests |
 | Rolling upgrade | With `-old-binary`, all of these except the standby. The new requests begin after the finalize step |
 | Service | Every node is ready within a minute of each fault, and serves at the end |
 
@@ -37,8 +38,8 @@ The faults were already complete: kills, shutdowns, pauses, full, partial and on
 
 | Promises | Where they are checked |
 |---|---|
-| Backup, recovery, old requests and old records | `promisecheck restored`, which the checker's own test runs after a restore, without load |
-| Membership, last copy, pruning under a failing archive, authentic records, tamper evidence, trust, fencing and promotion | The tests that guarantees.md names |
+| Backup and recovery | `promisecheck restored`, which the checker's own test runs after a restore, without load |
+| Membership, last copy, pruning under a failing archive, authentic records, tamper evidence, trust, fencing, a planned switch and a failover under load | The tests that guarantees.md names |
 | Outbox, discovery and import | The conformance tests. The recorder uses no shipped client |
 | Loss of unsynced writes, damaged and full disks, clock jumps | The simulator and the fault cases. A reboot in `faultrun` keeps the page cache |
 | The 24 hours of an `Idempotency-Key`, and the expiry of old clients | The simulator |

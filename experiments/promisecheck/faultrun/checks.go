@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 )
@@ -51,9 +53,6 @@ func (r *faultRun) stopConvergedCluster(ctx context.Context) error {
 			err = errors.Join(err, fmt.Errorf("node %d has the alarms %q", node.ID, status.Alarms))
 		}
 	}
-	if r.standby != nil {
-		err = errors.Join(err, r.standby.Stop(ctx))
-	}
 	return errors.Join(err, r.cluster.Stop(ctx))
 }
 
@@ -75,22 +74,47 @@ func (r *faultRun) checkFiles(ctx context.Context) error {
 	// No --prefix selects both the recorder's keys and the system keys.
 	err := r.runCommand(ctx, "export.jsonl", "bash", "-c", `set -o pipefail; "$@" | grep -F -e '"key":"k/' -e '"system_key":"'`, "export",
 		r.binary, "audit", "export", directories[0], "--trust", r.cluster.TrustPath, "--archive", r.getPath("archive"))
-	if err == nil {
+	isExported := err == nil
+	go func() {
+		if !isExported || r.standby == nil {
+			results <- nil
+			return
+		}
+		results <- r.checkFailover(ctx)
+	}()
+	if isExported {
 		// The faults stop the archive's uploader too, so its lag has no limit.
 		err = r.runCommand(ctx, "check.txt", r.getPath("promisecheck"), append([]string{
 			"check", "-trust", r.cluster.TrustPath, "-history", r.getPath("history.jsonl"), "-export", r.getPath("export.jsonl"), "-min-terms", "8", "-max-archive-lag", "0",
 		}, r.isolationFlags...)...)
 	}
-	err = errors.Join(err, <-results, <-results, r.compareManifests())
+	err = errors.Join(err, <-results, <-results, <-results, r.compareManifests())
 	if log.Printf("compared %d pairs of snapshot manifests", r.manifestPairCount); r.manifestPairCount == 0 {
 		err = errors.Join(err, errors.New("no two nodes had a snapshot manifest with the same name"))
 	}
-	for _, name := range []string{"check.txt", "verify.txt", "compare.txt"} {
+	outputNames := []string{"check.txt", "verify.txt", "compare.txt"}
+	if r.standby != nil {
+		outputNames = append(outputNames, "restored.txt")
+	}
+	for _, name := range outputNames {
 		content, readErr := os.ReadFile(r.getPath(name))
 		fmt.Printf("%s", content)
 		err = errors.Join(err, readErr)
 	}
 	return err
+}
+
+// checkFailover promotes the standby of the stopped cluster. It has answered the recorder's final scan, so it must keep every recorded write.
+func (r *faultRun) checkFailover(ctx context.Context) error {
+	directory, admin := r.standby.GetConfigDirectory(), r.cluster.AdminDirectory
+	keyPath := filepath.Join(r.cluster.GetConfigDirectory(), "succession.key")
+	if err := r.runCommand(ctx, "promote.txt", r.binary, "standby", "promote", directory, "--succession-key", keyPath, "--accept-loss"); err != nil {
+		return err
+	}
+	err := r.runCommand(ctx, "restored.txt", r.getPath("promisecheck"), "restored", "-endpoints", strings.Join(r.standby.GetEndpoints(), ","),
+		"-ca-file", filepath.Join(admin, "ca.crt"), "-token-file", filepath.Join(admin, "token"), "-trust", filepath.Join(directory, "trust.json"),
+		"-history", r.getPath("history.jsonl"), "-export", r.getPath("export.jsonl"), "-kept-before", fmt.Sprint(time.Now().Unix()+1))
+	return errors.Join(err, r.standby.Stop(ctx))
 }
 
 // compareManifests requires equal bytes in the snapshot manifests that have the same name. The nodes may be running.
