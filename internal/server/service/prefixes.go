@@ -3,6 +3,7 @@ package service
 import (
 	"bytes"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -28,8 +29,10 @@ func (s *Service) listKeysAsOf(call *Call, prefix []byte, asOf ledger.Transactio
 			// The values may be large, and no caller needs them.
 			items = append(items, transaction.Item{Key: bytes.Clone(item.Key), ID: item.ID})
 		}
-		if hasMore, scan.StartAfter = page.HasMore, page.NextStartAfter; hasMore && len(scan.StartAfter) == 0 {
-			scan.StartAfter = items[len(items)-1].Key
+		// A page that ends while the scan's index is built has passed no key, and the next one continues that work.
+		hasMore, scan.StartAfter = page.HasMore, page.NextStartAfter
+		if hasMore && len(items) < itemLimit && call.Err() != nil {
+			return nil, cluster.ErrTimeout
 		}
 	}
 	return items, nil
