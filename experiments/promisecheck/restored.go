@@ -15,6 +15,8 @@ import (
 const (
 	probeWorkerCount = 32
 	maxProbedWrites  = 5000
+	// The retry of a kept request with a condition on a prefix reads every later record, so only recent ones are repeated.
+	maxPrefixRetryAgeVersions = 300_000
 )
 
 // restoration is what the old cluster had answered, and what its restored or recovered successor answers.
@@ -38,11 +40,9 @@ func (r *recorder) probeRestoredCluster(ctx context.Context, oldOperations []*op
 		if isRequired {
 			result.requiredOperations = append(result.requiredOperations, o)
 		}
-		// An idempotency key without a kept outcome may execute.
-		neverExecutes := o.Transaction.ClientID != "" || o.Transaction.IdempotencyKey != "" && keptByUniqueKey[o.Transaction.getUniqueKey()] != nil
 		if o.Kind == kindRevokePrincipal && isRequired {
 			revocations = append(revocations, o)
-		} else if neverExecutes && o.Principal == "" && o.Mode != modeConflict {
+		} else if o.Kind == kindWrite && isProbedWrite(o, keptByUniqueKey[o.Transaction.getUniqueKey()], oldRecords[len(oldRecords)-1].ID) {
 			writes = append(writes, o)
 		}
 	}
@@ -59,6 +59,14 @@ func (r *recorder) probeRestoredCluster(ctx context.Context, oldOperations []*op
 		return result, fmt.Errorf("the cluster did not answer every request within -timeout: %w", err)
 	}
 	return result, nil
+}
+
+// isProbedWrite takes the kept record of o, or nil. An idempotency key without a kept outcome may execute.
+func isProbedWrite(o *operation, kept *transaction, lastID transactionID) bool {
+	sent := &o.Transaction
+	hasPrefixCondition := slices.ContainsFunc(sent.Conditions, func(required condition) bool { return required.Prefix != "" })
+	isExpensive := hasPrefixCondition && kept != nil && lastID.getVersion()-kept.ID.getVersion() > maxPrefixRetryAgeVersions
+	return o.Principal == "" && o.Mode != modeConflict && !isExpensive && (sent.ClientID != "" || sent.IdempotencyKey != "" && kept != nil)
 }
 
 func isRetryable(statusCode int) bool {
