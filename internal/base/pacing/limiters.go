@@ -16,6 +16,8 @@ const (
 	// or at rebuildRatePerGrowth times the ledger's growth if that is more, so that the rebuild ends.
 	MinRebuildBytesPerSecond = 64 << 20
 	rebuildRatePerGrowth     = 4
+	// rebuildSlack lets that work recover the time for which a busy host has not scheduled it. At the minimum rate it is about BurstBytes.
+	rebuildSlack = 15 * time.Millisecond
 )
 
 // ByteLimiter blocks a task to keep it within a rate.
@@ -61,7 +63,7 @@ func (l rebuildLimiter) WaitN(ctx context.Context, bytes int) (err error) {
 	_, growth := l.governor.GetRates()
 	weight := MinRebuildBytesPerSecond / max(rebuildRatePerGrowth*growth, MinRebuildBytesPerSecond)
 	now := time.Now()
-	dueAt := now.Add(l.budget.ChargeWork(now, now, weight*float64(bytes)))
+	dueAt := now.Add(l.budget.ChargeWork(now.Add(-rebuildSlack), now, weight*float64(bytes)))
 	for ; bytes > 0 && err == nil; bytes -= BurstBytes {
 		err = l.maximum.WaitN(ctx, min(bytes, BurstBytes))
 	}

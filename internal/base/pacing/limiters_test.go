@@ -24,3 +24,19 @@ func TestThrottleKeepsItsRateInVirtualTime(t *testing.T) {
 		require.ErrorIs(t, throttle(1), context.Canceled)
 	})
 }
+
+func TestRebuildKeepsItsMinimumRateAcrossSchedulingDelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		latency, startTime := &LatencyGovernor{busyUntil: time.Now().Add(time.Hour)}, time.Now()
+		budget := latency.NewBudget(MinRebuildBytesPerSecond)
+		budget.rate = MinRebuildBytesPerSecond
+		limiter := NewGovernor(func() float64 { return 0 }).NewRebuildLimiter(budget, 8*MinRebuildBytesPerSecond)
+		for index := range MinRebuildBytesPerSecond / ThrottleUnitBytes {
+			if index%30 == 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.NoError(t, limiter.WaitN(t.Context(), ThrottleUnitBytes))
+		}
+		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.03, "simulated seconds")
+	})
+}
