@@ -10,18 +10,18 @@ import (
 
 // readSuccession warns unless the kept state names t.SuccessionKey. The clients may know a later key than that state.
 func (t Target) readSuccession(parent *ParentState) (settings succession.Settings, _ error) {
-	if t.SuccessionKey == nil {
-		return settings, nil
-	}
 	entry, err := parent.Store.GetEntry([]byte(succession.SettingsKey))
 	if err == nil {
 		settings, err = succession.DecodeSettings(entry.Value)
 	}
-	if key := succession.GetPublicKey(t.SuccessionKey); err == nil && key != settings.PublicKey {
+	if err != nil || t.SuccessionKey == nil {
+		return settings, err
+	}
+	if key := succession.GetPublicKey(t.SuccessionKey); key != settings.PublicKey {
 		parent.AddWarning("the succession key is %s, and the kept state names %q; only clients that have learned the former will follow", key, settings.PublicKey)
 		settings.PublicKey = key
 	}
-	return settings, err
+	return settings, nil
 }
 
 // signSuccession returns the writes that make genesis the successor of replaced, and of each ancestor of that whose end is discarded.

@@ -16,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -265,6 +266,10 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *Pare
 	transactions := continuation.ListRevocations(result.LaterPrincipals)
 	if t.SuccessionKey != nil {
 		transactions = append(transactions, t.signSuccession(parent.settings, parent.replaced, starter.Genesis, result))
+	} else if settings := parent.settings; len(settings.StandbyAddresses) > 0 {
+		// The parent's standbys do not follow this ledger, and would count as older than its own.
+		settings.StandbyAddresses = nil
+		transactions = append(transactions, []transaction.Write{{Key: []byte(succession.SettingsKey), Value: settings.Encode()}})
 	}
 	if err := writeDataDirectory(starter, data, transactions); err != nil {
 		return fmt.Errorf("start ledger %s: %w", result.LedgerID, err)
