@@ -214,6 +214,7 @@ type failureBody struct {
 		Principal           *string           `json:"principal"`
 		LastRequestNumber   jsonRequestNumber `json:"last_request_number"`
 		TransactionID       TransactionID     `json:"transaction_id"`
+		Statement           string            `json:"statement"`
 	} `json:"error"`
 	Outcome Outcome       `json:"outcome"`
 	ReadAt  TransactionID `json:"read_at"`
@@ -232,6 +233,7 @@ func (b *failureBody) convertToError() *Error {
 		Code: b.Error.Code, Message: b.Error.Message, ConditionIndex: b.Error.ConditionIndex, WriteIndex: b.Error.WriteIndex, Outcome: b.Outcome, ReadAt: b.ReadAt,
 		Failures: convertFailedChecks(b.Error.Failures), AreFailuresComplete: b.Error.AreFailuresComplete,
 		part: b.Error.Part, principalName: b.Error.Principal, lastRequestNumber: uint64(b.Error.LastRequestNumber), committedID: b.Error.TransactionID,
+		statement: b.Error.Statement,
 	}
 	if b.Outcome == OutcomeRefused && (failure.Code == ErrInvalidRequest || failure.Code == ErrTooLarge) && failure.part != partContent {
 		failure.Outcome = OutcomeNotSubmitted

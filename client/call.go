@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/model/succession"
 )
 
 const (
@@ -316,7 +318,10 @@ func (c *Client) recordFailure(source *endpoint, failure *Error) {
 	}
 	if source.discovery != nil {
 		c.discovery.recordFailure(source)
-		c.startLookup(source, failure)
+		// Only a node of the predecessor sends a statement with its error.
+		if !c.followStatement(succession.SignedStatement(failure.statement), source.url, c.getLedgerID()) {
+			c.startLookup(source, failure)
+		}
 	}
 }
 

@@ -137,6 +137,7 @@ type Error struct {
 	principalName     *string
 	lastRequestNumber uint64
 	committedID       TransactionID
+	statement         string
 }
 
 func newError(code Code, format string, arguments ...any) *Error {

@@ -156,14 +156,24 @@ func (c *Client) followStatements(ctx context.Context, url string) (isBusy bool)
 		return ctx.Err() != nil
 	}
 	for _, signed := range list.Statements {
-		if adopted, isAdopted := c.adoptSuccessor(signed, url, response.Header.Get(headerLedgerID)); isAdopted {
-			slog.Warn("ledgerkv: following the ledger's successor", "ledger_id", adopted.SuccessorID, "last_kept_transaction_id", adopted.LastKeptID)
-			if c.options.OnSuccession != nil {
-				c.options.OnSuccession(adopted)
-			}
-		}
+		c.followStatement(signed, url, response.Header.Get(headerLedgerID))
 	}
 	return false
+}
+
+// followStatement is adoptSuccessor, and reports a succession to the program. signed may be empty.
+func (c *Client) followStatement(signed succession.SignedStatement, sourceURL, sourceLedgerID string) (isAdopted bool) {
+	if signed == "" {
+		return false
+	}
+	adopted, isAdopted := c.adoptSuccessor(signed, sourceURL, sourceLedgerID)
+	if isAdopted {
+		slog.Warn("ledgerkv: following the ledger's successor", "ledger_id", adopted.SuccessorID, "last_kept_transaction_id", adopted.LastKeptID)
+		if c.options.OnSuccession != nil {
+			c.options.OnSuccession(adopted)
+		}
+	}
+	return isAdopted
 }
 
 // adoptSuccessor does nothing unless the announced key has signed a successor of the client's ledger. The file is saved before any request goes there.

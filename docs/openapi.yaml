@@ -1678,6 +1678,7 @@ components:
               description: With `invalid_request` and `too_large`, what was rejected. Only `content` judges every attempt, since a proxy may have altered the rest.
             principal: {type: string, description: "If the header `Ledger-Principal` was wrong, the principal of the credential."}
             transaction_id: {$ref: "#/components/schemas/TransactionID"}
+            statement: {type: string, description: "With `wrong_ledger` from a node whose ledger has a successor, the signed statement that names it."}
             last_request_number: {$ref: "#/components/schemas/ExactNumber"}
             write_index: {type: integer, description: "The first write that refused the transaction: by its `add`, by the right `create`, or by a rule."}
             failures:

@@ -654,6 +654,35 @@ func TestConformanceOfSuccessionOfABusyCluster(t *testing.T) {
 	})
 }
 
+// No standby address answers, and the proxy refuses each request for the statements, as an overloaded node would.
+func TestClientFollowsTheStatementInAnError(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
+	standby := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
+	target, err := url.Parse(cluster.Nodes[0].Endpoint)
+	require.NoError(t, err)
+	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) }, ModifyResponse: func(response *http.Response) error {
+		if announced, err := succession.ParseAnnouncement(response.Header.Get(succession.AnnouncementHeader)); err == nil {
+			announced.StandbyAddresses = nil
+			response.Header.Set(succession.AnnouncementHeader, announced.Format())
+		}
+		if response.Request.URL.Path == succession.StatementsPath {
+			response.StatusCode = http.StatusForbidden
+		}
+		return nil
+	}}
+	proxy := httptest.NewServer(forwarder)
+	t.Cleanup(proxy.Close)
+	writer := connectToCluster(t, client.Options{Endpoints: []string{proxy.URL}})
+	_, err = writer.Put(ctx, "before", nil)
+	require.NoError(t, err)
+	switchToStandby(ctx, t, cluster, standby)
+	waitUntilSuperseded(ctx, t, cluster.Nodes...)
+	_, err = writer.Put(ctx, "after", nil, client.RequireExists("before"))
+	require.NoError(t, err, "the client needed a request for the statement")
+}
+
 func TestConformanceOfPlannedSwitch(t *testing.T) {
 	runWithClientsThatHave(t, featureSuccession, func(ctx context.Context, t *testing.T, program []string) {
 		cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})

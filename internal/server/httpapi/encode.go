@@ -93,6 +93,9 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	case part != "":
 		e.RawStr(`,"part":`)
 		e.Str(string(part))
+	case failure.Statement != "":
+		e.RawStr(`,"statement":`)
+		e.Str(string(failure.Statement))
 	case failure.Principal != nil:
 		e.RawStr(`,"principal":`)
 		e.Str(*failure.Principal)

@@ -9,6 +9,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/ledger"
@@ -95,6 +96,8 @@ type Error struct {
 	LastNumber uint64
 	// Principal is set if the credential belongs to another principal than the request expects.
 	Principal *string
+	// Statement is set for CodeWrongLedger if the ledger has a successor. It saves each client a connection to ask for it.
+	Statement succession.SignedStatement
 	part      Part
 	// RetryAfter, unless 0, is the time until a rate limit admits the request.
 	RetryAfter time.Duration
@@ -177,7 +180,7 @@ func (s *Service) ConvertError(err error) *Error {
 	case errors.Is(err, cluster.ErrUnavailable):
 		code = CodeUnavailable
 	case errors.Is(err, successor.ErrSuperseded):
-		code = CodeWrongLedger
+		return &Error{Code: CodeWrongLedger, Message: err.Error(), Statement: s.succession.GetView().SignedSuccessor}
 	case errors.Is(err, cluster.ErrTimeout):
 		code = CodeTimeout
 	case errors.Is(err, cluster.ErrOverloaded):

@@ -51,9 +51,9 @@ type View struct {
 	Announcement string
 	// KeyCount is how many of the two system keys exist.
 	KeyCount uint64
-	// Successor is nil unless the ledger has one. signedSuccessor is its signed form.
+	// Successor is nil unless the ledger has one. SignedSuccessor is its signed form.
 	Successor       *succession.Statement
-	signedSuccessor succession.SignedStatement
+	SignedSuccessor succession.SignedStatement
 	// isOpened is set by the first system keys. awaitsPoll is set from then until the first poll, if they name a standby.
 	isOpened, awaitsPoll bool
 	hasFenceKey          bool
@@ -90,7 +90,7 @@ func NewTracker(genesis *ledger.Genesis, nodeDirectory string, logger *slog.Logg
 	}
 	// The directory may since have passed to a node of another ledger.
 	if statement.PredecessorID == genesis.LedgerID {
-		view.Successor, view.signedSuccessor, t.hasMarker = &statement, signed, true
+		view.Successor, view.SignedSuccessor, t.hasMarker = &statement, signed, true
 	}
 	return t, nil
 }
@@ -166,7 +166,7 @@ func (v *View) CheckServing() error {
 func (v *View) ListStatements() succession.StatementList {
 	statements := append([]succession.SignedStatement{}, v.Statements...)
 	if v.Successor != nil {
-		statements = append(statements, v.signedSuccessor)
+		statements = append(statements, v.SignedSuccessor)
 	}
 	return succession.StatementList{Statements: statements}
 }
@@ -179,7 +179,7 @@ func (t *Tracker) AcceptStatement(signed succession.SignedStatement) error {
 	}
 	t.updateView(func(view *View) {
 		if view.Successor == nil {
-			view.Successor, view.signedSuccessor = &statement, signed
+			view.Successor, view.SignedSuccessor = &statement, signed
 			t.logger.Error("not serving: the ledger has a successor", "successor_id", statement.SuccessorID, "last_kept_transaction_id", statement.LastKeptID)
 		}
 	})
@@ -192,7 +192,7 @@ func (t *Tracker) writeMarker() error {
 	if t.hasMarker {
 		return nil
 	}
-	if err := durable.ReplaceFile(vfs.Default, t.markerPath, []byte(t.view.Load().signedSuccessor+"\n")); err != nil {
+	if err := durable.ReplaceFile(vfs.Default, t.markerPath, []byte(t.view.Load().SignedSuccessor+"\n")); err != nil {
 		return fmt.Errorf("record that the ledger has a successor: %w", err)
 	}
 	t.hasMarker = true

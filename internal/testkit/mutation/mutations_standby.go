@@ -36,6 +36,8 @@ func init() {
 			replaceText("admin/promotion/promote.go", "fencedFor == p.result.LedgerID", "true")),
 		newMutation("standby/client-waits-for-a-silent-cluster", processes, "TestConformanceOfSuccessionOfASilentCluster/go", "the client did not leave a silent cluster",
 			replaceText("../client/call.go", "h.checkSuccession(time.Now())", "")),
+		newMutation("standby/error-lacks-the-statement", processes, "TestClientFollowsTheStatementInAnError", "the client needed a request for the statement",
+			replaceText("server/httpapi/encode.go", `case failure.Statement != "":`, "case false:")),
 		newMutation("audit/removal-excuses-any-gap", processes, "TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter", "down for longer than the interval",
 			replaceText("storage/archiveaudit/audit_voters.go", "<= c.RemovalInterval, err", "<= c.RemovalInterval || true, err")),
 		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
