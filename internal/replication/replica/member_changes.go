@@ -39,6 +39,8 @@ type changeCoordinator struct {
 	// proposedAfter is the version of the membership whose successor was last proposed.
 	proposedAfter  ledger.Version
 	nextTransferAt time.Time
+	// activatedAt is when this leader began to evaluate requests.
+	activatedAt time.Time
 	// acceptedUpgrade is the last upgrade whose request this leader accepted.
 	acceptedUpgrade ledger.Upgrade
 }
@@ -63,9 +65,15 @@ func (r *Replica) handleChangeRequest(originID ledger.NodeID, request *membershi
 		return refusal.CorrelationID == request.CorrelationID && refusal.Term == request.Term
 	}); index >= 0 {
 		r.sendRefusal(originID, r.refusals[index])
-	} else if state := &r.coordinator; state.request == nil && r.mayChangeMembers() && !r.hasChangeBegun(&request.Change) {
+	} else if state := &r.coordinator; state.request == nil && r.mayChangeMembers() && !r.hasChangeBegun(&request.Change) && !r.isOwnRemovalDeferred(&request.Change) {
 		state.request, state.originID, state.checkEndsAt = request, originID, time.Time{}
 	}
+}
+
+// isOwnRemovalDeferred lets a new leader first execute the removal for which its predecessor may have
+// handed over. Two voters that are both to be removed would otherwise pass the leadership back and forth.
+func (r *Replica) isOwnRemovalDeferred(change *membership.Change) bool {
+	return change.Kind == membership.RemoveMember && change.Node.ID == r.nodeID && r.now.Sub(r.coordinator.activatedAt) < transferInterval
 }
 
 func (r *Replica) hasChangeBegun(change *membership.Change) bool {

@@ -13,6 +13,7 @@ func (r *Replica) activateSequencer() {
 		Index: r.applied.Log.Index, LastVersion: r.applied.LastID.Version, Time: r.applied.Time, Digest: r.applied.Digest, SystemVersion: r.store.GetSystemVersion(),
 		ClusterVersion: r.applied.ClusterVersion, Rules: r.store.GetRules(), Retention: r.applied.Expiry.Retention, IsFenced: r.options.IsFenced != nil && r.options.IsFenced(),
 	})
+	r.coordinator.activatedAt = r.now
 	r.signatures = signatureCollector{proposedVersion: r.checkpoint.Version, signatures: map[ledger.Checkpoint]map[ledger.NodeID][]byte{}}
 }
 

@@ -89,6 +89,18 @@ func TestRemovalThatLosesTheMajorityIsRefused(t *testing.T) {
 	c.CheckInvariants()
 }
 
+func TestSimultaneousRemovalsOfBothVotersDoNotSwapTheLeadership(t *testing.T) {
+	c := startLedCluster(t, Config{NodeCount: 2})
+	first, second := c.Nodes[0], c.Nodes[1]
+	// Each leader gets the request for its own removal before the other one, which has to cross a link.
+	startTerm, calls := first.GetStatus().Term, []*ChangeCall{first.SubmitChange(first.GetRemoval()), second.SubmitChange(second.GetRemoval())}
+	c.RunFor(2 * time.Second)
+	require.LessOrEqual(t, second.GetStatus().Term, startTerm+1, "the term after both removals were requested")
+	require.True(t, calls[0].IsDone() && calls[1].IsDone(), "both requests have ended")
+	require.NotEqual(t, first.IsRemoved(), second.IsRemoved(), "exactly one voter is removed")
+	c.CheckInvariants()
+}
+
 func TestDeposedLeaderRefusesNothing(t *testing.T) {
 	c := startLedCluster(t, Config{NodeCount: 3})
 	deposed, successor := c.Nodes[0], c.Nodes[1]
