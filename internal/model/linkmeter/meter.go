@@ -74,7 +74,9 @@ const (
 	// The round trip counts for at most maxSharedQueueDelay above its minimum. The window thus competes with other traffic for an ordinary
 	// router queue and follows a longer path, but does not fill a very long queue, in which votes and heartbeats would wait too.
 	maxSharedQueueDelay = 250 * time.Millisecond
-	// The window is at least minWindowBytes while the link has recently been saturated, and defaultWindowBytes otherwise.
+	// A minimum round trip of minAmbiguousRoundTrip is longer than any terrestrial path.
+	minAmbiguousRoundTrip = 2 * maxSharedQueueDelay
+	// The window is at least minWindowBytes while the link is limited to its rate, and defaultWindowBytes otherwise.
 	minWindowBytes, defaultWindowBytes = 8 << 10, 128 << 10
 	maxWindowBytes                     = 16 << 20
 	// Producers keep about maxQueueDelay of data pending on a saturated link, and may always have minPendingBytes.
@@ -183,14 +185,32 @@ func (m *Meter) RecordAcknowledgement(channel Channel, offset uint64, isPrompt b
 		if m.acknowledgementDelay > 0 {
 			answered.sentAt = now.Add(-max(now.Sub(answered.sentAt)-m.acknowledgementDelay, m.roundTrip.getMinimum()))
 		}
-		m.roundTrip.addSample(answered, now)
+		m.addRoundTrip(answered, now)
 	}
 	f.requests = append(f.requests[:0], f.requests[answeredCount:]...)
 }
 
 // RecordHandshake takes a round trip of a new connection, which was measured from sentAt to now.
 func (m *Meter) RecordHandshake(sentAt, now time.Time) {
-	m.roundTrip.addSample(request{sentAt: sentAt, mayHaveQueue: m.mayHaveQueue(now)}, now)
+	m.addRoundTrip(request{sentAt: sentAt, mayHaveQueue: m.mayHaveQueue(now)}, now)
+}
+
+func (m *Meter) addRoundTrip(answered request, now time.Time) {
+	wasAmbiguous := m.isMinimumAmbiguous()
+	if m.roundTrip.addSample(answered, now); m.isMinimumAmbiguous() && !wasAmbiguous {
+		// The earlier rate times this round trip may be far more than the link holds, so the window restarts from its smallest size.
+		m.rate.bytesPerSecond = minWindowBytes / m.getWindowDuration().Seconds()
+	}
+}
+
+// isMinimumAmbiguous reports a minimum round trip that may be a standing queue of other nodes' data. No sample tells that from a long path.
+func (m *Meter) isMinimumAmbiguous() bool {
+	return m.roundTrip.getMinimum() >= minAmbiguousRoundTrip
+}
+
+// isLimitedToRate reports whether the link must be assumed to carry no more than its measured rate.
+func (m *Meter) isLimitedToRate(now time.Time) bool {
+	return m.rate.wasRecentlySaturated(now) || m.isMinimumAmbiguous()
 }
 
 // DiscardPending forgets the bytes that are queued or unacknowledged. They count as sent, but not as delivered.
@@ -226,7 +246,7 @@ func (m *Meter) GetWindowBytes(now time.Time) int {
 		return minWindowBytes
 	}
 	floorBytes := defaultWindowBytes
-	if m.rate.wasRecentlySaturated(now) {
+	if m.isLimitedToRate(now) {
 		floorBytes = minWindowBytes
 	}
 	return max(int(min(m.rate.bytesPerSecond*m.getWindowDuration().Seconds(), maxWindowBytes)), floorBytes)
@@ -256,7 +276,7 @@ func (m *Meter) GetEstimate(now time.Time) Estimate {
 		ControlDelay:   m.getControlDelay(now),
 	}
 	bytesPerSecond := estimate.BytesPerSecond
-	if !m.rate.wasRecentlySaturated(now) {
+	if !m.isLimitedToRate(now) {
 		// The rate may only show how little was sent. The link is assumed to deliver its window.
 		bytesPerSecond = max(bytesPerSecond, float64(m.GetWindowBytes(now))/m.getWindowDuration().Seconds())
 	}
@@ -264,7 +284,7 @@ func (m *Meter) GetEstimate(now time.Time) Estimate {
 	estimate.QueueDelay = max(max(drainTime, data.getSilence(now))-estimate.RoundTrip-m.acknowledgementDelay, 0)
 	if m.hasLongSharedQueue(now) || data.getSilence(now) >= estimate.RoundTrip+m.acknowledgementDelay+maxQueueDelay {
 		estimate.MaxPendingBytes = minPendingBytes
-	} else if m.rate.wasRecentlySaturated(now) {
+	} else if m.isLimitedToRate(now) {
 		estimate.MaxPendingBytes = max(int(bytesPerSecond*(m.getWindowDuration()+m.acknowledgementDelay+maxQueueDelay).Seconds()), minPendingBytes)
 	}
 	return estimate

@@ -139,6 +139,21 @@ func TestOnlySteadyRoundTripsEndALocalMinimumEarly(t *testing.T) {
 	}
 }
 
+func TestQueueOfOtherNodesDoesNotEnlargeTheWindow(t *testing.T) {
+	link := newTestLink(100*time.Microsecond, 1e9)
+	link.offerLoad(1e6, time.Second)
+	for range steadySampleCount {
+		link.now = link.now.Add(2 * time.Second)
+		link.RecordHandshake(link.now.Add(-time.Second), link.now)
+	}
+	link.DiscardPending(Control)
+	link.DiscardPending(Data)
+	estimate := link.GetEstimate(link.now)
+	require.Equal(t, time.Second, estimate.MinRoundTrip)
+	require.Equal(t, minWindowBytes, link.GetWindowBytes(link.now), "the window")
+	require.Less(t, estimate.GetBudgetBytes(), 2*minWindowBytes, "the budget")
+}
+
 func TestDiscardedBytesAreNeitherPendingNorDelivered(t *testing.T) {
 	link := newTestLink(time.Millisecond, 100_000)
 	link.offerLoad(1e6, time.Second)

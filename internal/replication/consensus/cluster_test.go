@@ -38,6 +38,8 @@ type testCluster struct {
 	messages  []testMessage
 	// isDelivered decides each message; the others are lost.
 	isDelivered func(testMessage) bool
+	// linkEstimate describes every link. It delays no message.
+	linkEstimate linkmeter.Estimate
 }
 
 type testMessage struct {
@@ -63,7 +65,7 @@ type testMember struct {
 func (m *testMember) Schedule(_ stage.Stage, task stage.Task) { m.tasks = append(m.tasks, task) }
 
 func (m *testMember) GetLinkEstimate(ledger.NodeID, time.Time) linkmeter.Estimate {
-	return linkmeter.Estimate{}
+	return m.cluster.linkEstimate
 }
 
 func (m *testMember) Send(peerID ledger.NodeID, _ cluster.StreamType, payload []byte) bool {

@@ -37,6 +37,8 @@ type election struct {
 
 	campaignTimeout  detector.Timeout
 	failedRoundCount int
+	// campaignLatency is the latency from which deferCampaign last derived campaignTimeout.
+	campaignLatency time.Duration
 	// firstCampaignAt is the start of the first campaign since a leader was heard. It is zero once a late answer has been ignored.
 	firstCampaignAt time.Time
 	// hasWithdrawn is set if the current campaign must not start a term.
@@ -74,6 +76,7 @@ func (e *election) checkTimers() time.Time {
 		n.options.Logger.Info("leader is silent", "leader_id", n.state.LeaderID, "term", n.state.Term, "timeout", n.detector.GetLeaderTimeout())
 		e.suspectLeader()
 	}
+	e.shortenOutdatedTimeout()
 	if n.detector.CheckExpiry(&e.campaignTimeout) {
 		e.deferCampaign()
 		if e.failedRoundCount++; e.failedRoundCount > 1 {
@@ -142,8 +145,23 @@ func (e *election) deferCampaign() {
 	const maxDoublingCount = 8
 	n := e.node
 	backoff := min(minRoundTimeout<<min(e.failedRoundCount, maxDoublingCount), maxBackoff)
-	timeout := backoff + 3*max(n.detector.GetMajorityLatency(), n.disk.writer.syncLatency)
+	e.campaignLatency = e.getLatency()
+	timeout := backoff + 3*e.campaignLatency
 	e.campaignTimeout = detector.NewTimeout(n.now, timeout+time.Duration(n.options.Random.Int64N(int64(timeout))))
+}
+
+func (e *election) getLatency() time.Duration {
+	return max(e.node.detector.GetMajorityLatency(), e.node.disk.writer.syncLatency)
+}
+
+// shortenOutdatedTimeout follows a round trip that has fallen. A long queue drains while no node leads,
+// and a timeout of up to six of its round trips would leave the idle link without an election.
+func (e *election) shortenOutdatedTimeout() {
+	if previous := e.campaignTimeout; e.campaignLatency > max(2*e.getLatency(), maxBackoff) {
+		if e.deferCampaign(); previous.DueAt.Before(e.campaignTimeout.DueAt) {
+			e.campaignTimeout = previous
+		}
+	}
 }
 
 func (e *election) handleVoteRequest(message *raftpb.Message) {
@@ -153,7 +171,7 @@ func (e *election) handleVoteRequest(message *raftpb.Message) {
 		return
 	}
 	if n.state.Role == cluster.RoleLeader {
-		n.leadership.quorumCheck.recordCandidate(n, ledger.NodeID(message.GetFrom()))
+		n.leadership.quorumCheck.recordCandidate(ledger.NodeID(message.GetFrom()))
 	}
 	n.stepRaft(message)
 	// A granted vote defers this node's own campaign, which may be due in this round.

@@ -24,22 +24,45 @@ const (
 // Such a leader refuses requests and asks for an election, so to step down only frees its own vote. If its
 // links are merely slow, that would replace the commits of its entries in transit by an election over the same links.
 type quorumCheck struct {
-	// hasCandidate is set once a peer that this node can answer has asked for its vote.
-	hasCandidate bool
+	// candidateIDs holds the peers that have asked for this node's vote since the loss of its majority.
+	candidateIDs []ledger.NodeID
 }
 
-func (q *quorumCheck) recordCandidate(n *Node, candidateID ledger.NodeID) {
-	link := n.detector.GetLinkEstimate(candidateID)
-	q.hasCandidate = q.hasCandidate || link.ControlDelay < link.MinRoundTrip+maxCandidateQueueDelay
+func (q *quorumCheck) recordCandidate(candidateID ledger.NodeID) {
+	if !slices.Contains(q.candidateIDs, candidateID) {
+		q.candidateIDs = append(q.candidateIDs, candidateID)
+	}
+}
+
+// mayAdvance reports whether Raft's count of heartbeats without a majority may advance.
+func (q *quorumCheck) mayAdvance(n *Node) bool {
+	// The present delay decides, since a candidate's request may have passed a queue just before it grew.
+	isUndelayed := func(id ledger.NodeID) bool {
+		link := n.detector.GetLinkEstimate(id)
+		return link.ControlDelay < link.MinRoundTrip+maxCandidateQueueDelay
+	}
+	if lossDuration := n.detector.GetQuorumLossDuration(); lossDuration > 0 {
+		return lossDuration >= maxQuorumWait || slices.ContainsFunc(q.candidateIDs, isUndelayed)
+	}
+	q.candidateIDs = nil
+	// The detector's timeout may be longer than Raft's count, which must not end the term first.
+	// It has no timeout before the first answers of a term.
+	return !n.detector.HasResponsiveMajority() || n.hasHeardMajorityWithin(checkQuorumHeartbeats/3*n.detector.GetHeartbeatInterval())
+}
+
+func (n *Node) hasHeardMajorityWithin(duration time.Duration) bool {
+	voterIDs, heardCount := n.membership.GetVoterIDs(), 0
+	for _, id := range voterIDs {
+		if id == n.options.NodeID || n.now.Sub(n.leadership.followers[id].at) < duration {
+			heardCount++
+		}
+	}
+	return heardCount >= cluster.GetMajority(len(voterIDs))
 }
 
 // sendHeartbeats also advances Raft's quorum check, unless that is suspended.
 func (q *quorumCheck) sendHeartbeats(n *Node) {
-	lossDuration := n.detector.GetQuorumLossDuration()
-	if lossDuration == 0 {
-		q.hasCandidate = false
-	}
-	if lossDuration == 0 || lossDuration >= maxQuorumWait || q.hasCandidate {
+	if q.mayAdvance(n) {
 		n.raft.Tick()
 	} else {
 		// Raft accepts a local message only from a local sender.

@@ -19,6 +19,8 @@ type latencyHistory struct {
 	// isEstimated is set while the commit latency results from those terms.
 	isEstimated bool
 	lastSample  time.Duration
+	// peakRoundTrip is the longest round trip to a majority since this node had a leader.
+	peakRoundTrip time.Duration
 }
 
 func (d *Detector) startTerm() {
@@ -27,6 +29,17 @@ func (d *Detector) startTerm() {
 	estimate := max(failedTermGrowthFactor*d.commitLatency, minFailedTermLatency)
 	if estimate = min(estimate, now.Sub(history.uncommittedSince)/failedDurationDivisor, maxCommitLatency); estimate > d.commitLatency {
 		d.commitLatency, history.isEstimated = estimate, true
+	}
+}
+
+// subtractDrainedQueue lowers the commit latency with a long round trip that has halved. Without a leader, no commit could show that.
+func (d *Detector) subtractDrainedQueue(roundTrip time.Duration) {
+	peak := &d.latencyHistory.peakRoundTrip
+	if d.leaderID != 0 || roundTrip > *peak {
+		*peak = roundTrip
+	} else if *peak > max(2*roundTrip, maxLatencySample) {
+		d.commitLatency = max(d.commitLatency-(*peak-roundTrip), min(d.commitLatency, minFailedTermLatency))
+		*peak = roundTrip
 	}
 }
 

@@ -52,6 +52,7 @@ func (d *Detector) updateLinks() {
 	d.leader.link.isMajorityDistant = d.links.isMajorityDistant
 	if slices.Sort(roundTrips); d.majority > 0 && len(roundTrips) >= d.majority {
 		d.links.majorityRoundTrip = roundTrips[d.majority-1]
+		d.subtractDrainedQueue(d.links.majorityRoundTrip)
 	}
 }
 

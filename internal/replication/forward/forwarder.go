@@ -73,6 +73,7 @@ type Forwarder struct {
 	transmittedAt    time.Time
 	largestSentBytes int
 
+	backoff         backoff
 	roundTrip       time.Duration
 	answeredVersion ledger.Version
 }
@@ -128,7 +129,7 @@ func (f *Forwarder) SendRequests(now time.Time, budgetBytes int, send func([]Req
 	if f.unsentSince.IsZero() {
 		f.unsentSince = f.Timer.StartStep()
 	}
-	if f.isSendDeferred(now) || budgetBytes <= 0 {
+	if f.isSendDeferred(now) || budgetBytes <= 0 || !f.backoff.maySend(now) {
 		return
 	}
 	f.Timer.FinishStep(stage.StepForward, f.unsentSince)
@@ -142,6 +143,9 @@ func (f *Forwarder) SendRequests(now time.Time, budgetBytes int, send func([]Req
 		submission.lastSentAt, submission.resendAt = now, now.Add(submission.resendInterval)
 		requests = submission.appendUnanswered(requests)
 		messageBytes, budgetBytes = messageBytes+submission.sizeBytes, budgetBytes-submission.sizeBytes
+		if f.backoff.recordSend(now, submission.unansweredCount); !f.backoff.maySend(now) {
+			budgetBytes = 0
+		}
 		// The leader evaluates a message when it has read all of its keys, so a bulk submission shares none.
 		if f.firstUnsent == nil || budgetBytes <= 0 || messageBytes >= maxMessageBytes || submission.cost.IsBulk() || f.firstUnsent.Value.(*Submission).cost.IsBulk() {
 			submission.sentAt = f.Timer.StartStep()
@@ -170,6 +174,7 @@ func (f *Forwarder) isSendDeferred(now time.Time) bool {
 
 // HandleReplies records answers. Duplicates and late answers are ignored.
 func (f *Forwarder) HandleReplies(now time.Time, replies []Reply) {
+	f.backoff.recordReplies(len(replies), f.heldRequests)
 	for _, reply := range replies {
 		submission, index := f.submissions[reply.CorrelationID.Submission], reply.CorrelationID.Index
 		if submission == nil || index < 0 || index >= len(submission.results) || submission.results[index].Code != 0 {

@@ -79,8 +79,11 @@ func (r *Replica) advanceForwarder() {
 		r.sendToLeader(forward.EncodeCancellation(abandoned))
 	}
 	budgetBytes := math.MaxInt
-	if r.forwarder.GetHeldCount() > 0 {
-		budgetBytes = r.getLinkBudget(r.getNextHop(r.routing.route.RelayID, leaderID))
+	if leaderID != r.nodeID && r.forwarder.GetHeldCount() > 0 {
+		link := r.detector.GetLinkEstimate(r.getNextHop(r.routing.route.RelayID, leaderID))
+		if budgetBytes = link.GetBudgetBytes(); r.forwarder.UpdateBackoff(r.now, link) {
+			budgetBytes = 0
+		}
 	}
 	if state := &r.routing; r.now.Before(state.heldUntil) && r.forwarder.HasUnsentRequests() {
 		if r.wakeBy(state.heldUntil); state.hasSentFirstRequest || !r.consensus.HasSyncedTerm() {

@@ -49,6 +49,7 @@ func (r *Replica) advanceRoute() {
 		if route.Term != state.usedRoute.Term && r.detector.IsMajorityDistant() && route.LeaderID != r.nodeID {
 			state.heldUntil, state.hasSentFirstRequest = r.now.Add(2*r.detector.GetLinkEstimate(route.LeaderID).RoundTrip), false
 		}
+		r.forwarder.RecordRouteChange(route.Term != state.usedRoute.Term)
 		state.usedRoute = route
 		r.resubmitHeldRequests()
 	}

@@ -9,7 +9,7 @@ func init() {
 	}
 	registerMutations(
 		newSimulationMutation("congestion/forwarder-keeps-sending", "TestForwarderHoldsRequestsWhileItsStreamIsCongested", "the number of request messages",
-			replaceText("replication/replica/forwarding.go", "if r.forwarder.GetHeldCount() > 0 {", "if false {")),
+			replaceText("replication/replica/forwarding.go", "if leaderID != r.nodeID && r.forwarder.GetHeldCount() > 0 {", "if false {")),
 		newMutation("congestion/relay-keeps-sending", "TestForwardedRequestsDoNotAccumulateOnCongestedLinks",
 			replaceText("replication/replica/routing.go", "r.getLinkBudget(relay.DestinationID) == 0", "false")),
 		newMutation("congestion/leader-keeps-proposing", "TestProposalsDoNotAccumulateOnCongestedLinks",
