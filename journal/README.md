@@ -169,6 +169,7 @@ A new entry takes the next free number, and gets a row here.
 
 | Entry | Question | Choice | Gain |
 |---|---|---|---|
+| [345](decisions/345-commits-behind-a-shared-queue.md) | Why did commits still stop behind a shared queue? | Forwarding follows the replies, and a queue neither enlarges a window nor ends a term | 1 failure in 72 runs instead of 8 in 20; still open |
 | [205](decisions/205-peer-session.md) | How do peers survive slow and flapping links? | A resumable session with a measured window | 3-7 s without a commit instead of 35 |
 | [206](decisions/206-timeouts-from-link-estimates.md) | How do timeouts follow a link? | From the link's estimate | From 26 of 100 failing seeds to 2 of 400 |
 | [207](decisions/207-compression-between-sites.md) | Should links between sites be compressed? | Yes, where it is measured to pay | 390 bytes per JSON commit instead of 1,051 |
@@ -341,6 +342,7 @@ A new entry takes the next free number, and gets a row here.
 | [113](decisions/113-promise-check-at-full-rate.md) | The promises at the full rate | No loss or wrong answer; one stall fixed, and the archive's lag missed |
 | [143](decisions/143-seeds-and-promises-after-the-speed-work.md) | Seeds and promises after the speed work | 14 of 100,000 seeds failed; the promises held |
 | [149](decisions/149-the-checks-of-release-0.2.0.md) | The checks of release 0.2.0 | 532 cases passed, and 57 open ones failed |
+| [346](decisions/346-rate-of-the-promise-check.md) | Did the promise check across sites become slower? | Only with a generator of four processors, which now gets 16 | 29,700/s for both builds, in one run each; the cause is not established |
 | [310](decisions/310-promise-check-across-sites.md) | The promises across sites, as one command | No loss or wrong answer; one stall fixed |
 | [355](decisions/355-promises-of-release-0.3.0.md) | The promises of release 0.3.0, and their check | The checker covers the requests of cluster version 3 and a standby |
 | [39](decisions/39-review-of-clients-and-access.md) | Clients and access | 14 faults fixed |

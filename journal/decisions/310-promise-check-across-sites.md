@@ -13,7 +13,7 @@ All ran on one shared 32-core machine, with 30,000 handoffs a second offered. No
 | f692707b | 11 | 17 | 2.35 million | 10,500 | 70 to 120 |
 | f692707b | 13 | 20 | 2.89 million | 16,900 | about 27 |
 
-**The lower rates of the later commits are unexplained.** The seeds and the host's load differ, and the builds were not timed alternately. Compare them with one seed on an idle machine.
+**The lower rates of the later commits are unexplained.** The seeds and the host's load differ, and the builds were not timed alternately. [346](346-rate-of-the-promise-check.md) compares them with one seed on an idle machine.
 
 Two rolling upgrades from 0.2.0 at 5,000 a second passed, as did a run with a round trip of 60 ms and packet loss, and one in which a scratch variant added and removed ten voters.
 A build whose read index omits the offered entries failed two rules, so the check does exercise commit offers.
