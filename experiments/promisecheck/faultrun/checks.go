@@ -18,7 +18,8 @@ import (
 
 // runBench accepts a run that could not send every scheduled request: bench prints a result only if its checks pass.
 func (r *faultRun) runBench(ctx context.Context) error {
-	err := r.runCommand(ctx, "bench.json", r.binary, "bench", "--json", "--credentials", r.cluster.AdminDirectory, "--rate", fmt.Sprint(r.rate),
+	// With its default of four processors, the generator cannot clear the backlog of the faults. See journal/decisions/346.
+	err := r.runCommand(ctx, "bench.json", "env", "GOMAXPROCS=16", r.binary, "bench", "--json", "--credentials", r.cluster.AdminDirectory, "--rate", fmt.Sprint(r.rate),
 		"--terminals", fmt.Sprint(max(r.rate*2/15, 10)), "--duration", r.duration.String(), "--keys", "100000", "--event-keys", "400000", "--drain-timeout", "20s")
 	var result struct {
 		Writes struct {
