@@ -174,7 +174,7 @@ func TestUpgradeKeepsTheAnswersOfARestoredLedger(t *testing.T) {
 func TestOtherPrincipalCannotExpireAnEntryOfAnEarlierOutbox(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, SnapshotInterval: 1 << 20})
 	ledgerID, number := getLedgerID(t, c), getOutboxNumber(time.Now())
 	ownerOptions, otherOptions := addWriter(ctx, t, c, "gate"), addWriter(ctx, t, c, "other")
 	formatEntry := func(number uint64) (string, []string) {
@@ -191,7 +191,9 @@ func TestOtherPrincipalCannotExpireAnEntryOfAnEarlierOutbox(t *testing.T) {
 	require.Equal(t, make([]string, len(foreignLines)), listCodes(foreignResults))
 
 	pending, _ := formatEntry(number + 1)
-	for _, target := range []*localcluster.Cluster{restoreCurrentState(ctx, t, c), c} {
+	// This restore precedes the backup's snapshot, so it rebuilds the outcomes from the records.
+	_, lastVersion, _ := strings.Cut(foreignResults[len(foreignResults)-1].TransactionID, ".")
+	for _, target := range []*localcluster.Cluster{restoreCurrentState(ctx, t, c, "--to", lastVersion), c} {
 		options := target.GetClientOptions()
 		options.Token = ownerOptions.Token
 		owner := newWireClient(ctx, t, options, target.Nodes[0])
