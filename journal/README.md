@@ -56,7 +56,7 @@ A new entry takes the next free number, and gets a row here.
 | [85](decisions/85-forgetting-clients.md) | How can a client be forgotten? | A date in its ID | Not measured; 12 bytes per record |
 | [150](decisions/150-one-request-identity.md) | What identifies a request? | A session, independent of principal and ledger | Replaces 795 lines of claims; 1.6% more CPU time |
 | [151](decisions/151-moving-outcomes-to-version-3.md) | How do old outcomes reach cluster version 3? | They are copied while the upgrade record is applied | One pause, of 11.2 s with three million rows |
-| [351](decisions/351-sorting-the-outcomes-before-the-upgrade.md) | How is that pause bounded? | An external sort before the record | 94 MiB and 0.8 s in one run |
+| [351](decisions/351-sorting-the-outcomes-before-the-upgrade.md) | How is that pause bounded? | An external sort before the record | 46 to 236 MiB and 0.5 to 0.8 s in 20 runs |
 | [352](decisions/352-the-owner-of-a-legacy-session.md) | Who can expire the entries of a 0.2.0 outbox? | Only its first sender | Not measured; a limit remains until the upgrade is finalized |
 | [155](decisions/155-clients-under-one-identity.md) | How do the clients use that identity? | Every generated ID is a session | Not measured; removes the cause of 16 open cases |
 
@@ -341,6 +341,7 @@ A new entry takes the next free number, and gets a row here.
 | [18](decisions/18-promise-check.md) | The promises, in four rounds between machines | No safety promise was violated |
 | [113](decisions/113-promise-check-at-full-rate.md) | The promises at the full rate | No loss or wrong answer; one stall fixed, and the archive's lag missed |
 | [143](decisions/143-seeds-and-promises-after-the-speed-work.md) | Seeds and promises after the speed work | 14 of 100,000 seeds failed; the promises held |
+| [350](decisions/350-the-checks-of-release-0.3.0.md) | Release 0.3.0 as a user: the upgrade, stored data and installation | No step failed; two cores were measured only on a busy host |
 | [149](decisions/149-the-checks-of-release-0.2.0.md) | The checks of release 0.2.0 | 532 cases passed, and 57 open ones failed |
 | [346](decisions/346-rate-of-the-promise-check.md) | Did the promise check across sites become slower? | Only with a generator of four processors, which now gets 16 | 29,700/s for both builds, in one run each; the cause is not established |
 | [310](decisions/310-promise-check-across-sites.md) | The promises across sites, as one command | No loss or wrong answer; one stall fixed |

@@ -1,4 +1,4 @@
-# Finalizing stalled writes for every outbox row (open)
+# Finalizing stalled writes for every outbox row
 
 Case `finalizing_stalls_writes_for_every_outbox_row`. A model tester found it in the first build of [the migration](../decisions/151-moving-outcomes-to-version-3.md).
 

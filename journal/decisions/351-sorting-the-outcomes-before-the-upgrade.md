@@ -25,10 +25,27 @@ A restore, a standby and a node that replays the record after a crash sort at th
 
 ## Result
 
-The first run of the case, on a busy host, grew by 94 MiB, and its longest write took 0.8 s.
+All runs shared a busy host, so the times show only the shape. The case is unchanged, and allows 256 MiB.
+
+| Series of the case | Load of the host | Verdicts | Growth, MiB | Longest write, s |
+|---|---|---|---|---|
+| With a map as the sort's buffer | 110 to 220 | 7 passes | 94 to 222 | 0.6 to 2.6 |
+| With reused buffers | 130 to 180 | 15 passes, and then 3 concurrent runs exceeded the case's 115 s | 71 to 222 | 0.6 to 1.6 |
+| The same | 70 to 200 | 20 passes, and 1 run exceeded 115 s beside two that took 112 and 114 s | 88 to 210 | 0.5 to 4.6 |
+| The same, at normal priority | About 80 | 20 consecutive passes | 46 to 236 | 0.5 to 0.8 |
+
+The growth is the collector's headroom over the case's 200,000 active clients: the heap may triple before a collection. Reusing the sort's buffers did not lower it, and the margin to the limit is small.
+
+`BenchmarkUpgrade` ran once, with the first buffer and at a load of about 180. Each size has 200,000 active clients.
+
+| Rows | Sort, s | Applying the record, s | Flush, s |
+|---|---|---|---|
+| 500,000 | 0.5 | 1.6 | 1.4 |
+| 1,500,000 | 3.0 | 2.1 | 3.6 |
+| 6,000,000 | 14.2 | 1.9 | 10.1 |
 
 ## What is still linear
 
 - The command waits for the sort, and the runs take about 100 bytes of disk for each row until the flush ends.
-- The flush of the record takes time in proportion to the rows. Entries are applied meanwhile, until two more flush points wait. At 30,000 handoffs a second that is about 3 s, so a far larger table can still pause writes. That was not run.
+- The flush of the record takes time in proportion to the rows. Entries are applied meanwhile, until two more flush points wait. At 30,000 handoffs a second that is about 3 s, so a table of several million rows can still pause writes at that rate. That was not run.
 - The filter of the delta takes a few bytes for each opening.

@@ -1,0 +1,43 @@
+# The checks of release 0.3.0 as a user
+
+A model followed the documents on a 32 vCPU machine that other work kept at a load of 80 to 200. No wait or duration below is a measurement of the product.
+
+## The upgrade from 0.2.0
+
+Five nodes with TLS and a pruning directory archive were upgraded one at a time, went back to 0.2.0, were upgraded again and were finalized. The load was `bench --driver client` of 0.2.0 at 1,500 handoffs a second,
+and a Go and a Python outbox of 0.2.0 that sent throughout. Four more outboxes of 0.2.0 had crashed with 100 pending entries each, after the first had committed.
+
+| Check | Result |
+|---|---|
+| The load | Its checks of the answers and the final state passed in both of two runs, with 192,248 and 148,727 commits and no unknown outcome |
+| The pending outboxes, two with their old client and two with the new one | Each counter and each history has exactly 100 writes. An image under another principal got the same results |
+| The outboxes that kept sending | Each result is a commit, and the counter and the history agree with them |
+| `audit compare --archive`, `audit verify` and `audit replay` | The five replicas and the archive agree, and every voter attests every chunk. In the second run, the Python verifier also accepted the extracted archive |
+| After the finalize step | The old `backup` and the old `serve` are refused, and so is the old location. The old binary restores that location, and the new one a new location |
+
+No step failed. Comparing the commands, the Go and Python APIs and the alerts of both releases found two breaking changes and one alert that the changelog lacked.
+
+## Stored data
+
+`TestDataOfEveryReleaseOpens` passed with the ten fixtures of 0.1.0, 0.2.0-dev and 0.2.0, and `TestConformanceOfStoredOutboxes` with the four stored outboxes. Release 0.1.0 had no outbox.
+The fixtures of 0.2.0 had been written by separate edits of one test. The test now writes [each kind](../../tests/testdata/releases/README.md), and a superseded, a promoted and a following node.
+
+## Installation
+
+Each of these committed a handoff against three nodes with TLS, outside the checkout.
+
+| Part | From a package | From a `file://` git URL |
+|---|---|---|
+| Binary | The archive for `linux-amd64`, which two builds gave byte for byte | `go install` in its clone |
+| Go | A module ZIP file of the tree, through a directory as the proxy | `replace` with its clone |
+| Python | A wheel | `pip install 'git+URL#subdirectory=python'` |
+| TypeScript | `npm pack` in the archive | `npm pack` in its clone |
+| Java | `java/build` in the archive | `java/build` in its clone |
+
+The machine had no Python package index, so pip ran with `--no-build-isolation` and the system's setuptools. The four other archives and Maven were not tried.
+
+## Two cores
+
+In a fresh clone under `taskset`, the README's handoff and the tutorial printed what they document.
+
+`bench --local` passed every check of its answers and files, but exited with status 1: other work shared the two cores, and it could offer only a third of its 1,500 handoffs a second.
