@@ -182,6 +182,7 @@ A new entry takes the next free number, and gets a row here.
 | [278](decisions/278-the-backlog-of-a-site.md) | How is a site's backlog sent? | Once per 2 ms | Not established |
 | [215](decisions/215-standby.md) | How does a second cluster take over? | Standby nodes follow signed records; a key names the successor | A median lag of 0.4 to 1.2 s; a promotion of 4 million keys in 0.27 s |
 | [340](decisions/340-one-right-to-succeed.md) | Which of several standbys may be promoted? | Only the oldest, also by a planned switch | Four orders of commands that gave two successors are refused |
+| [341](decisions/341-the-drill-at-full-load.md) | Does the drill of a lost site hold at 30,000 handoffs/s? | Yes, in two checked runs; an old node sends the statement with its error | A failover in 1.3 to 1.4 s and a switch in 2.0 to 2.2 s; a new standby lagged by up to 8.2 s |
 | [179](decisions/179-sites-in-bench.md) | How does `bench` model sites? | Its proxies share one link model | Not measured |
 | [180](decisions/180-site-model-against-tcp.md) | Does that model match real TCP? | It stays without a congestion window | Delay and goodput agree; loss does not, with CUBIC |
 | [181](decisions/181-sites-in-the-simulator.md) | How does the simulator model sites? | With the same link model | 3,100 seeds were safe; 27 of 100 missed the liveness targets |

@@ -81,4 +81,4 @@ A model tester promoted two standbys that could not reach each other, and both l
 The cost is one more confirmation, `--other-standbys-stopped`, when the cluster and its oldest standby are lost together. A wrong confirmation, or a restore beside a promotion, still gives two ledgers.
 
 A second tester switched to the younger standby, made it unreachable, and then promoted the oldest with `--accept-loss`. That succeeded although the oldest had the fence in its own records, and it is now refused.
-An oldest standby that has missed the fence still accepts, so such a switch warns. Closing that gap would restrict planned switches to the oldest standby, or need its acknowledgement of the fence.
+An oldest standby that has missed the fence still accepts, so such a switch warns. Closing that gap would restrict planned switches to the oldest standby, or need its acknowledgement of the fence. [Journal 340](340-one-right-to-succeed.md) does the former.

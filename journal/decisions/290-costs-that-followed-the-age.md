@@ -57,3 +57,8 @@ The load of a snapshot now writes the tables of up to 32 key ranges concurrently
 A node could load the keys of the range from an archived snapshot, and redo the later records. Within the seven kept snapshots, the cost is already bounded by seven days. Beyond them it needs snapshots that never expire.
 Exponential thinning does not help, since the distance to the previous snapshot stays a share of the age. With one snapshot a month, a scan reads up to 30 TB on a serving node, the inspection of snapshot files grows with the age,
 and a statement becomes invalid once all but one of its signers have left. With one a day, it reads 1.2 TB and the archive grows by a fifth. `audit replay --from T --to T` does that work away from the cluster.
+
+## The exit status of a bounded restore
+
+A restore into its own archive still exits with status 0 beside an old lost chunk. Any check that could find the loss follows the age, and failing whenever chunks are unchecked would fail every large restore, whose state is verified and usable.
+The words did mislead. They suggested that the nodes' later check is as good, although only another restore can correct a loss, and JSON had no warning. It is now a warning that names the consequence and the full check.
