@@ -120,6 +120,28 @@ func TestRekeyedRowsDoNotDependOnThePreparation(t *testing.T) {
 	}
 }
 
+func TestRowsOfAppliedDeltasAreRekeyedAfterAPreparation(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	source := openUpgradingStore(t, options)
+	source.applyRefusal(t, []byte("first\x00gate.0"), 1, false)
+	for index := range testClientCount {
+		source.applyRefusal(t, formatClient(index), 1, index == testClientCount-1)
+	}
+	require.False(t, source.requests.IsActive([]byte("first\x00gate.0")))
+	source.writeFlushes(t, 0)
+	var paths []string
+	for _, delta := range listFiles(t, source.Store).Deltas {
+		paths = append(paths, source.snapshots.GetPath(delta.Name))
+	}
+
+	options.DataDirectory, options.Deterministic = "/follower", true
+	follower := openUpgradingStore(t, options)
+	follower.PrepareUpgrade(ledger.ClusterVersion3)
+	require.NoError(t, follower.ApplyDeltas(paths...))
+	follower.applyUpgrade(t)
+	require.Equal(t, transaction.RequestDecided, follower.getState(t, formatLegacyKey("gate"), 1), "state of an entry from a delta")
+}
+
 func TestRowAfterTheUpgradeReplacesItsUnflushedSources(t *testing.T) {
 	store, key := openUpgradingStore(t, newTestOptions(vfs.NewMem())), formatLegacyKey("gate")
 	store.applyRefusal(t, []byte("first\x00gate.0"), 1, false)

@@ -41,6 +41,8 @@ func init() {
 		{"rekeying-takes-any-writer", requestTable, "TestRekeyingTakesASessionOnlyFromItsOwner", "last number of the session", "storage/requesttable/rekey.go", "len(claims) > 0 &&", "false &&"},
 		{"rekeying-omits-later-rows", store, prepared, "outcome of", "storage/store/apply.go", "s.trackActiveMemtableLocked()", "false"},
 		{"rekeying-keeps-forgotten-rows", store, prepared, "deltas with", "storage/store/rekey_index.go", "!isActive && x.forgotten", "false && !isActive && x.forgotten"},
+		{"rekeying-uses-the-oldest-row", store, prepared, "outcome of", "storage/store/rekey_index.go", "left.start-right.start", "right.start-left.start"},
+		{"rekeying-omits-applied-deltas", store, "TestRowsOfAppliedDeltasAreRekeyedAfterAPreparation", "state of an entry from a delta", "storage/store/transfer.go", "\t\ts.discardRekeying()\n", ""},
 		{"lookup-misses-unflushed-rekeying", store, prepared, "outcome of", "storage/store/read.go", "rekeyed = s.acquireRekeyingLocked(rowKey)", ""},
 		{"any-sender-expires-legacy-entries", store, foreign, "state of the pending entry", "storage/requesttable/legacy_session.go", "owner.Fingerprint == senderEntry.fingerprint", "true || owner.Fingerprint == 0"},
 		{"lookup-misses-foreign-entry", store, foreign, "state of a foreign entry", "storage/store/read.go", "if foreignState == transaction.RequestDecided {", "if false && foreignState == 0 {"},
