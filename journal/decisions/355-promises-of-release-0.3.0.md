@@ -67,6 +67,7 @@ All ran on a shared machine of 32 cores with a load average of 100 to 200. **Non
 | c10648a6 | Upgrade from 0.2.0 | 960 of 1,000 | The checker rejected three session IDs with an index, just after the upgrade record. Each had executed once. The format's description was too narrow, and both were corrected |
 | 0827b11a | Default | 1,490 of 1,500 | [A panic after the failover](../bugs/retry_with_prefix_condition_panics_after_restore.md) |
 | c15e79f0 with that fix | Default | 3,840 of 30,000 | Passed, with 18 faults and 63,520 recorded acknowledgements |
+| 774217e1 | Upgrade from 0.2.0 | 1,000 offered | [An ordered request followed a higher number](../bugs/ordered_request_follows_higher_number_before_finalizing.md). That is open, and the checker counts such records as "not judged" |
 
 A wiped node took 13 to 43 s to become ready in these runs. In the two logs that were read, most of that was the log's replay over a link of 10 ms.
 The retry of a request with a prefix condition in a restored ledger reads every later record, so the failover repeats only such requests of the last 300,000 versions.
@@ -79,7 +80,7 @@ The retry of a request with a prefix condition in a restored ledger reads every 
 | Credentials | 11,500 pipelined requests with five credentials on shared connections, directly and through nginx and HAProxy; grants that change under open connections | Each status and value was the expected one |
 | Buffers | 3,500 writes whose clients timed out or reset while nodes were paused; slow readers and watchers of values up to 1 MiB | No mixed content and no gap |
 | Fuzzers | `FuzzReadRequest`, `FuzzDecodeTransaction`, `FuzzDecodeKeys` and `FuzzParseQuery`, for 2 minutes each. The first three compare with the standard library | 1.4 million inputs passed |
-| Retention, rules and deletes by prefix | Wipes, replacements, restores, recoveries, switches and failovers in random order, with and without an archive, also with nested prefixes of removed policies. After each, earlier versions, histories, `audit get` and `audit replay` were compared with a model | Four seeds had no wrong answer |
+| Retention, rules and deletes by prefix | Wipes, replacements, restores, recoveries, switches and failovers in random order, with and without an archive, also with nested prefixes of removed policies. After each, earlier versions, histories, `audit get` and `audit replay` were compared with a model | Six seeds had no wrong answer |
 | Late fixes | 96 paused runs of `audit get` on a growing ledger; three runs of the case of two copies; 150 races of a rule with an overlapping policy | Passed |
 | Several standbys | Switches, failovers, removals and concurrent commands over five ledgers | [One needless refusal](../bugs/restored_ledger_keeps_old_standby.md) |
 | The final fence | Over 30 switches that raced with cancellations and second runs, while commands and nodes were killed or paused | No acknowledged write was lost |
