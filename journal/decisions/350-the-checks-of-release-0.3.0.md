@@ -40,4 +40,10 @@ The machine had no Python package index, so pip ran with `--no-build-isolation` 
 
 In a fresh clone under `taskset`, the README's handoff and the tutorial printed what they document.
 
-`bench --local` passed every check of its answers and files, but exited with status 1: other work shared the two cores, and it could offer only a third of its 1,500 handoffs a second.
+| Command, on commit 849b1122 | Result |
+|---|---|
+| `go run ./cmd/ledgerkv bench --local`, with an empty build cache | 5.5 minutes, most of it the build. Its checks of the answers and files passed, but it exited with status 1, since it could not offer its 1,500 handoffs a second. So did a second run |
+| `go test ./...`, with the cache of that build | It passed in 11.4 minutes, and took 19.7 minutes of CPU time. **That misses the target of 5 minutes** |
+
+The host withheld 8 to 28% of the processor time, and other work shared the two cores. In two more pairs of concurrent runs, release 0.2.0 failed to offer the rate too: it committed 184 and 323 a second, and this release 68 and 716.
+So no valid run of `bench --local` on two cores was seen. Both commands need repeating on an idle machine. The slowest packages were `audit`, `catchup`, `archiver`, `store`, `simulation` and `history`, with 103 to 161 s each.
