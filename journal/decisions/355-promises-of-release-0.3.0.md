@@ -58,7 +58,7 @@ Its test alters a real history for each of its rules, and fails if a rule has no
 
 ## Runs
 
-All ran on a shared machine of 32 cores with a load average of 100 to 200. **None reached 30,000 handoffs a second**, and a comparison of the old and the new recorder's cost did not complete.
+All ran on a shared machine of 32 cores with a load average of 50 to 200. **None reached 30,000 handoffs a second**, and a comparison of the old and the new recorder's cost did not complete.
 
 | Commit | Variant | Achieved of offered | Result |
 |---|---|---|---|
@@ -68,8 +68,10 @@ All ran on a shared machine of 32 cores with a load average of 100 to 200. **Non
 | 0827b11a | Default | 1,490 of 1,500 | [A panic after the failover](../bugs/retry_with_prefix_condition_panics_after_restore.md) |
 | c15e79f0 with that fix | Default | 3,840 of 30,000 | Passed, with 18 faults and 63,520 recorded acknowledgements |
 | 774217e1 | Upgrade from 0.2.0 | 1,000 offered | [An ordered request followed a higher number](../bugs/ordered_request_follows_higher_number_before_finalizing.md). That is open, and the checker counts such records as "not judged" |
+| de6eb05d | Default | 4,350 of 30,000 | **Failed**: a killed follower was still 217 log entries behind after a minute. No answer was wrong |
+| 1ea27a23 | Default, `-seed 694976` | 16,660 of 30,000 | **Failed** at the ninth fault: two wiped nodes needed 70 s for 2 GiB, and so missed the final scan too. They copied 10 MiB/s under the load, and up to 91 MiB/s after it. No answer was wrong, and the failover passed. Whether the host or the product limits that rate is not known |
 
-A wiped node took 13 to 43 s to become ready in these runs. In the two logs that were read, most of that was the log's replay over a link of 10 ms.
+A wiped node took 13 to 56 s to become ready in the other runs. In the two logs that were read, most of that was the log's replay over a link of 10 ms.
 The retry of a request with a prefix condition in a restored ledger reads every later record, so the failover repeats only such requests of the last 300,000 versions.
 
 ## Scratch scripts
