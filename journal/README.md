@@ -334,6 +334,7 @@ A new entry takes the next free number, and gets a row here.
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
 | [335](decisions/335-the-cpu-time-by-cause.md) | The CPU time by cause | No cause has over a fifth. A large filter is built five times as fast; the total is unchanged, also with profile-guided optimization |
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
+| [321](decisions/321-where-the-full-size-breaks.md) | Where the full size breaks | At 42,000/s on shared machines, with no headroom during a rebuild, and under a leader with slow reads. Nothing was lost |
 
 ## Reviews and independent checks
 
