@@ -107,7 +107,7 @@ A new entry takes the next free number, and gets a row here.
 | [121](decisions/121-rebuilds-beside-the-profile.md) | Why is a rebuild slow beside the full load? | It skips archived records, and survives restarts | The target of 200 MB/s is still missed on one disk |
 | [271](decisions/271-the-voters-hash-of-a-large-state.md) | Why could the voters not confirm a copy of 200 GB? | Every hash uses the resumable pass | It survives restarts, at 135 to 210 MB/s instead of 210. A second fault is fixed in 325 |
 | [325](decisions/325-leases-at-every-voter.md) | Why could the voters not confirm the deltas after a long hash? | The receiver holds a lease at every peer | No unconfirmed file instead of 88 of 100, with a simulated clock |
-| [326](decisions/326-the-time-of-a-rebuild.md) | What bounds a rebuild of 200 GB? | The voters hash parts in parallel, with the sequential cursor | The floor is 11 minutes instead of 16, by arithmetic |
+| [326](decisions/326-the-time-of-a-rebuild.md) | What bounds a rebuild of 200 GB? | The voters hash parts in parallel, with the sequential cursor | 611 MB/s instead of 214 when idle. The p99 during a rebuild is 25 ms in one run, against a target of 20 |
 | [63](decisions/63-comparing-state-between-replicas.md) | How do replicas find an altered state? | They compare state hashes after copies and scrubs | Not measured |
 | [164](decisions/164-table-hashes.md) | Which table or delta is damaged? | Two lists with a hash of each file | Costs 1.5 to 8.6 ms per flush |
 | [187](decisions/187-verifying-stores-without-hashes.md) | How is a store without hashes trusted? | One pass recomputes its digest. Extended by 195 | Fixes a wrong value in 2 of 300 seeds |

@@ -26,3 +26,4 @@ In return, a receiver whose source fails finds the same base at the next peer, s
 
 **Not fixed.** The wait for an absent voter is still 5 s, because the cluster may need the receiver for its majority. With five nodes one voter may be away for any time, and with three none.
 The source may also list its oldest base in the moment between the others' deletion of it and its own. Both end in the second comparison, which needs no deltas, and so ends under load too.
+With sites, a restarted receiver first asks whether a peer of its site is a source, and that query ends its lease there. This follows from the code, and may repeat the copy.
