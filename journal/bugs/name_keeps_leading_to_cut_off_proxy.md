@@ -6,7 +6,7 @@ Case `name_keeps_leading_to_cut_off_proxy`. Found by a model tester.
 
 **Cause.** The client changed its address only after a timeout or an HTTP error. The Python client had the same gap after a completed handshake, and after a timeout within a response.
 
-**Fix.** Both clients follow [one rule](../../docs/reference/writing-a-client.md#2-write-exactly-once): a timeout, any error of a new connection, or a response that calls for another node moves the next dial past that address. The Go dialer also remembers an address that it could not connect to, so that later dials do not wait for it first.
+**Fix.** Both clients follow [one rule](../../docs/internals/clients.md#2-write-concurrently-and-report-precise-outcomes): a timeout, any error of a new connection, or a response that calls for another node moves the next dial past that address. The Go dialer also remembers an address that it could not connect to, so that later dials do not wait for it first.
 
 **Rejected.** Counting the EOF of a reused connection would make a client leave a healthy address after each idle timeout.
 
