@@ -37,11 +37,16 @@ type response struct {
 // sendRequest makes one attempt over plain HTTP, as a client in any language would.
 func sendRequest(ctx context.Context, t *testing.T, node *localcluster.Node, method, path, body string) response {
 	t.Helper()
+	return sendRequestWithClient(ctx, t, http.DefaultClient, node, method, path, body)
+}
+
+func sendRequestWithClient(ctx context.Context, t *testing.T, httpClient *http.Client, node *localcluster.Node, method, path, body string) response {
+	t.Helper()
 	request, err := http.NewRequestWithContext(ctx, method, node.Endpoint+path, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	request.Close = true
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := httpClient.Do(request)
 	require.NoError(t, err)
 	defer reply.Body.Close()
 	content, err := io.ReadAll(reply.Body)

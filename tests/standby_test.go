@@ -161,7 +161,17 @@ func TestStandbyServesReadsAndKeepsIdenticalChunks(t *testing.T) {
 	}
 	receipt := runCommand(ctx, t, "receipt", "get", second.TransactionID.String(), "--credentials", credentials, "--endpoints", node.Endpoint)
 	runWithInput(ctx, t, 0, strings.NewReader(receipt), "receipt", "verify", "-", "--trust", cluster.TrustPath)
-	require.Contains(t, runFailingCommand(ctx, t, 1, "put", "key", "x", "--credentials", cluster.AdminDirectory, "--endpoints", node.Endpoint, "--timeout", "1s"), "not_submitted")
+	// The command retries until its deadline, and rightly reports an unknown outcome if an attempt is in flight then. One attempt has no such race.
+	runFailingCommand(ctx, t, 1, "put", "key", "x", "--credentials", cluster.AdminDirectory, "--endpoints", node.Endpoint, "--timeout", "1s")
+	// The standby's certificate names the successor ledger, and it admits the cluster's principals.
+	adminOptions := standby.GetClientOptions()
+	adminOptions.Token = cluster.GetClientOptions().Token
+	refusal := sendRequestWithClient(ctx, t, localcluster.NewHTTPClient(adminOptions, false), node, http.MethodPut, "/v1/kv/key", "x")
+	require.Equal(t, "unavailable not_submitted", refusal.Error.Code+" "+refusal.Outcome)
+	require.NotContains(t, refusal.body, "only with the promotion", "the request had the standby's own credential")
+	unchanged, err := writer.Get(ctx, "key", client.Linearizable)
+	require.NoError(t, err)
+	require.Equal(t, "third", string(unchanged.Value))
 	require.Contains(t, runFailingCommand(ctx, t, 1, "get", "key", "--credentials", standby.AdminDirectory, "--endpoints", node.Endpoint, "--ledger-id", getStatus(ctx, t, node).LedgerID, "--timeout", "3s"), "only with the promotion")
 	require.Contains(t, runCommand(ctx, t, "standby", "status", standby.GetConfigDirectory()), "standby")
 
