@@ -380,14 +380,15 @@ func TestFenceStopsTheClusterUntilCanceled(t *testing.T) {
 	arguments := listSwitchArguments(cluster, standby)
 	arguments[1] = "cancel"
 	runCommand(ctx, t, arguments...)
-	_, err := newClient(t, endpoint).Put(ctx, "key", nil, client.RequireAbsent("key"))
+	written, err := newClient(t, endpoint).Put(ctx, "key", nil, client.RequireAbsent("key"))
 	require.NoError(t, err)
+	waitForStandby(ctx, t, written.TransactionID, standby.Nodes...)
 
 	// A standby node that is down does not keep the cluster fenced.
 	require.Equal(t, 200, sendPut(ctx, t, endpoint+"/v1/succession/fence", fence))
 	killNodes(t, standby.Nodes...)
 	require.Contains(t, runFailingCommand(ctx, t, 1, arguments...), "may still be held")
-	written, err := newClient(t, endpoint).Put(ctx, "key", nil)
+	written, err = newClient(t, endpoint).Put(ctx, "key", nil)
 	require.NoError(t, err)
 	startNodes(t, standby.Nodes...)
 	waitForStandby(ctx, t, written.TransactionID, standby.Nodes...)
