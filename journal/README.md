@@ -348,6 +348,7 @@ A new entry takes the next free number, and gets a row here.
 | [346](decisions/346-rate-of-the-promise-check.md) | Did the promise check across sites become slower? | Only with a generator of four processors, which now gets 16 | 29,700/s for both builds, in one run each; the cause is not established |
 | [310](decisions/310-promise-check-across-sites.md) | The promises across sites, as one command | No loss or wrong answer; one stall fixed |
 | [355](decisions/355-promises-of-release-0.3.0.md) | The promises of release 0.3.0, and their check | The checker covers the requests of cluster version 3 and a standby |
+| [360](decisions/360-second-test-of-release-0.3.0.md) | The last changes of release 0.3.0 under faults, and their changed tests | No loss or wrong answer; one slowdown at round trips above 500 ms |
 | [39](decisions/39-review-of-clients-and-access.md) | Clients and access | 14 faults fixed |
 | [40](decisions/40-review-of-the-core.md) | The core after membership, archive and backup | Four faults fixed |
 | [49](decisions/49-review-against-raft-and-pebble.md) | The use of Raft and Pebble, against their sources | Four defects in the handling of disk faults fixed |
