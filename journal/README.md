@@ -333,6 +333,7 @@ A new entry takes the next free number, and gets a row here.
 | [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
 | [335](decisions/335-the-cpu-time-by-cause.md) | The CPU time by cause | No cause has over a fifth. A large filter is built five times as fast; the total is unchanged, also with profile-guided optimization |
+| [365](decisions/365-figures-of-release-0.3.0.md) | Release 0.3.0 beside 0.2.0, the first version and etcd | Faster than 0.2.0 at full size, but the p99 of 5 ms is missed; no gain with a small state |
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
 | [321](decisions/321-where-the-full-size-breaks.md) | Where the full size breaks | At 42,000/s on shared machines, with no headroom during a rebuild, and under a leader with slow reads. Nothing was lost |
 
