@@ -336,6 +336,7 @@ A new entry takes the next free number, and gets a row here.
 | [365](decisions/365-figures-of-release-0.3.0.md) | Release 0.3.0 beside 0.2.0, the first version and etcd | Faster than 0.2.0 at full size, but the p99 of 5 ms is missed; no gain with a small state |
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
 | [321](decisions/321-where-the-full-size-breaks.md) | Where the full size breaks | At 42,000/s on shared machines, with no headroom during a rebuild, and under a leader with slow reads. Nothing was lost |
+| [322](decisions/322-where-the-time-goes-in-release-0.3.0.md) | Where the time goes in release 0.3.0 | Calm, the median is 1.6 times the limit and the p99 3.5 to 7. With a rebuild and one slow machine, the rate was not kept. A wiped node served after 15 minutes |
 
 ## Reviews and independent checks
 

@@ -3,7 +3,7 @@
 These are single runs on the five machines of [320](320-where-the-time-goes.md), with 1.2 billion keys each, uniform keys, few fingerprints, and an attempt timeout of 3 s. The build is c0ba7793 unless a row says otherwise.
 The hypervisor withheld 20 to 37% of the generator's time, so **the rates and waits are those of these machines, and only the mechanisms carry over.** Times are in ms. A "typical" wait is the p50 / p99 of the median interval.
 
-**No run lost a transaction or gave a wrong answer, and each backlog drained.**
+**No run lost a transaction or gave a wrong answer, and each backlog drained.** That of a later run [did not](322-where-the-time-goes-in-release-0.3.0.md).
 
 | Load | Result | Why |
 |---|---|---|
@@ -13,6 +13,7 @@ The hypervisor withheld 20 to 37% of the generator's time, so **the rates and wa
 | The same cap on the leader | **Breaks.** 16,600 a second, and waits of 17 s for a fifth of the terminals | [It keeps leading, and has nobody to read for it](../bugs/leader_with_slow_reads_starves_its_terminals.md) |
 | 20,000 a second; a follower loses 5% of its packets | The rate holds. The typical p99 is 260 | Probably TCP's minimum retransmission timeout of 200 to its terminals. Its round trip to the leader was no slower than the others' |
 | The same loss on the leader | The rate holds without an election. The typical p99 is 250 to 500 | Each follower's round trip then had a p99 above 200 |
+| 30,000 a second, tripled for 100 ms of each second, for 40 s (3389148f, on the machines of 322) | Keeps up: 37 / 1,212. Typical waits were 15 / 34 in the calmest 5 s | The two worst periods were those in which a node lost 54 and 55% of its time |
 | Two values of 4 KiB per handoff, 4,000 a second | Keeps up: 29 / 733 | |
 | Two values of 64 KiB, 100 a second | Keeps up: 38 / 477 | |
 | The same at 400 a second | **Breaks** at 264 a second, or 33 MiB/s, with two retries per handoff and a commit gap of 2.1 s | In the logged slow requests, receiving the body took up to 340, so attempts passed their timeout and were sent again. Only 149 were refused. The tunnel and the admission's wait for memory were not separated |
