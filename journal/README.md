@@ -333,7 +333,7 @@ A new entry takes the next free number, and gets a row here.
 | [240](decisions/240-what-the-slowest-commits-wait-for.md) | What the slowest commits wait for | No segment decides; without collections and documents, the p99 is a tenth to a fifth lower |
 | [270](decisions/270-five-nodes-at-full-size.md) | Five nodes with 1.2 billion keys each | They carry 30,000/s with right answers. The p99 was 2.1 times a small state's in the one usable pair, and no rebuilt node was seen to serve |
 | [335](decisions/335-the-cpu-time-by-cause.md) | The CPU time by cause | No cause has over a fifth. A large filter is built five times as fast; the total is unchanged, also with profile-guided optimization |
-| [365](decisions/365-figures-of-release-0.3.0.md) | Release 0.3.0 beside 0.2.0, the first version and etcd | Faster than 0.2.0 at full size, but the p99 of 5 ms is missed; no gain with a small state |
+| [365](decisions/365-figures-of-release-0.3.0.md) | Release 0.3.0 beside 0.2.0, the first version and etcd | Full-size p99 of 16.8 ms against 23.7; no gain with a small state; ten minutes on a shared disk were overloaded |
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
 | [321](decisions/321-where-the-full-size-breaks.md) | Where the full size breaks | At 42,000/s on shared machines, with no headroom during a rebuild, and under a leader with slow reads. Nothing was lost |
 | [322](decisions/322-where-the-time-goes-in-release-0.3.0.md) | Where the time goes in release 0.3.0 | Calm, the median is 1.6 times the limit and the p99 3.5 to 7. With a rebuild and one slow machine, the rate was not kept. A wiped node served after 15 minutes |
