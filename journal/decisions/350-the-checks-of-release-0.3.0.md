@@ -1,6 +1,6 @@
 # The checks of release 0.3.0 as a user
 
-A model followed the documents on a 32 vCPU machine that other work kept at a load of 80 to 200. No wait or duration below is a measurement of the product.
+A model followed the documents on a 32 vCPU machine that other work kept at a load of 80 to 200. Except in the last section, no wait or duration below is a measurement of the product.
 
 ## The upgrade from 0.2.0
 
@@ -46,4 +46,16 @@ In a fresh clone under `taskset`, the README's handoff and the tutorial printed 
 | `go test ./...`, with the cache of that build | It passed in 11.4 minutes, and took 19.7 minutes of CPU time. **That misses the target of 5 minutes** |
 
 The host withheld 8 to 28% of the processor time, and other work shared the two cores. In two more pairs of concurrent runs, release 0.2.0 failed to offer the rate too: it committed 184 and 323 a second, and this release 68 and 716.
-So no valid run of `bench --local` on two cores was seen. Both commands need repeating on an idle machine. The slowest packages were `audit`, `catchup`, `archiver`, `store`, `simulation` and `history`, with 103 to 161 s each.
+So both commands were repeated on an idle machine. The slowest packages were `audit`, `catchup`, `archiver`, `store`, `simulation` and `history`, with 103 to 161 s each.
+
+## On an idle machine
+
+Each command ran once with the product code of commit 3389148f, on an idle 32 vCPU AMD EPYC virtual machine, with the modules already downloaded. Two cores means `taskset -c 0,1`.
+
+| Command | Cores | Build cache | Result |
+|---|---|---|---|
+| `go run ./cmd/ledgerkv bench --local` | 2 | Warm | Valid, in 30 s: 1,482 of 1,500 handoffs a second, with a p99 of 17.9 ms |
+| The same | 32 | Warm | Valid, in 36 s: 29,665 of 30,000 a second, with a p99 of 5.1 ms |
+| `go test ./...` | 2 | Empty | It passed in 7.4 minutes. **That misses the target of 5 minutes** |
+
+About 1% of the handoffs are refused in every run of this workload. The slowest packages were `simulation`, `bench`, `archiver`, `store` and `audit`, with 25 to 48 s each. The tests were not timed with a warm cache.

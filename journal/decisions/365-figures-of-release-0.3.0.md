@@ -116,8 +116,16 @@ One run of 0.3.0 had `--profile production --keys 8000000 --duration 600s --sett
 | Steal time, % | 3.6 |
 
 It passed its checks. It is invalid because of the unsent requests, a generator's lag of 5.8, a scan of 18,174 keys a second, and 1.06% of one node's cache samples above the limit.
-The cause was not examined. The two device reads per handoff are the first thing to explain, since a node reads that much when it has no fingerprints.
-Release 0.2.0 did not run beside it, so **a regression is neither shown nor excluded**. With the same keys, 0.2.0 once had a p99 of 272 over 30 s, and with 16 million an earlier commit sustained the rate for ten minutes ([234](234-figures-of-release-0.2.0.md#the-production-profile)).
+
+One short pair followed on a third machine, with `--keys 8000000 --duration 20s --settle-timeout 45s --drain-timeout 3s`. Both builds sustained the rate.
+
+| Build | Steal time, % | p50 / p99 / p99.9 | Lookups that read the device, per handoff | Reads/s on the disk |
+|---|---|---|---|---|
+| 0.2.0, invalid since it had not settled | 1.5 | [9.09 / 48.1 / 158] | [1.03] | [35,409] |
+| 0.3.0 | 0.1 | 5.92 / 16.9 / 30.9 | 0.96 | 33,740 |
+
+Both looked up 2.09 blocks per handoff, so the 2.09 device reads of the long run suggest that its page cache served almost no lookup. **The cause of the overload was not determined.**
+Release 0.2.0 did not run for ten minutes, so a regression in long runs is not excluded. With 16 million keys, an earlier commit sustained the rate for that time ([234](234-figures-of-release-0.2.0.md#the-production-profile)).
 
 ## Not measured
 
