@@ -12,6 +12,14 @@ Every check here ran on the product of commit 3389148f, after which only tests, 
 | The other 323 cases, beside the mutation checks and the race detector | 318 passed, none failed, and **five had no verdict** |
 | [The promise check](355-promises-of-release-0.3.0.md), seed 40672, on the idle machine | Passed at 29,707 of 30,000 handoffs a second: 4.46 million handoffs, 21 faults, 130,017 recorded writes and a final failover. The longest time without a commit was 0.9 s. Its variant with an upgrade has never passed cleanly, and was not repeated |
 
+## The soak failed one limit
+
+`ledgerkv soak --duration 30m` committed 53.4 million handoffs under 600 leader faults, and every check of answers, records and replicas passed. The nodes' memory, descriptors and disk use stayed within their limits.
+**It exited with status 1,** because the disk use of the soak's archive rose from 4,858 to 13,820 MiB, against a limit of 6,342. The soak had discarded only 46 of 343 chunks. Why is not established.
+
+The p50 was 6.3 ms, the p99 848 ms and the longest commit gap 679 ms. The p99 of single minutes ranged from 47 to 5,767 ms, and the host withheld 4% of the CPU time.
+The worst minute fell into the second quarter, so the limit on the growth of the p99 says little. The tests of the documents ran beside it for three minutes, on two cores at low priority.
+
 ## The cases without a verdict
 
 `abandoned_scans_evict_running_scans`, `finished_scans_evict_running_scans`, `one_principal_takes_all_watch_slots` and `client_clock_behind_expires_new_writes` exceeded their 115 s,
