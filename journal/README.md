@@ -346,7 +346,7 @@ A new entry takes the next free number, and gets a row here.
 | [113](decisions/113-promise-check-at-full-rate.md) | The promises at the full rate | No loss or wrong answer; one stall fixed, and the archive's lag missed |
 | [143](decisions/143-seeds-and-promises-after-the-speed-work.md) | Seeds and promises after the speed work | 14 of 100,000 seeds failed; the promises held |
 | [350](decisions/350-the-checks-of-release-0.3.0.md) | Release 0.3.0 as a user: the upgrade, stored data and installation | Those passed. On two busy cores, the tests took 11.4 minutes and the main job missed its rate |
-| [370](decisions/370-the-final-checks-of-release-0.3.0.md) | The final checks of release 0.3.0 | 100,000 seeds and the promise check passed; the soak exceeded its limit for the archive, and five cases had no verdict on a busy host |
+| [370](decisions/370-the-final-checks-of-release-0.3.0.md) | The final checks of release 0.3.0 | 100,000 seeds and the promise check passed; the soak exceeded its limit for the archive |
 | [149](decisions/149-the-checks-of-release-0.2.0.md) | The checks of release 0.2.0 | 532 cases passed, and 57 open ones failed |
 | [346](decisions/346-rate-of-the-promise-check.md) | Did the promise check across sites become slower? | Only with a generator of four processors, which now gets 16 | 29,700/s for both builds, in one run each; the cause is not established |
 | [310](decisions/310-promise-check-across-sites.md) | The promises across sites, as one command | No loss or wrong answer; one stall fixed |

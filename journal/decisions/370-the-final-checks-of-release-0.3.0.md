@@ -23,7 +23,7 @@ The worst minute fell into the second quarter, so the limit on the growth of the
 ## The cases without a verdict
 
 `abandoned_scans_evict_running_scans`, `finished_scans_evict_running_scans`, `one_principal_takes_all_watch_slots` and `client_clock_behind_expires_new_writes` exceeded their 115 s,
-and `changed_endpoint_prunes_beside_partial_copy` did not prune its chunks in time. The load average was above 100. All five also had no verdict in a run on c0ba7793 under such a load. Each has a Go test of the same fault, which passed.
+and `changed_endpoint_prunes_beside_partial_copy` did not prune its chunks in time. The load average was above 100. All five also had no verdict in a run on c0ba7793 under such a load. All five then passed, unchanged, on the idle machine.
 
 ## A first run of CI that failed
 
