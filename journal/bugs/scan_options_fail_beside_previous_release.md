@@ -1,0 +1,17 @@
+# A current client does not skip a node of 0.2.0 for a scan with a new option (open)
+
+Case: `scan_options_fail_beside_previous_release`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+
+**Class:** other broken promise
+
+**Trigger:** plain use during a rolling upgrade, or after one node has gone back. One of three nodes runs 0.2.0. A current client that knows all three runs `scan --reverse`, `--keys-only` or `--count-only`.
+
+**Promise:** UPGRADE-8 (docs/operations/upgrading.md#upgrade-one-cluster: "a current client skips nodes of 0.2.0"; docs/internals/clients.md: treat an `invalid_request` without a `part` "like a 421"). The manual states such a limit for the options of a watch, but not for those of a scan.
+
+**Observed:** 13 to 26 of 60 scans exit 1 with `invalid_request: unknown query parameter`, although two upgraded nodes are ready (3 of 3 runs). All 20 puts of each run succeed. The control, with every node upgraded, has no failure. No answer is wrong.
+
+**Cause:** client/attempt.go:141 recognizes an old node only if `r.needsSessions` is set, so a read takes that node's 400 as final.
+
+**Elsewhere (not run):** `end_before`, the count methods, and the Python, Java and TypeScript clients.
+
+**Fix hint:** also set that flag for a read with a parameter that 0.2.0 lacks, and report `upgrade_required` if no node is newer.
