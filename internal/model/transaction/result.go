@@ -82,6 +82,16 @@ const (
 	UpgradeRequired
 )
 
+// IsUndecided reports whether a request with this answer can still execute, by itself or when its client sends it again.
+func (c ResultCode) IsUndecided() bool {
+	switch c {
+	case Overloaded, Unavailable, Timeout, QuorumLost, PrincipalChanged, OutOfOrder, UpgradeRequired:
+		return true
+	default:
+		return false
+	}
+}
+
 // Result is the answer to one attempt.
 type Result struct {
 	Code ResultCode
@@ -92,7 +102,7 @@ type Result struct {
 	RefusedAt      ledger.Version
 	// Sums is set for Committed, if this attempt executed the request.
 	Sums Sums
-	// LastNumber is set for OutOfOrder. It is at most the client's highest number with a committed outcome.
+	// LastNumber is set for OutOfOrder. It was the client's highest number with a committed outcome at some time during the attempt.
 	LastNumber uint64
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Submission is a group of requests that execute in order.
 //
-// The order holds across elections because the unanswered requests always
+// The order holds across elections because the undecided requests always
 // travel in one message: a leader commits a prefix of it, and the next leader
 // finds that prefix in the request table.
 type Submission struct {
@@ -97,8 +97,13 @@ func (s *Submission) Reject(code transaction.ResultCode) {
 	s.onComplete()
 }
 
+// appendUnanswered first withdraws each answer that decided nothing. A later request whose answer was lost would otherwise travel alone, and execute first.
 func (s *Submission) appendUnanswered(requests []Request) []Request {
 	for index := range s.requests {
+		if s.results[index].Code.IsUndecided() {
+			s.results[index] = transaction.Result{}
+			s.unansweredCount++
+		}
 		if s.results[index].Code == 0 {
 			requests = append(requests, s.requests[index])
 		}

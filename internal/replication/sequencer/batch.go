@@ -63,7 +63,7 @@ func (s *speculation) startBatch(genesis *ledger.Genesis, term ledger.Term, wall
 }
 
 func (b *batchBuilder) isEmpty() bool {
-	return b.batch.RecordCount == 0 && len(b.batch.Decisions) == 0 && !b.batch.RequestsSignature && !b.batch.RequestsFlush
+	return b.batch.RecordCount == 0 && len(b.batch.Decisions) == 0 && len(b.pending.waiters) == 0 && !b.batch.RequestsSignature && !b.batch.RequestsFlush
 }
 
 func (b *batchBuilder) isFull() bool {

@@ -72,8 +72,13 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	case state.suspendForPrefix(ready):
 		return
 	default:
-		s.answerRequest(builder, job.origin, request, &attempt.requests[0])
+		isDecided := s.answerRequest(builder, job.origin, request, &attempt.requests[0], true)
 		state.addEvaluatedCost(job.priority, attempt.requests[0].cost)
+		// The client sends an undecided request again, so the rest of its submission must not precede it.
+		for index := 1; !isDecided && !isLastOfSubmission(job.requests, 0); index++ {
+			s.queue.removeFirstRequest(job)
+			s.answerRequest(builder, job.origin, &job.requests[0], &attempt.requests[index], false)
+		}
 		s.queue.removeFirstRequest(job)
 	}
 	removedCount := len(attempt.requests) - len(job.requests)
@@ -98,7 +103,8 @@ func (s *speculation) addEvaluatedCost(priority priority, cost transaction.Cost)
 	}
 }
 
-func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest) {
+// answerRequest reports whether the answer is final. Without mayDecide it adds no decision, and needs none of the request's keys.
+func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, request *forward.Request, prepared *preparedRequest, mayDecide bool) (isDecided bool) {
 	reply := forward.Reply{CorrelationID: request.CorrelationID}
 	// What the committed request table says is final, whoever leads now.
 	switch prepared.state {
@@ -109,47 +115,50 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 			reply.Result.ID = prepared.outcome.ID
 		}
 		s.options.Reply(origin, reply)
-		return
+		return true
 	case transaction.RequestEvicted:
 		reply.Result.Code = transaction.RequestExpired
 		s.options.Reply(origin, reply)
-		return
-	case transaction.RequestRetired:
-		if reply.Result.Code = transaction.LedgerRestored; request.Order.After > prepared.lastNumber {
-			reply.Result = prepared.getOutOfOrderResult()
-		}
-		s.options.Reply(origin, reply)
-		return
+		return true
 	case transaction.RequestNew:
 		// Such an entry must not execute under its old key, which its retries no longer read.
 		if s.speculation.clusterVersion >= ledger.ClusterVersion3 && !request.Reserved && transaction.MayBeUnconvertedEntry(request.ClientID, request.Origin) {
 			reply.Result.Code = transaction.Unavailable
 			s.options.Reply(origin, reply)
-			return
+			return false
 		}
+	case transaction.RequestRetired:
 	}
 
 	decision, isDuplicate := s.speculation.findDecision(prepared.key)
 	if !isDuplicate {
-		if s.speculation.isFenced && !succession.IsFenceChange(prepared.Writes) {
+		lastNumber := s.speculation.getLastNumber(prepared)
+		switch {
+		case s.speculation.isFenced && !succession.IsFenceChange(prepared.Writes):
 			// The outcome is unknown: a delayed copy may commit after the fence is lifted or rolled back.
 			reply.Result.Code = transaction.Timeout
 			s.options.Reply(origin, reply)
-			return
-		}
-		if s.speculation.hasPrincipalChanged(request, prepared) {
+			return false
+		case prepared.state == transaction.RequestNew && s.speculation.hasPrincipalChanged(request, prepared):
 			s.refuseOutdatedRequest(origin, reply)
-			return
-		}
-		lastNumber := s.speculation.getLastNumber(prepared)
-		if request.Order.After > lastNumber {
-			reply.Result = prepared.getOutOfOrderResult()
+			return false
+		case request.Order.After > lastNumber:
+			reply.Result = transaction.Result{Code: transaction.OutOfOrder, LastNumber: lastNumber}
+			builder.replyAtCommit(origin, reply)
+			return false
+		case prepared.state == transaction.RequestRetired:
+			reply.Result.Code = transaction.LedgerRestored
+			builder.replyAtCommit(origin, reply)
+			return true
+		case !mayDecide:
+			// Another copy of the submission may decide the predecessor, and then this request.
+			reply.Result.Code = transaction.Timeout
 			s.options.Reply(origin, reply)
-			return
+			return false
 		}
 		prepared.CreateOnly = request.CreateOnly
 		s.speculation.hideExpiredEntries(prepared)
-		decision = builder.decideRequest(prepared, request.Origin == transaction.OriginEarlier || request.Number < lastNumber)
+		decision = builder.decideRequest(prepared, request.Origin == transaction.OriginEarlier || request.Order.IsOrdered && request.Number < lastNumber)
 		builder.setLastNumber(prepared, max(lastNumber, request.Number))
 	}
 	reply.Result = getResult(decision.outcome, prepared.fingerprint)
@@ -166,6 +175,7 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 		reply.Result.Code = transaction.Accepted
 		s.options.Reply(origin, reply)
 	}
+	return true
 }
 
 func (s *speculation) findDecision(key layerKey) (_ speculativeDecision, found bool) {

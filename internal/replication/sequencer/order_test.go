@@ -23,8 +23,10 @@ func TestOrderedRequestWaitsForItsPredecessor(t *testing.T) {
 	p := newPrincipalTest(t)
 	p.enqueueOrdered(5, 3)
 	p.evaluateRequests()
+	require.Empty(t, p.replies, "replies before a majority has confirmed the leader")
+	p.commitLog()
 	require.Equal(t, map[uint64]transaction.ResultCode{5: transaction.OutOfOrder}, p.replies, "replies before the predecessor")
-	require.Empty(t, p.unapplied)
+	require.Empty(t, p.unapplied[0].Decisions)
 	// The predecessor counts as soon as it is speculative.
 	for _, numbers := range [][2]uint64{{3, 0}, {5, 3}, {4, 3}} {
 		p.enqueueOrdered(numbers[0], numbers[1])

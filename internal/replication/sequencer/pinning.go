@@ -24,7 +24,7 @@ func (s *speculation) pinKeys(attempt *prefetch) {
 	for _, request := range attempt.job.requests {
 		key := appendRequestKey(nil, &request, s.clusterVersion)
 		if pinned.requests = append(pinned.requests, string(key)); request.Order.IsOrdered {
-			pinned.requests = append(pinned.requests, string(getLastNumberKey(key)))
+			pinned.requests = append(pinned.requests, string(appendLastNumberKey(nil, key)))
 		}
 		for _, key := range listAuthorizationKeys(&request, s.clusterVersion) {
 			pinned.keys = append(pinned.keys, string(key))

@@ -58,7 +58,7 @@ type preparedRequest struct {
 
 	state   transaction.RequestState
 	outcome transaction.Outcome
-	// lastNumberKey is empty unless the request is ordered and has no outcome. lastNumber is as of the committed state.
+	// lastNumberKey is empty for a reserved request ID. lastNumber is as of the committed state, and 0 unless the request is ordered.
 	lastNumberKey layerKey
 	lastNumber    uint64
 

@@ -61,7 +61,7 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 	writes, recordWrites := resizeBuffer(&a.writes, writeCount), resizeBuffer(&a.recordWrites, writeCount)
 	hashes, isResolved := resizeBuffer(&a.hashes, conditionCount+writeCount), resizeBuffer(&a.isResolved, conditionCount+writeCount)
 	// The speculative layer retains the keys.
-	keys := make([]byte, 0, keyBytes)
+	keys := make([]byte, 0, 2*keyBytes)
 	for index, size := range a.sizes {
 		keys = appendRequestKey(keys[len(keys):], &requests[index], version)
 		prepared[index] = preparedRequest{
@@ -71,6 +71,10 @@ func (a *requestArrays) resetRequests(requests []forward.Request, prepared []pre
 			conditionResults: cutPrefix(&conditionResults, size.ConditionCount), conditionHashes: cutPrefix(&hashes, size.ConditionCount),
 			recordWrites: cutPrefix(&recordWrites, size.WriteCount), writeHashes: cutPrefix(&hashes, size.WriteCount),
 			isResolved: cutPrefix(&isResolved, size.ConditionCount+size.WriteCount),
+		}
+		if !requests[index].Reserved {
+			keys = appendLastNumberKey(keys[len(keys):], keys)
+			prepared[index].lastNumberKey = newLayerKey(keys)
 		}
 	}
 }

@@ -104,7 +104,7 @@ type speculativeWrite struct {
 	isEvicted bool
 }
 
-// speculativeDecision has either the outcome of a request or, under the request number 0, the lastNumber of an ordered client.
+// speculativeDecision has either the outcome of a request or, under the request number 0, the lastNumber of a client.
 type speculativeDecision struct {
 	outcome    transaction.Outcome
 	lastNumber uint64

@@ -16,7 +16,7 @@ func init() {
 		{"public-id-is-accepted", process, "TestSessionExecutesOnceUnderAnyPrincipal", "code of a public ID",
 			"server/service/validate.go", "kind == transaction.SessionClient || ", ""},
 		{"after-is-ignored", simulation, sessions, "no request skipped it", evaluate, "request.Order.After > lastNumber", "false"},
-		{"lower-number-executes", simulation, sessions, "committed after the later", evaluate, " || request.Number < lastNumber", ""},
+		{"lower-number-executes", simulation, sessions, "committed after the later", evaluate, " || request.Order.IsOrdered && request.Number < lastNumber", ""},
 		{"last-number-is-not-speculative", sequencer, "TestOrderedRequestWaitsForItsPredecessor", "Not equal",
 			evaluate, "builder.setLastNumber(prepared, max(lastNumber, request.Number))", ""},
 		{"last-number-is-not-pinned", sequencer, "TestSlowPrefetchSeesALaterNumberThatWasEvicted", "replies after the eviction",
