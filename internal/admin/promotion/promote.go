@@ -20,6 +20,7 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
@@ -69,6 +70,7 @@ type Result struct {
 	LastSeenID      ledger.TransactionID           `json:"last_seen_transaction_id"`
 	UnsignedCount   int                            `json:"unsigned_transaction_count"`
 	LaterPrincipals []continuation.PrincipalChange `json:"later_principal_changes"`
+	LaterSettings   []continuation.SettingChange   `json:"later_setting_changes"`
 	// PauseSeconds is the time from the fence until the new cluster served. It is 0 unless this run set the fence.
 	PauseSeconds float64 `json:"pause_seconds,omitempty"`
 	// PendingIDs are the nodes that have not received the promotion. Another run delivers it.
@@ -321,8 +323,22 @@ func (p *promoter) prepareNodes(ctx context.Context, request *standby.StepReques
 	}
 }
 
+func countMergeResults(report *standby.Report) int {
+	count := len(report.LaterSettings)
+	for _, change := range report.LaterPrincipals {
+		if change.RateLimit != (access.RateLimit{}) {
+			count++
+		}
+	}
+	return count
+}
+
 func (p *promoter) buildPromotion() (*standby.Promotion, error) {
-	report, followed := p.participants[0].Value, p.settings.Followed
+	// All participants have one state, but a node of release 0.3.0 merges only a part of the discarded settings.
+	report := slices.MaxFunc(p.participants, func(left, right NodeResult[standby.Report]) int {
+		return cmp.Compare(countMergeResults(left.Value), countMergeResults(right.Value))
+	}).Value
+	followed := p.settings.Followed
 	parent := report.Parent
 	if parent.TransactionID.Version < p.settings.SettingsVersion {
 		return nil, fmt.Errorf("the standby has come only to %s, and was created at version %d; let it finish its first copy, or use `ledgerkv restore`", parent.TransactionID, p.settings.SettingsVersion)
@@ -350,11 +366,16 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 		return nil, fmt.Errorf("the membership changes make a genesis record of %d bytes, expected at most %d", sizeBytes, ledger.MaxGenesisBytes)
 	}
 	statement := succession.NewStatement(followed.LedgerID, &genesis, p.listAddresses()).Sign(p.Key)
-	settings := standby.SystemWrite{Key: []byte(succession.SettingsKey), Value: report.Succession.AddStatement(statement).Encode()}
+	inherited := report.Succession.AddStatement(statement)
+	if slices.Contains(report.ReplacedSuccessionKeys, inherited.PublicKey) {
+		inherited.PublicKey = ""
+	}
+	settings := standby.SystemWrite{Key: []byte(succession.SettingsKey), Value: inherited.Encode()}
 	promotion := &standby.Promotion{Genesis: &genesis, Statement: statement, StateID: report.StateID, Transactions: append(report.Revocations, []standby.SystemWrite{settings})}
 	_, _ = rand.Read(promotion.SaltSeed[:]) // It never returns an error.
 	p.result.LastKeptID, p.result.LastKeptTime, p.result.KeyCount = parent.TransactionID, report.Time.GetTime().UTC(), parent.KeyCount
 	p.result.LaterPrincipals = append([]continuation.PrincipalChange{}, report.LaterPrincipals...)
+	p.result.LaterSettings = append([]continuation.SettingChange{}, report.LaterSettings...)
 	return promotion, nil
 }
 

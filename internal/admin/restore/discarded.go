@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/ledgercopy"
 	"hubbard.example/ledgerkv/internal/storage/statewriter"
@@ -29,7 +28,7 @@ func (p *ParentState) ObserveDiscarded(frames []byte) (err error) {
 			return err
 		}
 		for _, write := range record.Writes {
-			p.principals.AddWrite(record.ID, write.Key, write.Value)
+			p.discarded.AddWrite(record.ID, write.Key, write.Value)
 		}
 	}
 	return nil
@@ -48,7 +47,7 @@ func (r *replay) markUnread(last ledger.Version) {
 	r.firstUnreadVersion, r.lastUnreadVersion = cmp.Or(r.firstUnreadVersion, first), max(first, last)
 }
 
-// examineLaterSnapshot takes the changes of principals in unread records from the newest readable snapshot after them.
+// examineLaterSnapshot takes the changes of settings in unread records from the newest readable snapshot after them.
 func (r *replay) examineLaterSnapshot(ctx context.Context, versions []ledger.Version) error {
 	var examinedVersion ledger.Version
 	for _, version := range slices.Backward(versions) {
@@ -68,7 +67,7 @@ func (r *replay) examineLaterSnapshot(ctx context.Context, versions []ledger.Ver
 		}
 	}
 	if r.lastUnreadVersion > examinedVersion {
-		r.parent.AddWarning("the source lacks records from version %d on; repeat any revocations among them", max(r.firstUnreadVersion, examinedVersion+1))
+		r.parent.AddWarning("the source lacks records from version %d on; repeat any revocations among them, and any changes of rules, retention or the succession key", max(r.firstUnreadVersion, examinedVersion+1))
 	}
 	return nil
 }
@@ -84,10 +83,10 @@ func (r *replay) examineSnapshot(ctx context.Context, version ledger.Version, di
 	if err != nil {
 		return err
 	}
-	page, err := later.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.PrincipalKeyPrefix), Limit: access.MaxPrincipalCount, MaxBytes: math.MaxInt})
+	page, err := later.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.SystemKeyPrefix), Limit: math.MaxInt, MaxBytes: math.MaxInt})
 	for _, item := range page.Items {
 		if item.ID.Version > r.keptVersion {
-			r.parent.principals.AddWrite(item.ID, item.Key, item.Value)
+			r.parent.discarded.AddWrite(item.ID, item.Key, item.Value)
 		}
 	}
 	return errors.Join(err, later.Close())

@@ -5,23 +5,28 @@ import (
 
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// readSuccession warns unless the kept state names t.SuccessionKey. The clients may know a later key than that state.
-func (t Target) readSuccession(parent *ParentState) (settings succession.Settings, _ error) {
-	entry, err := parent.Store.GetEntry([]byte(succession.SettingsKey))
-	if err == nil {
-		settings, err = succession.DecodeSettings(entry.Value)
+// selectSuccessionKey makes the new ledger name t.SuccessionKey, unless a discarded transaction has replaced that key.
+// The clients may know a later key than the source does.
+func (t Target) selectSuccessionKey(parent *ParentState) {
+	if t.SuccessionKey == nil {
+		return
 	}
-	if err != nil || t.SuccessionKey == nil {
-		return settings, err
+	key, settings := succession.GetPublicKey(t.SuccessionKey), &parent.merged.Succession
+	if slices.Contains(parent.merged.ReplacedSuccessionKeys, key) {
+		parent.AddWarning("the succession key %s was replaced later; only clients that have not learned of that will follow, and the new ledger names no key", key)
+		return
 	}
-	if key := succession.GetPublicKey(t.SuccessionKey); key != settings.PublicKey {
+	isNewest := slices.ContainsFunc(parent.merged.Settings, func(change continuation.SettingChange) bool {
+		return change.Kind == continuation.KindSuccessionKey && change.Name == string(key)
+	})
+	if key != settings.PublicKey && !isNewest {
 		parent.AddWarning("the succession key is %s, and the kept state names %q; only clients that have learned the former will follow", key, settings.PublicKey)
-		settings.PublicKey = key
 	}
-	return settings, nil
+	settings.PublicKey = key
 }
 
 // signSuccession returns the writes that make genesis the successor of replaced, and of each ancestor of that whose end is discarded.

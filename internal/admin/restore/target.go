@@ -74,6 +74,8 @@ type NewLedger struct {
 	Statement succession.SignedStatement `json:"statement,omitempty"`
 	// LaterPrincipals lists the principals that the discarded transactions change.
 	LaterPrincipals []continuation.PrincipalChange `json:"later_principal_changes"`
+	// LaterSettings lists the pins, rules, retention policies and succession key that they change.
+	LaterSettings []continuation.SettingChange `json:"later_setting_changes"`
 	// UncheckedVersion ends the shared chunks that only the new nodes will check, or is 0.
 	UncheckedVersion ledger.Version `json:"unchecked_version,omitempty"`
 	// Warnings need the operator's attention.
@@ -87,7 +89,8 @@ type ParentState struct {
 	Kept keptCheckpoint
 	// HighestTerm also covers the records that are discarded.
 	HighestTerm ledger.Term
-	principals  continuation.DiscardedPrincipals
+	discarded   continuation.DiscardedSettings
+	merged      continuation.MergedSettings
 	// ArchiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	ArchiveBucket   objectstore.Bucket
 	ArchiveLocation string
@@ -101,9 +104,8 @@ type ParentState struct {
 	// Locations are the listings of the backups and archives from which the state was built.
 	Locations []*ledgercopy.Listing
 	Warnings  []string
-	// replaced is the old cluster's genesis, and settings its kept succession settings.
+	// replaced is the old cluster's genesis.
 	replaced *ledger.Genesis
-	settings succession.Settings
 }
 
 func (p *ParentState) AddWarning(format string, arguments ...any) {
@@ -122,7 +124,7 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	} else if err != nil {
 		return nil, err
 	}
-	parent := &ParentState{principals: continuation.DiscardedPrincipals{}, Warnings: []string{}}
+	parent := &ParentState{Warnings: []string{}}
 	defer func() { err = errors.Join(err, parent.Close(), os.RemoveAll(directory)) }()
 
 	if parent.Kept, err = openKeptCheckpoint(genesis, t.Checkpoint); err != nil {
@@ -156,9 +158,7 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 		return nil, err
 	}
 	parent.replaced = genesis
-	if parent.settings, err = t.readSuccession(parent); err != nil {
-		return nil, err
-	}
+	t.selectSuccessionKey(parent)
 	history := t.newHistoryCopier(ctx, genesis, parent, archiveConfig)
 	end := ledger.Checkpoint{Version: result.Parent.TransactionID.Version, Root: parent.Root}
 	if loss, err := history.copyLocalChunks(ctx, filepath.Join(getStagedDataPath(directory), datadir.LedgerDirectoryName), end, &result.Parent); err != nil {
@@ -226,7 +226,8 @@ func (p *ParentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 		return nil, fmt.Errorf("version %d has only %d of the %d keys that this ledger took from ledger %s; restore from that ledger",
 			position.LastID.Version, position.KeyCount, copied.KeyCount, copied.LedgerID)
 	}
-	changes, err := p.principals.PlanChanges(p.Store)
+	var err error
+	p.merged, err = p.discarded.Merge(p.Store)
 	// The parent is the ledger that wrote the last kept record.
 	genesis = genesis.GetGenesisAt(position.LastID.Version)
 	return &NewLedger{
@@ -236,7 +237,8 @@ func (p *ParentState) describeState(genesis *ledger.Genesis) (*NewLedger, error)
 			Genesis: genesis, Chain: position.Chain,
 		},
 		ParentTime:      time.UnixMicro(int64(position.Time)).UTC(),
-		LaterPrincipals: changes,
+		LaterPrincipals: p.merged.Principals,
+		LaterSettings:   p.merged.Settings,
 	}, err
 }
 
@@ -263,10 +265,10 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *Pare
 	if err := history.copyArchivedChunks(ctx, filepath.Join(data, datadir.LedgerDirectoryName), starter.Genesis, starter.Signers); err != nil {
 		return err
 	}
-	transactions := continuation.ListRevocations(result.LaterPrincipals)
+	transactions := parent.merged.Transactions
 	if t.SuccessionKey != nil {
-		transactions = append(transactions, t.signSuccession(parent.settings, parent.replaced, starter.Genesis, result))
-	} else if settings := parent.settings; len(settings.StandbyAddresses) > 0 {
+		transactions = append(transactions, t.signSuccession(parent.merged.Succession, parent.replaced, starter.Genesis, result))
+	} else if settings := parent.merged.Succession; len(settings.StandbyAddresses) > 0 || len(parent.merged.ReplacedSuccessionKeys) > 0 {
 		// The parent's standbys do not follow this ledger, and would count as older than its own.
 		settings.StandbyAddresses = nil
 		transactions = append(transactions, []transaction.Write{{Key: []byte(succession.SettingsKey), Value: settings.Encode()}})

@@ -12,6 +12,7 @@ import (
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/cli/cmdline"
+	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/server/config"
@@ -131,13 +132,23 @@ func describePrincipalChange(change continuation.PrincipalChange) string {
 	return "what it gained is not kept"
 }
 
+func printLaterChanges(stdout io.Writer, principals []continuation.PrincipalChange, settings []continuation.SettingChange) {
+	for _, change := range principals {
+		fmt.Fprintf(stdout, "Principal %q was changed later, by %s: %s.\n", change.Name, change.TransactionID, describePrincipalChange(change))
+		if limit := change.RateLimit; limit != (access.RateLimit{}) {
+			fmt.Fprintf(stdout, "Principal %q keeps its lowest rate limit: requests_per_second=%d bytes_per_second=%d, where 0 is no bound.\n", change.Name, limit.RequestsPerSecond, limit.BytesPerSecond)
+		}
+	}
+	for _, change := range settings {
+		fmt.Fprintln(stdout, change.Description)
+	}
+}
+
 func printNewLedger(stdout io.Writer, target restore.Target, created *restore.NewLedger) {
 	for _, warning := range created.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}
-	for _, change := range created.LaterPrincipals {
-		fmt.Fprintf(stdout, "Principal %q was changed later, by %s: %s.\n", change.Name, change.TransactionID, describePrincipalChange(change))
-	}
+	printLaterChanges(stdout, created.LaterPrincipals, created.LaterSettings)
 	if first := created.Parent.FirstVersion; first != 0 {
 		fmt.Fprintf(stdout, "History, earlier values and receipts start at version %d; requests for older ones get history_unavailable.\n", first)
 	}

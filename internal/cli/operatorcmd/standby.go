@@ -262,9 +262,7 @@ func printPromotion(stdout io.Writer, directory string, result *promotion.Result
 		fmt.Fprintf(stdout, "If the old nodes return, they stop serving, and `ledgerkv audit export --from %d` on their ledger lists those transactions.\n", result.LastKeptID.Version+1)
 		fmt.Fprintf(stdout, "A client that chooses its own client_id must now send first_ledger, or have %s in that ID.\n", ledger.GetClientTag(result.LedgerID))
 	}
-	for _, change := range result.LaterPrincipals {
-		fmt.Fprintf(stdout, "Principal %q was changed later, by %s: %s.\n", change.Name, change.TransactionID, describePrincipalChange(change))
-	}
+	printLaterChanges(stdout, result.LaterPrincipals, result.LaterSettings)
 	for _, warning := range result.Warnings {
 		fmt.Fprintf(stdout, "Warning: %s\n", warning)
 	}

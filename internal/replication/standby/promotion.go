@@ -114,9 +114,12 @@ type Report struct {
 	StateID string `json:"state_id,omitempty"`
 	// RefusalsHash is zero unless the state includes the cluster's refusals.
 	RefusalsHash Hash `json:"refusals_hash,omitzero"`
-	// Revocations are the transactions that keep LaterPrincipals in force.
+	// Revocations are the transactions that keep LaterPrincipals and LaterSettings in force.
 	LaterPrincipals []continuation.PrincipalChange `json:"later_principal_changes,omitempty"`
+	LaterSettings   []continuation.SettingChange   `json:"later_setting_changes,omitempty"`
 	Revocations     [][]SystemWrite                `json:"revocations,omitempty"`
+	// ReplacedSuccessionKeys are those that the new ledger must not name.
+	ReplacedSuccessionKeys []succession.PublicKey `json:"replaced_succession_keys,omitempty"`
 }
 
 // ExecuteStep runs any step but StepCommit. proof is passed on to a sibling.
@@ -285,14 +288,16 @@ func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof
 			return nil, fmt.Errorf("copy the refusals of the cluster: %w", err)
 		}
 	}
-	principals := continuation.DiscardedPrincipals{}
+	var discarded continuation.DiscardedSettings
 	for _, write := range request.DiscardedWrites {
-		principals.AddWrite(write.ID, write.Key, write.Value)
+		discarded.AddWrite(write.ID, write.Key, write.Value)
 	}
-	if report.LaterPrincipals, err = principals.PlanChanges(f.writer.Store); err != nil {
+	merged, err := discarded.Merge(f.writer.Store)
+	if err != nil {
 		return nil, err
 	}
-	for _, writes := range continuation.ListRevocations(report.LaterPrincipals) {
+	report.LaterPrincipals, report.LaterSettings, report.ReplacedSuccessionKeys = merged.Principals, merged.Settings, merged.ReplacedSuccessionKeys
+	for _, writes := range merged.Transactions {
 		var revocation []SystemWrite
 		for _, write := range writes {
 			revocation = append(revocation, SystemWrite{Key: write.Key, Value: write.Value})

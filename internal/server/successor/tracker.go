@@ -146,7 +146,9 @@ func (t *Tracker) applySettings(view *View, item transaction.Item) {
 		return
 	}
 	view.Settings, view.SettingsVersion = settings, item.ID.Version
-	view.Announcement = succession.Announcement{Version: item.ID.Version, PublicKey: settings.PublicKey, StandbyAddresses: settings.StandbyAddresses}.Format()
+	if view.Announcement = ""; settings.PublicKey != "" {
+		view.Announcement = succession.Announcement{Version: item.ID.Version, PublicKey: settings.PublicKey, StandbyAddresses: settings.StandbyAddresses}.Format()
+	}
 }
 
 // CheckServing returns nil if clients may read and write the ledger. An error wraps ErrSuperseded or cluster.ErrUnavailable.
