@@ -96,3 +96,30 @@ func TestRestoreToAnEarlierVersionKeepsLaterRestrictions(t *testing.T) {
 		runCommand(ctx, t, "audit", "replay", child.Nodes[0].GetLedgerDirectory(), "--trust", child.TrustPath, "--quiet")
 	}
 }
+
+func TestRestoreToAnEarlierClusterVersionKeepsLaterRestrictions(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), t.TempDir()
+	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, Binary: getPreviousBinary(t)})
+	replaceBinaries(ctx, t, parent, binaryPath, parent.Nodes[0])
+	runAsAdmin := func(arguments ...string) {
+		runCommand(ctx, t, append(arguments, "--credentials", parent.AdminDirectory)...)
+	}
+	runAsAdmin("principal", "add", "gate", "--grant", "write", "--output-dir", filepath.Join(t.TempDir(), "gate"))
+	runAsAdmin("put", "hold/C1/customs", "inspection")
+	keptVersion := fmt.Sprint(getStatus(ctx, t, parent.Nodes[0]).Committed.Version)
+	finalizeUpgrade(ctx, t, parent)
+	runAsAdmin("principal", "update", "gate", "--grant", "create", "--requests-per-second", "1000")
+	runAsAdmin("rule", "add", "customs-hold", "--write", "container/{id}", "--requires-absent", "hold/{id}/")
+	runCommand(ctx, t, listBackupArguments(parent, location)...)
+
+	child, _ := startChildCluster(ctx, t, parent, 1, "restore", location, "--to", keptVersion)
+	secured := &securedCluster{t: t, ctx: ctx, Cluster: child}
+	options := secured.loadOptions(child.AdminDirectory, child.Nodes[0])
+	_, body := secured.sendAs(options, "GET", "/v1/principals/gate", "")
+	require.Contains(t, body, `"rights":["create"]`)
+	require.Contains(t, body, `"requests_per_second":1000`)
+	_, err := secured.newClient(options).Put(ctx, "container/C1", nil)
+	require.ErrorContains(t, err, "rule_violated")
+	stopAndAudit(ctx, t, child)
+}

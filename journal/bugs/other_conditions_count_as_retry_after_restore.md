@@ -14,4 +14,8 @@ Case: `other_conditions_count_as_retry_after_restore`. Found by a model tester o
 
 **Elsewhere:** by the code, a promotion with `--accept-loss`.
 
-**Fix hint:** store the request's content hash in the record or in the backup's snapshot.
+**Why it is open:** the first request gives the same record with or without the condition, apart from its random salt. With the condition, the second request is a true retry, which must get the old ID. No check of the restored ledger can tell the two histories apart.
+
+**Failed attempt:** the entry node also evaluated the conditions on unwritten keys in the present state. The case passed, but `TestReusedRequestIDWithAFalseConditionConflictsAfterARestore` failed: a true retry of a committed request got 422 `not_submitted`. The attempt was undone.
+
+**Design:** each record needs a hash of its request's conditions, which needs cluster version 4. [Decision 391](../decisions/391-conditions-of-a-restored-request.md) has that design and the rejected ones.

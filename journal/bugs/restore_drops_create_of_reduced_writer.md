@@ -1,6 +1,6 @@
-# restore --to removes every right of a principal that was reduced from write to create (open)
+# restore --to removes every right of a principal that was reduced from write to create
 
-Case: `restore_drops_create_of_reduced_writer`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_drops_create_of_reduced_writer`. Found by a model tester on release 0.3.0.
 
 **Class:** other broken promise
 
@@ -10,8 +10,10 @@ Case: `restore_drops_create_of_reduced_writer`. Found by a model tester on relea
 
 **Observed:** the restored principal has `grants: []`. A put of a new key, which it was allowed at every version of the source, gets 403 (3 of 3 runs), so its outbox would stop. The control, a reduction to `write:event/gate/`, passes.
 
-**Cause:** internal/model/access/intersect.go:31 computes `leftGrant.Rights & rightGrant.Rights`. `Write` covers `Create` (`IncludesGrants` in record.go knows that), but they are different bits.
+**Cause:** `IntersectRecords` intersected the bits of two grants. `write` allows all that `create` does, but has another bit.
 
-**Elsewhere:** `IntersectRecords` also ignores `RateLimit`, so a limit that was set after the restored version is dropped (seen once). By code reading, `recover` and a standby's promotion use the same function.
+**Fix:** The intersection of `write` and `create` is `create`. Every new ledger starts at cluster version 3, which has that right. `restore`, `recover` and `standby promote --accept-loss` share that code.
 
-**Fix hint:** add `Create` to a grant with `Write` before intersecting, and remove it again where the result has `Write`. A restored ledger's cluster version must allow `create`.
+**Test:** `continuation/TestNewLedgerAllowsOnlyWhatTheKeptAndEveryLaterVersionAllowed` fails with the mutation `restored-settings/write-excludes-create`. `tests/TestRestoreToAnEarlierVersionKeepsLaterRestrictions` requires the result on a restored cluster.
+
+**Cost:** None.

@@ -1,6 +1,6 @@
-# restore --to gives a pinned certificate the rights of its common name again (open)
+# restore --to gives a pinned certificate the rights of its common name again
 
-Case: `restore_drops_later_pin`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_drops_later_pin`. Found by a model tester on release 0.3.0.
 
 **Class:** security
 
@@ -10,8 +10,10 @@ Case: `restore_drops_later_pin`. Found by a model tester on release 0.3.0, whose
 
 **Observed:** the certificate gets 403 before the restore. The restore exits 0 and names no principal. In the new cluster the certificate's write commits as `gates` (3 of 3 runs). The control, `principal revoke gates`, passes.
 
-**Cause:** internal/replication/continuation/revocations.go:75 skips each principal that the kept state lacks, unless it was revoked. A pin removes rights from another principal's holder, which an intersection by name cannot see.
+**Cause:** the merge intersected principals by name. A pin takes a certificate away from another principal's common name, which no record of that principal shows. Ending or moving a pin had the same effect.
 
-**Elsewhere:** a pin at the restored version that later moved to a new principal is released too (seen once; internal/model/access/intersect.go:19). By code reading, `recover` and a standby's promotion (internal/replication/standby/promotion.go:292) share the function, and `ListRecordWrites` writes no pin key.
+**Fix:** In [the merge of discarded settings](../decisions/390-merge-of-discarded-settings.md), a certificate that loses its pin is pinned to a new principal without grants, with its pin key. That is omitted only if no other principal has a common name, and every holder had grants. `restore`, `recover` and `standby promote --accept-loss` share that code.
 
-**Fix hint:** keep each certificate that is pinned at the end of the source pinned, to a principal without grants if necessary, and list it.
+**Test:** `continuation/TestNewLedgerAllowsOnlyWhatTheKeptAndEveryLaterVersionAllowed` fails with the mutation `restored-settings/pin-released`. `tests/TestRestoreToAnEarlierVersionKeepsLaterRestrictions` requires the result on a restored cluster.
+
+**Cost:** A record has only the certificate's hash, so the merge cannot tell whether its common name matches. In a cluster with common names, each pin that changed later leaves a principal, which the admin revokes before pinning that certificate again.

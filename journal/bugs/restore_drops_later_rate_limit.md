@@ -1,6 +1,6 @@
-# restore --to lifts a later rate limit, and reports that nothing gained is kept (open)
+# restore --to lifts a later rate limit, and reports that nothing gained is kept
 
-Case: `restore_drops_later_rate_limit`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_drops_later_rate_limit`. Found by a model tester on release 0.3.0.
 
 **Class:** security
 
@@ -10,8 +10,10 @@ Case: `restore_drops_later_rate_limit`. Found by a model tester on release 0.3.0
 
 **Observed:** the restore exits 0 and prints `Principal "gate-17" was changed later, by 2.7: what it gained is not kept`. The principal has no limit, and none of 40 successive writes gets 429 (3 of 3 runs). The control, which sets the limit before N, passes.
 
-**Cause:** internal/model/access/intersect.go:13, `IntersectRecords`, keeps the earlier record's `RateLimit`. internal/cli/operatorcmd/restore.go:131 then describes the change as a gain.
+**Cause:** `IntersectRecords` kept the earlier record's limit.
 
-**Elsewhere:** `recover` and a standby's promotion share the function.
+**Fix:** It takes the lower of each rate, where 0 is no bound, and the command prints the result. `restore`, `recover` and `standby promote --accept-loss` share that code.
 
-**Fix hint:** take the lower of the two limits for each rate, where 0 is unlimited.
+**Test:** `continuation/TestNewLedgerAllowsOnlyWhatTheKeptAndEveryLaterVersionAllowed` fails with the mutation `restored-settings/later-rate-ignored`. `tests/TestRestoreToAnEarlierVersionKeepsLaterRestrictions` requires the result on a restored cluster.
+
+**Cost:** A limit that was raised later stays low until the admin repeats that change.

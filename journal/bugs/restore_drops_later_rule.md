@@ -1,6 +1,6 @@
-# restore --to drops a later rule without a notice, and a held container moves (open)
+# restore --to drops a later rule without a notice, and a held container moves
 
-Case: `restore_drops_later_rule`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_drops_later_rule`. Found by a model tester on release 0.3.0.
 
 **Class:** security
 
@@ -10,8 +10,10 @@ Case: `restore_drops_later_rule`. Found by a model tester on release 0.3.0, whos
 
 **Observed:** the source refuses the move with 409. The restore exits 0 and mentions no rule. The new cluster has the hold, and commits the move (3 of 3 runs). The control, which adds the rule before N, passes.
 
-**Cause:** internal/replication/continuation/revocations.go:62 compares only discarded changes of principals.
+**Cause:** only the discarded changes of principals were examined, also in a later snapshot.
 
-**Elsewhere:** `restore_revives_shorter_retention_policy`, `restore_revives_replaced_succession_key` and `restore_drops_later_rate_limit`.
+**Fix:** [The merge of discarded settings](../decisions/390-merge-of-discarded-settings.md) unites the rules of the kept version and of every later record. `restore`, `recover` and `standby promote --accept-loss` share that code.
 
-**Fix hint:** collect every discarded write of a system key. Keep later rules, or at least list them.
+**Test:** `continuation/TestNewLedgerAllowsOnlyWhatTheKeptAndEveryLaterVersionAllowed` fails with the mutation `restored-settings/later-rule-dropped`. `tests/TestRestoreToAnEarlierVersionKeepsLaterRestrictions` requires the result on a restored cluster.
+
+**Cost:** A rule that was removed later is in force again. A ledger holds at most 32 rules, so a larger union keeps the kept and then the newest ones, and the command names each other one.

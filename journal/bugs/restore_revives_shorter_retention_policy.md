@@ -1,6 +1,6 @@
-# restore --to brings back a shorter retention policy, which removes the keys (open)
+# restore --to brings back a shorter retention policy, which removes the keys
 
-Case: `restore_revives_shorter_retention_policy`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_revives_shorter_retention_policy`. Found by a model tester on release 0.3.0.
 
 **Class:** loss (live state; the history stays)
 
@@ -10,8 +10,10 @@ Case: `restore_revives_shorter_retention_policy`. Found by a model tester on rel
 
 **Observed:** both the restored version and the source's end have 100 keys. The restore exits 0 and mentions no policy. The new cluster removes all 100 within 8 s of its start (3 of 3 runs). The control, which lengthens the policy before that version, passes.
 
-**Cause:** internal/replication/continuation/revocations.go:62 carries over only discarded changes of principals.
+**Cause:** only the discarded changes of principals were examined, also in a later snapshot.
 
-**Elsewhere:** by the same code, a restore to just before a mistaken policy's first removal repeats that removal. `recover` and a promotion with `--accept-loss` can drop a change at the source's end.
+**Fix:** [The merge of discarded settings](../decisions/390-merge-of-discarded-settings.md) gives each kept policy its longest later duration, and removes one that was removed later. The first term writes that before any leader can expire a key. `restore`, `recover` and `standby promote --accept-loss` share that code.
 
-**Fix hint:** keep the longer duration or the removal of a policy, or require a confirmation that names the prefix and the number of due keys.
+**Test:** `continuation/TestNewLedgerAllowsOnlyWhatTheKeptAndEveryLaterVersionAllowed` fails with the mutation `restored-settings/shorter-retention-revived`. `tests/TestRestoreToAnEarlierVersionKeepsLaterRestrictions` requires the result on a restored cluster.
+
+**Cost:** Keys stay longer until the admin repeats a later shortening.
