@@ -25,8 +25,8 @@ func TestRestoreToAnEarlierVersionKeepsLaterRestrictions(t *testing.T) {
 	ctx, location, directory := newContext(t), t.TempDir(), t.TempDir()
 	authority, authorityPath, authorityFlags := writeAuthority(t, "site")
 	parent := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
-	runAsAdmin := func(cluster *localcluster.Cluster, arguments ...string) string {
-		return runCommand(ctx, t, append(arguments, "--credentials", cluster.AdminDirectory)...)
+	runAsAdmin := func(cluster *localcluster.Cluster, arguments ...string) {
+		runCommand(ctx, t, append(arguments, "--credentials", cluster.AdminDirectory)...)
 	}
 	setKey := func(cluster *localcluster.Cluster, name string) {
 		runCommand(ctx, t, "standby", "set-key", "--cluster-dir", cluster.GetConfigDirectory(), "--succession-key", filepath.Join(directory, name))
