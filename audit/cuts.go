@@ -2,10 +2,12 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/model/writesort"
 	"hubbard.example/ledgerkv/ledger"
@@ -14,25 +16,13 @@ import (
 // A cut removes keys without writing them. The first pass of Replay lists the cuts and checks that each was due. The
 // second takes an expired put for one that its cut has deleted, and sums those puts for comparison with the cut's record.
 
-const (
-	// The time of a version is known to within timeSampleInterval, or its age over timeSamplesPerAge.
-	timeSampleInterval = 100 * time.Millisecond
-	timeSamplesPerAge  = 1024
-	maxTimeSampleCount = 1 << 16
-)
-
-// timeSample is the time of one record, and so a lower bound for the later ones.
-type timeSample struct {
-	version ledger.Version
-	time    ledger.Timestamp
-}
-
-// retentionWrite is a write of ledger.RetentionKey or ledger.CutsKey.
+// retentionWrite is a write of ledger.RetentionKey, ledger.CutsKey or ledger.TimeEvidenceKey, or else the deletes of one record.
 type retentionWrite struct {
 	location Location
 	time     ledger.Timestamp
-	isCut    bool
+	key      string
 	value    []byte
+	deletes  *retentionDeletes
 }
 
 // retentionRecords is what consecutive records contribute to a cutHistory.
@@ -42,20 +32,31 @@ type retentionRecords struct {
 }
 
 func (r *retentionRecords) addRecord(record *ledger.Record, location Location) {
-	if len(r.samples) == 0 || int64(record.Time-r.samples[len(r.samples)-1].time) >= timeSampleInterval.Microseconds() {
+	if len(r.samples) == 0 || int64(record.Time-r.samples[len(r.samples)-1].Time) >= timeSampleInterval.Microseconds() {
 		r.samples = append(r.samples, timeSample{record.ID.Version, record.Time})
 	}
+	if string(record.Principal) == ledger.RetentionPrincipal {
+		if deletes := summarizeDeletes(record); deletes != nil {
+			r.writes = append(r.writes, retentionWrite{location: location, time: record.Time, deletes: deletes})
+		}
+	}
 	for index := range record.Writes {
-		if write := &record.Writes[index]; string(write.Key) == ledger.CutsKey || string(write.Key) == ledger.RetentionKey {
-			r.writes = append(r.writes, retentionWrite{location, record.Time, string(write.Key) == ledger.CutsKey, bytes.Clone(write.Value)})
+		switch write := &record.Writes[index]; string(write.Key) {
+		case ledger.CutsKey, ledger.RetentionKey, ledger.TimeEvidenceKey:
+			r.writes = append(r.writes, retentionWrite{location: location, time: record.Time, key: string(write.Key), value: bytes.Clone(write.Value)})
 		}
 	}
 }
 
-// retentionPoint is the decoded values of ledger.RetentionKey and ledger.CutsKey at one version.
+// retentionPoint is the decoded values of those keys at one version, and the times of the versions through it.
 type retentionPoint struct {
 	Policies []ledger.RetentionPolicy `json:"retention_policies,omitempty"`
 	Cuts     ledger.Cuts              `json:"cuts,omitempty"`
+	Evidence ledger.TimeEvidence      `json:"time_evidence,omitzero"`
+	// Samples lacks the versions through a snapshot, and through a state that release 0.3.0 has saved.
+	Samples []timeSample `json:"time_samples,omitempty"`
+	// The flag expires is known of the puts from FirstFlaggedVersion on. Such a base has 0.
+	FirstFlaggedVersion ledger.Version `json:"first_flagged_version,omitzero"`
 }
 
 // cutRecord is one write of ledger.CutsKey, or all those through the version of a saved state.
@@ -81,8 +82,12 @@ type prefixSteps struct {
 // cutHistory holds every cut of a replay.
 type cutHistory struct {
 	retentionPoint
-	samples  []timeSample
-	prefixes []prefixSteps
+	// source has the times of the versions before Samples. lastBoundary is the last record that a search there has found.
+	source       Source
+	lastBoundary timeSample
+	// uncheckedCount records remove a version whose record source lacks.
+	uncheckedCount int
+	prefixes       []prefixSteps
 	// records omits the one that stands for a saved state.
 	records []*cutRecord
 }
@@ -90,6 +95,7 @@ type cutHistory struct {
 // startAt continues from the state at version.
 func (h *cutHistory) startAt(point retentionPoint, version ledger.Version) {
 	h.retentionPoint = point
+	h.FirstFlaggedVersion = cmp.Or(point.FirstFlaggedVersion, version+1)
 	for _, cut := range point.Cuts {
 		h.addStep(cut, &cutRecord{location: Location{Version: version}})
 	}
@@ -104,28 +110,32 @@ func (h *cutHistory) addStep(cut ledger.Cut, record *cutRecord) {
 }
 
 // addRecords takes the records in ledger order.
-func (h *cutHistory) addRecords(records retentionRecords) error {
-	h.samples = append(h.samples, records.samples...)
+func (h *cutHistory) addRecords(ctx context.Context, records retentionRecords) (err error) {
+	h.Samples = append(h.Samples, records.samples...)
 	for _, write := range records.writes {
-		if !write.isCut {
+		switch write.key {
+		case ledger.RetentionKey:
 			h.Policies = ledger.GetRetentionInForce(write.value, ledger.TransactionID{}).Policies
-		} else if err := h.addCut(write); err != nil {
+		case ledger.TimeEvidenceKey:
+			h.Evidence, err = ledger.DecodeTimeEvidence(write.value, write.location.Version)
+		case ledger.CutsKey:
+			err = h.addCut(ctx, write)
+		default:
+			err = h.checkDeletesAreDue(ctx, write.deletes, write.time)
+		}
+		if readErr, isReadError := errors.AsType[*putTimeError](err); isReadError {
+			return readErr.error
+		} else if err != nil {
 			return &CheckError{Location: write.location, Err: err}
 		}
 	}
-	if len(h.samples) > maxTimeSampleCount {
-		kept, newest := h.samples[:1], h.samples[len(h.samples)-1]
-		for _, sample := range h.samples[1:] {
-			if sample.time-kept[len(kept)-1].time >= (newest.time-sample.time)/timeSamplesPerAge {
-				kept = append(kept, sample)
-			}
-		}
-		h.samples = kept
+	if len(h.Samples) > maxTimeSampleCount {
+		h.Samples = thinTimeSamples(h.Samples)
 	}
 	return nil
 }
 
-func (h *cutHistory) addCut(write retentionWrite) error {
+func (h *cutHistory) addCut(ctx context.Context, write retentionWrite) error {
 	change, err := ledger.DecodeCutChange(write.value, write.location.Version)
 	if err != nil {
 		return err
@@ -140,24 +150,12 @@ func (h *cutHistory) addCut(write retentionWrite) error {
 		if cut.Through == h.Cuts.GetCut(cut.Prefix).Through {
 			continue
 		}
-		if err := h.checkCutIsDue(cut, write.time); err != nil {
+		if err := h.checkCutIsDue(ctx, cut, write.time); err != nil {
 			return err
 		}
 		h.addStep(cut, record)
 	}
 	h.Cuts, h.records = change.Cuts, append(h.records, record)
-	return nil
-}
-
-func (h *cutHistory) checkCutIsDue(cut ledger.Cut, now ledger.Timestamp) error {
-	index := slices.IndexFunc(h.Policies, func(policy ledger.RetentionPolicy) bool { return policy.Prefix == cut.Prefix })
-	if index < 0 {
-		return fmt.Errorf("the cut of prefix %q advances without a retention policy", cut.Prefix)
-	}
-	count := sort.Search(len(h.samples), func(index int) bool { return h.samples[index].version > cut.Through })
-	if duration := h.Policies[index].GetDuration(); count > 0 && now.Subtract(h.samples[count-1].time) < duration {
-		return fmt.Errorf("the cut of prefix %q removes version %d after at most %v, expected %v", cut.Prefix, cut.Through, now.Subtract(h.samples[count-1].time), duration)
-	}
 	return nil
 }
 
@@ -194,7 +192,7 @@ func (v *keyVisitor) endExpiredPut(end ledger.Version) (isExpired bool, _ error)
 		return false, nil
 	}
 	// The deletion index lists no other put, so the key would lose its history.
-	if put.GetVersion() > v.base.LastID.Version && !put.HasFlag(writesort.FlagExpires) {
+	if put.GetVersion() >= v.cuts.FirstFlaggedVersion && !put.HasFlag(writesort.FlagExpires) {
 		return true, &CheckError{Location: record.location, Err: fmt.Errorf("a cut removes key %.200q, whose put at version %d lacks the flag expires", put.GetKey(), put.GetVersion())}
 	}
 	record.digest.AddHash(ledger.HashEntry(put.GetKey(), put.GetVersion(), put.GetValue()))

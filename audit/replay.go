@@ -60,6 +60,8 @@ type ReplayResult struct {
 	LastID       ledger.TransactionID
 	KeyCount     uint64
 	StateDigest  ledger.StateDigest
+	// UncheckedRemovalCount removals by a retention policy concern puts before the base, whose records were pruned or lost. Whether they were due is unknown.
+	UncheckedRemovalCount int
 }
 
 // Replay calls visit with each entry of the state at a version, in key order. The
@@ -68,11 +70,11 @@ type ReplayResult struct {
 // It checks each snapshot's digest, and each write's previous version and replaced
 // hash against the key's preceding write. Together these imply that the digests
 // are those of the real states. It also checks that no transaction violates a ledger.Rule,
-// and that each ledger.Cut was due and states the keys that it removed.
+// that each removal by a retention policy was due, and that each ledger.Cut states the keys that it removed.
 // The writes are checked in key order, so entries
 // can be visited before an error is returned.
 func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*Entry) error) (result ReplayResult, err error) {
-	r := &replayer{source: s, options: options}
+	r := &replayer{source: s, options: options, cuts: cutHistory{retentionPoint: retentionPoint{FirstFlaggedVersion: ledger.GenesisID.Version}}}
 	if options.SaveState != nil && s.getSignatureOptions().IncludeUnsigned {
 		return ReplayResult{}, errors.New("a saved state cannot include unsigned records")
 	}
@@ -97,6 +99,7 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 			return ReplayResult{}, err
 		}
 	}
+	r.cuts.source = r.source
 	if err := r.sortRecords(ctx); err != nil {
 		return ReplayResult{}, err
 	}
@@ -104,7 +107,7 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	if err != nil {
 		return ReplayResult{}, err
 	}
-	return ReplayResult{SavedVersion: r.base.LastID.Version, LastID: r.point.LastID, KeyCount: keyCount, StateDigest: r.point.StateDigest}, nil
+	return ReplayResult{SavedVersion: r.base.LastID.Version, LastID: r.point.LastID, KeyCount: keyCount, StateDigest: r.point.StateDigest, UncheckedRemovalCount: r.cuts.uncheckedCount}, nil
 }
 
 // replayer is the state of one Replay.

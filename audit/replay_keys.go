@@ -161,7 +161,7 @@ func (v *keyVisitor) finishKey() error {
 	if v.saved != nil && (isLive || last.GetVersion() > v.point.Horizon) {
 		saved := ledger.Write{Key: last.GetKey(), Delete: !isLive}
 		if isLive {
-			saved.Value = last.GetValue()
+			saved.Value, saved.Expires = last.GetValue(), last.HasFlag(writesort.FlagExpires)
 		}
 		v.buffer = writesort.AppendWrite(v.buffer[:0], last.GetID(), &saved)
 		if err := v.saved.AddWrite(v.buffer); err != nil {

@@ -55,7 +55,8 @@ func (r *replayer) sortRecords(ctx context.Context) (err error) {
 	}, func(_ context.Context, job *recordJob) (*recordJob, error) {
 		job.err = job.sortWrites(r.sorter)
 		return job, nil
-	}, r.addRecordJob)
+	}, func(job *recordJob) error { return r.addRecordJob(ctx, job) })
+	r.cuts.Samples = thinTimeSamples(r.cuts.Samples)
 	r.point.Rules, r.point.Horizon, r.point.HasProbeLikeKey = rulesValue, r.horizons.getHorizonBefore(r.point.LastID.Version+1), r.probes.HasProbeLikeKey
 	if r.point.retentionPoint = r.cuts.retentionPoint; coverage.end.Version != 0 {
 		r.point.Root, r.point.Checkpoint = coverage.end.Root, coverage.keptCheckpoint
@@ -171,7 +172,7 @@ func (j *recordJob) addRecord(content []byte, record *ledger.Record, location Lo
 }
 
 // addRecordJob takes the jobs in ledger order.
-func (r *replayer) addRecordJob(job *recordJob) error {
+func (r *replayer) addRecordJob(ctx context.Context, job *recordJob) error {
 	for _, snapshot := range job.snapshots {
 		if err := snapshot.checkDigest(r.point.StateDigest); err != nil {
 			return &CheckError{Location: snapshot.location, Err: err}
@@ -183,7 +184,7 @@ func (r *replayer) addRecordJob(job *recordJob) error {
 	if err := r.probes.AddKeyKinds(job.probes.HasProbes, job.probes.HasProbeLikeKey); err != nil {
 		return &CheckError{Location: job.last, Err: err}
 	}
-	if err := r.cuts.addRecords(job.retention); err != nil {
+	if err := r.cuts.addRecords(ctx, job.retention); err != nil {
 		return err
 	}
 	for _, change := range job.horizons {

@@ -58,6 +58,10 @@ func (p *replayPoint) addSnapshotRow(row *SnapshotRow) error {
 		p.Rules = bytes.Clone(row.Value)
 	case ledger.RetentionKey:
 		p.Policies = ledger.GetRetentionInForce(row.Value, ledger.TransactionID{}).Policies
+	case ledger.TimeEvidenceKey:
+		var err error
+		p.Evidence, err = ledger.DecodeTimeEvidence(row.Value, row.TransactionID.Version)
+		return err
 	case ledger.CutsKey:
 		change, err := ledger.DecodeCutChange(row.Value, row.TransactionID.Version)
 		p.Cuts = change.Cuts

@@ -81,14 +81,26 @@ type PrefixDelete struct {
 	StartAfter string        `json:"start_after,omitzero"`
 }
 
-// DeletePrefix deletes the selected keys in ascending order, in many transactions. It needs the rights read and write on the prefix.
-// It stops with ErrRuleViolated at a key that a rule protects. The call may be repeated after any failure.
-// deletedCount omits the keys of an attempt whose response was lost or overtaken.
+// PrefixDeleteResult is what a deletion by prefix has done.
+type PrefixDeleteResult struct {
+	DeletedCount int64 `json:"deleted_count"`
+	// IsLowerBound is set if a request was repeated or has failed, since an attempt without a response can have deleted further keys.
+	IsLowerBound bool `json:"is_lower_bound"`
+}
+
+// DeletePrefix is DeletePrefixWithResult for a caller that needs only a lower bound of the count.
 func (c *Client) DeletePrefix(ctx context.Context, selection PrefixDelete) (deletedCount int64, _ error) {
+	result, err := c.DeletePrefixWithResult(ctx, selection)
+	return result.DeletedCount, err
+}
+
+// DeletePrefixWithResult deletes the selected keys in ascending order, in many transactions. It needs the rights read and write on the prefix.
+// It stops with ErrRuleViolated at a key that a rule protects. The call may be repeated after any failure.
+func (c *Client) DeletePrefixWithResult(ctx context.Context, selection PrefixDelete) (total PrefixDeleteResult, _ error) {
 	if selection.Through.IsZero() {
 		page, err := c.Scan(ctx, ScanOptions{Prefix: selection.Prefix, KeysOnly: true, Limit: 1})
 		if err != nil {
-			return 0, err
+			return total, err
 		}
 		selection.Through = page.ReadAt
 	}
@@ -106,12 +118,14 @@ func (c *Client) DeletePrefix(ctx context.Context, selection PrefixDelete) (dele
 		if result.failure == nil && (page.DeletedCount == nil || page.HasMore && page.NextStartAfter <= selection.StartAfter) {
 			result.failure = newError(ErrInvalidResponse, "response has no deleted_count, or has_more without a later next_start_after")
 		}
+		total.IsLowerBound = total.IsLowerBound || result.attemptCount > 1
 		if result.failure != nil {
-			return deletedCount, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+			total.IsLowerBound = total.IsLowerBound || result.maybeSubmitted
+			return total, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
 		}
 		c.AdvanceSessionToken(page.TransactionID)
-		if deletedCount, selection.StartAfter = deletedCount+*page.DeletedCount, page.NextStartAfter; !page.HasMore {
-			return deletedCount, nil
+		if total.DeletedCount, selection.StartAfter = total.DeletedCount+*page.DeletedCount, page.NextStartAfter; !page.HasMore {
+			return total, nil
 		}
 	}
 }

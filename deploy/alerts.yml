@@ -49,6 +49,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Keys under a retention policy are more than an hour overdue, so the state grows."}
+      - alert: LedgerkvRetentionAgeInDoubt
+        expr: ledgerkv_retention_alarms > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Keys are due by their record times but stay, because the clocks have jumped or no node was running."}
       - alert: LedgerkvNodeLagging
         expr: ledgerkv_committed_version < on (cluster) group_left max by (cluster) (ledgerkv_committed_version offset 2m)
         for: 5m

@@ -47,6 +47,16 @@ tests:
             exp_annotations: {summary: "Keys under a retention policy are more than an hour overdue, so the state grows."}
   - interval: 1m
     input_series:
+      - {series: 'ledgerkv_retention_alarms{cluster="bad",instance="bad1"}', values: 1x30}
+      - {series: 'ledgerkv_retention_alarms{cluster="good",instance="good1"}', values: 0x30}
+    alert_rule_test:
+      - alertname: LedgerkvRetentionAgeInDoubt
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {cluster: bad, instance: bad1, severity: warning}
+            exp_annotations: {summary: "Keys are due by their record times but stay, because the clocks have jumped or no node was running."}
+  - interval: 1m
+    input_series:
       - {series: 'ledgerkv_clock_offset_seconds{cluster="bad",instance="bad1"}', values: -30x30}
       - {series: 'ledgerkv_record_time_lead_seconds{cluster="bad",instance="bad2"}', values: 86400x30}
       - {series: 'ledgerkv_clock_offset_seconds{cluster="good",instance="good1"}', values: 0.1x30}

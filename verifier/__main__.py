@@ -148,7 +148,7 @@ def run_command(arguments: argparse.Namespace, position: Position) -> JSONObject
     rules, cuts = RuleChecker(), CutChecker()
     replay = Replay(genesis, all_kept, link, rules, cuts)
     DirectoryVerifier(replay, position).verify_directory(arguments.path)
-    if rules.seen_patterns or cuts.steps:
+    if rules.seen_patterns or cuts.steps or cuts.deleted_versions:
         replay = Replay(genesis, all_kept, link, RuleChecker(rules.seen_patterns), CutChecker(cuts))
         DirectoryVerifier(replay, position).verify_directory(arguments.path)
     signed_version = max(replay.signed_tree.size, kept.tree_size if kept else 0)

@@ -1,4 +1,4 @@
-"""Checks the cuts against the rules of the section "Retention"."""
+"""Checks the cuts and the deletes of RETENTION_PRINCIPAL against the rules of the section "Retention"."""
 
 from bisect import bisect_left
 from collections import Counter
@@ -9,6 +9,9 @@ from records import DIGEST_MODULUS, Transaction, compute_entry_hash
 
 RETENTION_KEY = b"\xffretention"
 CUTS_KEY = b"\xffcuts"
+TIME_EVIDENCE_KEY = b"\xfftime"
+RETENTION_PRINCIPAL = b"(retention)"
+MAXIMUM_AGE_MS = 2 * 36525 * 86400 * 1000
 
 
 @dataclass(frozen=True)
@@ -47,6 +50,20 @@ def _parse_durations(value: bytes) -> dict[bytes, int]:
     return {policy["prefix"].encode(errors="replace"): policy["seconds"] * 10**6 for policy in policies}
 
 
+def _parse_ages(value: bytes, version: int) -> list[tuple[int, int]]:
+    """Returns each version of a value of TIME_EVIDENCE_KEY with its age in microseconds."""
+    stored = check_fields(parse_json(value), {"format_version": int, "versions": list, "ages_ms": list, "uncertain_periods": list})
+    require_equal("the format version of the time evidence", stored["format_version"], 1)
+    require_equal("the number of ages in the time evidence", len(stored["ages_ms"]), len(stored["versions"]))
+    require_that(all(type(number) is int for number in stored["versions"] + stored["ages_ms"]), "the time evidence has a version or an age that is no integer")
+    ages, previous_version, previous_age_ms = [], 0, MAXIMUM_AGE_MS
+    for stated_version, age_ms in zip(stored["versions"], stored["ages_ms"], strict=True):
+        previous_version = require_range("a version in the time evidence", stated_version, previous_version + 1, version - 1)
+        previous_age_ms = require_range("an age in the time evidence", age_ms, 0, previous_age_ms)
+        ages.append((stated_version, age_ms * 1000))
+    return ages
+
+
 @dataclass
 class CutSteps:
     """The records that advance the cut of one prefix, and the version through which each has removed the puts."""
@@ -62,11 +79,15 @@ class CutChecker:
         self.steps: dict[bytes, CutSteps] = {}
         self._followed_steps = first_pass.steps if first_pass else {}
         self._is_second_pass = first_pass is not None
+        # The newest put of each transaction of deletes that only the record times can justify.
+        self.deleted_versions: set[int] = set()
+        self._ages: list[tuple[int, int]] = []
         # Both are None while the files may lack the last write of their key.
         self._durations: dict[bytes, int] | None = None
         self._through: dict[bytes, int] | None = None
-        # Each version of a cut gets the time of the last transaction through it.
-        self._untimed_versions = sorted((version for steps in self._followed_steps.values() for version in steps.through_versions), reverse=True)
+        # Each of those and each version of a cut gets the time of the last transaction through it.
+        cut_versions = {version for steps in self._followed_steps.values() for version in steps.through_versions}
+        self._untimed_versions = sorted(cut_versions | (first_pass.deleted_versions if first_pass else set()), reverse=True)
         self._times: dict[int, int] = {}
         self._last_time = 0
         self._digests: Counter[int] = Counter()
@@ -79,18 +100,36 @@ class CutChecker:
         while self._untimed_versions and self._untimed_versions[-1] < version:
             self._times[self._untimed_versions.pop()] = self._last_time
         self._last_time, change = time, None
+        if transaction.principal == RETENTION_PRINCIPAL:
+            self._check_deletes(time, transaction)
         for write in transaction.writes:
             if write.key == CUTS_KEY:
                 change = parse_cuts(write.value or b"", version)
                 self._check_cuts(version, time, change, first_version)
             elif write.key == RETENTION_KEY:
                 self._durations = _parse_durations(write.value or b"")
+            elif write.key == TIME_EVIDENCE_KEY:
+                self._ages = _parse_ages(write.value or b"", version)
             if write.replaced_hash is not None and (removal := self._find_removal(write.key, write.previous_version)):
                 require_that(removal > version, f"the write of {write.key!r:.200} replaces a value that version {removal} has removed")
                 self._add_to_removal(removal, -write.replaced_hash, -1)
             if write.value is not None and (removal := self._find_removal(write.key, version)):
                 self._add_to_removal(removal, compute_entry_hash(version, write.key, write.value), 1)
         return change
+
+    def _check_deletes(self, time: int, transaction: Transaction) -> None:
+        writes = [write for write in transaction.writes if not write.key.startswith(b"\xff")]
+        require_that(all(write.value is None for write in writes), "principal (retention) puts a key, expected only deletes")
+        if not writes or self._durations is None:
+            return
+        prefixes = [prefix for prefix in self._durations if all(write.key.startswith(prefix) for write in writes)]
+        require_that(bool(prefixes), f"principal (retention) deletes {writes[0].key!r:.200} or a later key without a retention policy")
+        duration = self._durations[prefixes[0]]
+        put_version = max((write.previous_version for write in writes if write.replaced_hash is not None), default=0)
+        if put_version > max((version for version, age in self._ages if age >= duration), default=0):
+            self.deleted_versions.add(put_version)
+            age = time - self._times.get(put_version, 0)
+            require_that(age >= duration, f"a delete under {prefixes[0]!r:.80} removes version {put_version} after only {age} microseconds")
 
     def _find_removal(self, key: bytes, put_version: int) -> int | None:
         """Returns the first record whose cuts cover the put."""

@@ -106,6 +106,9 @@ func (f *auditReplayFlags) replaySource(command *cobra.Command, source audit.Sou
 	} else if result.SavedVersion != 0 {
 		fmt.Fprintf(stderr, "continued from the saved state at version %d\n", result.SavedVersion)
 	}
+	if result.UncheckedRemovalCount > 0 {
+		fmt.Fprintf(stderr, "not checked: whether %d removals by a retention policy were due, since the source lacks the records of their puts; add the archive, if there is one\n", result.UncheckedRemovalCount)
+	}
 	fmt.Fprintf(stderr, "state at %s: %d keys, digest %s\n", result.LastID, result.KeyCount, result.StateDigest)
 	return nil
 }

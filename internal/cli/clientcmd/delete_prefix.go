@@ -17,7 +17,8 @@ func NewDeletePrefixCommand() *cobra.Command {
 Without --confirm the command deletes nothing, and describes the keys.
 
 The keys are deleted in ascending order, 500 per transaction. A key that is put after
---through stays. The command stops at a key that a rule protects, and may be repeated.`,
+--through stays. The command stops at a key that a rule protects, and may be repeated.
+If it had to repeat a request, it prints "at least", since a lost response has a count too.`,
 		Example: `  ledgerkv delete-prefix event/MSCU1234566/
   ledgerkv delete-prefix event/MSCU1234566/ --confirm event/MSCU1234566/`,
 		Args: cobra.ExactArgs(1),
@@ -45,14 +46,18 @@ The keys are deleted in ascending order, 500 per transaction. A key that is put 
 				return fmt.Errorf("nothing was deleted. This command deletes every key that begins with %q; %s. To confirm, repeat it with --confirm %s --through %s",
 					selection.Prefix, description, quoteArgument(selection.Prefix), selection.Through)
 			}
-			deletedCount, err := connection.DeletePrefix(command.Context(), selection)
+			result, err := connection.DeletePrefixWithResult(command.Context(), selection)
+			count := fmt.Sprint(result.DeletedCount)
+			if result.IsLowerBound {
+				count = "at least " + count
+			}
 			switch {
 			case err != nil:
-				return fmt.Errorf("stopped after %d deleted keys: %w", deletedCount, err)
+				return fmt.Errorf("stopped after %s deleted keys: %w", count, err)
 			case printer.JSON:
-				printer.PrintJSON(map[string]int64{"deleted_count": deletedCount})
+				printer.PrintJSON(result)
 			default:
-				fmt.Fprintf(printer, "deleted %d keys\n", deletedCount)
+				fmt.Fprintf(printer, "deleted %s keys\n", count)
 			}
 			return nil
 		})

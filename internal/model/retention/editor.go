@@ -86,7 +86,7 @@ func (e *Editor) AddHash(key []byte, version ledger.Version, hash ledger.Hash) {
 }
 
 func (p *Policy) addPut(record *ledger.Record, hash ledger.Hash) {
-	if count := len(p.buckets); count == 0 || record.Time >= addDuration(p.buckets[count-1].firstTime, p.getBucketSpan()) {
+	if count := len(p.buckets); count == 0 || record.Time >= addDuration(p.buckets[count-1].firstTime, p.GetBucketSpan()) {
 		if count == maxBucketCount {
 			p.mergeShortestBuckets()
 		}

@@ -8,7 +8,8 @@
 //  1. A State is a function of the records alone. The leader keeps one for its speculative records, and every store one for its applied ones.
 //  2. Each live key that was put after its policy's Since is in exactly one bucket. A bucket has no other key.
 //  3. A cut advances only once no earlier key remains, so every row at or below it has been replaced, deleted or removed.
-//  4. No key expires before its policy's duration has passed since the latest true time of its put.
+//  4. A replica accepts no cut before the policy's duration has passed since the latest true time of each put, by the record times.
+//  5. A leader writes no cut before that duration has passed by Ages too, which no wall clock affects.
 //
 // journal/decisions/285-retention.md has the designs that were rejected.
 package retention
@@ -68,8 +69,8 @@ func addDuration(instant ledger.Timestamp, duration time.Duration) ledger.Timest
 	return instant + min(ledger.Timestamp(duration.Microseconds()), Never-instant)
 }
 
-// getBucketSpan returns the period of ledger time whose puts expire together.
-func (p *Policy) getBucketSpan() time.Duration {
+// GetBucketSpan returns the period of ledger time whose puts expire together.
+func (p *Policy) GetBucketSpan() time.Duration {
 	return max(p.GetDuration()/bucketsPerDuration, minBucketSpan)
 }
 
@@ -145,15 +146,32 @@ func (s *State) IsExpiring(write *ledger.Write, version ledger.Version) bool {
 	return s != nil && !write.Delete && s.findPolicy(write.Key, version) >= 0
 }
 
-// GetLag returns for how long at now the removal of some keys has been due. A backlog is due one duration after its policy was set.
+// OldestKeys describes the keys of a policy that expire next: its backlog, or else its oldest bucket that has any.
+type OldestKeys struct {
+	// LastVersion is at or above that of each key.
+	LastVersion ledger.Version
+	// FirstTime is the record time of the bucket's first put, and LatestTime the latest true time of the last one by its record.
+	FirstTime, LatestTime ledger.Timestamp
+}
+
+// FindOldestKeys reports false if the policy has no key.
+func (p *Policy) FindOldestKeys() (_ OldestKeys, found bool) {
+	if p.HasBacklog {
+		return OldestKeys{LastVersion: p.Since, LatestTime: p.SinceTime}, true
+	}
+	for index := range p.buckets {
+		if oldest := &p.buckets[index]; oldest.keyCount > 0 {
+			return OldestKeys{oldest.lastVersion, oldest.firstTime, oldest.latestTime}, true
+		}
+	}
+	return OldestKeys{}, false
+}
+
+// GetLag returns for how long at now the removal of some keys has been due by their record times. A backlog is due one duration after its policy was set.
 func (s *State) GetLag(now ledger.Timestamp) (lag time.Duration) {
 	for _, policy := range s.GetPolicies() {
-		dueTime := policy.getDueTime(0)
-		if policy.HasBacklog {
-			dueTime = addDuration(policy.SinceTime, policy.GetDuration())
-		}
-		if dueTime < now {
-			lag = max(lag, now.Subtract(dueTime))
+		if oldest, found := policy.FindOldestKeys(); found {
+			lag = max(lag, now.Subtract(addDuration(oldest.LatestTime, policy.GetDuration())))
 		}
 	}
 	return lag
@@ -197,7 +215,7 @@ func (s *State) BuildCutWrite(now ledger.Timestamp) ledger.Write {
 		}
 		// Under steady writes the next bucket is due before DropTime, so dropping needs no record of its own.
 		cut := &change.Cuts[index]
-		cut.Dropped, cut.Through, cut.DropTime = cut.Through, through, addDuration(now, min(2*policy.getBucketSpan(), maxDropDelay))
+		cut.Dropped, cut.Through, cut.DropTime = cut.Through, through, addDuration(now, min(2*policy.GetBucketSpan(), maxDropDelay))
 	}
 	return ledger.Write{Key: []byte(ledger.CutsKey), Value: change.Encode(), PreviousVersion: s.CutsVersion, Replaces: s.CutsVersion != 0, ReplacedHash: s.cutsHash}
 }

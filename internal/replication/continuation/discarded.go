@@ -37,6 +37,7 @@ var systemKeyKinds = []systemKeyKind{
 	{key: transaction.PinKeyPrefix, omissionReason: "the principals' records have the same pins, also below cluster version 3"},
 	{key: succession.FenceKey, omissionReason: "a fence has no effect in a later ledger"},
 	{key: ledger.CutsKey, omissionReason: "a cut removes keys, and follows from the merged policies"},
+	{key: ledger.TimeEvidenceKey, omissionReason: "its versions name discarded records, and without it keys only expire later"},
 	{key: ledger.DeletionIndexKey, omissionReason: "it indexes discarded records"},
 	{key: membership.HeldVersionsKey, omissionReason: "it describes the files of the parent's members"},
 	{key: transaction.SystemKeyPrefix + "time-barrier", omissionReason: "only conditions name it"},

@@ -244,6 +244,8 @@ type Status struct {
 	ClockOffset time.Duration
 	// LedgerTimeLead is how far the newest record is ahead of the majority's clocks at least.
 	LedgerTimeLead time.Duration
+	// MeasuredAt is the monotonic time of MajorityTime.
+	MeasuredAt time.Time
 }
 
 // GetStatus compares the local clock and recordTime, the time of the newest record, with the interval.
@@ -258,6 +260,7 @@ func (c *Clock) GetStatus(recordTime ledger.Timestamp) (status Status) {
 		status.TimeBound = ledger.NewTimeBound(estimate, latest)
 	}
 	status.MajorityTime, status.LedgerTimeLead = estimate.GetTime(), max(recordTime.Subtract(latestClock), 0)
+	status.MeasuredAt = c.now
 	status.ClockOffset = c.wallTime.Subtract(max(min(c.wallTime, latestClock), earliestClock))
 	return status
 }

@@ -160,6 +160,8 @@ func (r *Replica) verifyCheckpoint(note []byte, isFlushed bool) error {
 
 func (r *Replica) completeApply(result *applyResult) {
 	r.applied, r.checkpoint = result.position, result.checkpoint
+	r.ages.AddSample(r.now, r.applied.LastID.Version, 0)
+	r.ages.ThinSamples(r.now, r.applied.Expiry.Retention)
 	r.applyMembership(result)
 	r.store.PrepareUpgrade(r.options.MinVersion.GetMinClusterVersion())
 	r.walTruncation.appliedAt = r.now

@@ -19,6 +19,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/stage"
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/replication/consensus"
 	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/internal/replication/forward"
@@ -119,6 +120,8 @@ type Replica struct {
 	preparer  *lookup.Preparer
 	// history is written by the Apply stage and by the sequencer.
 	history lookup.History
+	// ages ends with the replica, since the next one can have other records at the same versions.
+	ages retention.Ages
 
 	now     time.Time
 	wakeAt  time.Time
@@ -181,6 +184,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.ages.AddSample(now, r.applied.LastID.Version, 0)
 	r.walTruncation = walTruncationState{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.detector = detector.New(detector.Options{
 		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetLinkEstimate: options.Network.GetLinkEstimate,
@@ -207,6 +211,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	r.sequencer = sequencer.New(sequencer.Options{
 		BatchInterval:   options.BatchInterval,
 		BulkBudget:      options.BulkBudget,
+		Ages:            &r.ages,
 		SaltSeed:        saltSeed,
 		Genesis:         r.genesis,
 		Committed:       r.store,
@@ -242,6 +247,11 @@ func (o *Options) getConsensusOptions(log *wal.Log, recovery wal.Recovery) conse
 // GetStore returns the committed store, which any goroutine may read until Close.
 func (r *Replica) GetStore() *store.Store {
 	return r.store
+}
+
+// GetAges returns the ages of the committed versions, which any goroutine may use.
+func (r *Replica) GetAges() *retention.Ages {
+	return &r.ages
 }
 
 // GetChunks returns the ledger, which any goroutine may read until Close.

@@ -11,9 +11,10 @@ import (
 // A cut removes keys without writing them, so neither the layer nor the validation of a finding sees it. Each result of
 // a lookup therefore carries its version, and the evaluation compares that with the cuts of the speculative state.
 
-// isCutDue is false in a fenced ledger, which gets no further transaction.
-func (s *speculation) isCutDue(now ledger.Timestamp) bool {
-	return s.retention.State != nil && !s.isFenced && s.retention.State.GetNextCutTime() <= max(s.time, now)
+// isCutDue is false in a fenced ledger, which gets no further transaction, and while the age of a key is in doubt.
+func (s *speculation) isCutDue(wallTime ledger.Timestamp) bool {
+	state, recordTime := s.retention.State, max(s.time, wallTime)
+	return state != nil && !s.isFenced && state.GetNextCutTime() <= recordTime && state.IsCutSafe(recordTime, s.ages, s.now)
 }
 
 // appendCut appends the record that removes the buckets which are due at the batch's time.

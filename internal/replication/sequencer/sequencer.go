@@ -119,6 +119,8 @@ type Options struct {
 	BatchInterval time.Duration
 	// BulkBudget paces bulk requests by their cost, and receives the latency of small ones. It may be nil.
 	BulkBudget *pacing.Budget
+	// Ages receives the committed batches, and decides whether a cut is safe. It may be nil.
+	Ages *retention.Ages
 	// SaltSeed must be secret, and differ at each start.
 	SaltSeed [32]byte
 	// Propose appends a copy of payload to the log if this node leads in term.
@@ -172,6 +174,9 @@ func New(options Options) *Sequencer {
 	if options.Validator.History == nil {
 		options.Validator.History = new(lookup.History)
 	}
+	if options.Ages == nil {
+		options.Ages = new(retention.Ages)
+	}
 	return &Sequencer{options: options, salts: rand.NewChaCha8(options.SaltSeed), largeValueSlots: make(chan struct{}, maxLargeValueReads)}
 }
 
@@ -199,7 +204,7 @@ func (s *Sequencer) RollBack(term ledger.Term) {
 // applied its whole log, which ends at base.Index.
 func (s *Sequencer) Activate(base Base) {
 	s.speculation = newSpeculation(base)
-	s.speculation.salts, s.speculation.startHash = s.salts, s.startHash
+	s.speculation.salts, s.speculation.startHash, s.speculation.ages = s.salts, s.startHash, s.options.Ages
 	s.speculation.rules.setRules(base.Rules)
 }
 
@@ -274,7 +279,7 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 	defer s.startPrefetches()
 	defer s.startRangeLoads()
 
-	state.advanceCost, state.inlineCount = 0, 0
+	state.now, state.advanceCost, state.inlineCount = now, 0, 0
 	if state.isBulkPaced = false; len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 {
 		if rate := s.options.BulkBudget.GetRate(now); !math.IsInf(rate, 1) {
 			state.isBulkPaced, state.pacedBatchCost = true, max(minPacedBatchCost, transaction.Cost(rate*pacedBatchDuration.Seconds()))
@@ -402,6 +407,7 @@ func (s *Sequencer) ReleaseCommittedBatches(commitIndex cluster.LogIndex) {
 	for len(state.uncommitted) > 0 && state.uncommitted[0].index <= commitIndex {
 		batch := popFront(&state.uncommitted)
 		s.options.Timer.FinishStep(stage.StepReplication, batch.proposedAt)
+		state.ages.AddSample(batch.writtenAt, batch.lastVersion, 0)
 		if budget := s.options.BulkBudget; budget != nil && !batch.smallJobStartedAt.IsZero() {
 			// A leader without terminals of its own has no other samples.
 			now := s.options.Timer.StartStep()

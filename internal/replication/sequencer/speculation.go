@@ -51,6 +51,9 @@ type speculation struct {
 
 	// latestTime gives the records their time bound.
 	latestTime ledger.Timestamp
+	// now is the monotonic time of the current Advance, at which ages decide whether a cut is safe.
+	now  time.Time
+	ages *retention.Ages
 
 	lastSystemWrite systemWrite
 	// isFenced lets only a change of succession.FenceKey be decided.
@@ -126,6 +129,8 @@ type pendingBatch struct {
 	waiters       []waiter
 	// These are times of Options.Timer. The second is zero if the batch has no small job.
 	proposedAt, smallJobStartedAt time.Time
+	// writtenAt is the monotonic time from which the age of its records counts.
+	writtenAt time.Time
 }
 
 type waiter struct {
@@ -162,7 +167,7 @@ func (s *speculation) isUpgradeDue() bool {
 }
 
 func (s *speculation) addProposedBatch(batch *pendingBatch, index cluster.LogIndex, payloadBytes int, now time.Time) {
-	batch.index, batch.lastVersion = index, s.lastVersion
+	batch.index, batch.lastVersion, batch.writtenAt = index, s.lastVersion, now
 	batch.sizeBytes += payloadBytes
 	s.uncommitted = append(s.uncommitted, batch)
 	s.unappliedBytes += batch.sizeBytes

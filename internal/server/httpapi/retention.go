@@ -40,6 +40,10 @@ func (s *Server) handleDeletePrefix(e *exchange) *service.Error {
 		return failure
 	}
 	result, failure := s.service.DeletePrefix(e.call, &body)
+	if failure == nil && result.DeletedCount == 0 {
+		// Such a request was only a read.
+		failure = e.confirmCertificate()
+	}
 	if failure != nil {
 		return failure
 	}

@@ -18,6 +18,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/history"
+	"hubbard.example/ledgerkv/internal/server/prefixdelete"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/deletionindex"
 	"hubbard.example/ledgerkv/ledger"
@@ -44,6 +45,8 @@ type Instance struct {
 	Scanner      *history.Scanner
 	Deletions    *deletionindex.Index
 	Gates        *ReadGates
+	// Backlogs is nil on a standby.
+	Backlogs *prefixdelete.BacklogWorker
 	// DamageReports receives the damaged chunks that reads find. Further reports are dropped while it is full.
 	DamageReports chan *chunkstore.DamageError
 

@@ -30,17 +30,20 @@ func (s *Service) FindLastID(ctx context.Context, limit ledger.Timestamp) (ledge
 	if err != nil {
 		return ledger.TransactionID{}, err
 	}
-	lastVersion, err := s.waitUntilTimePassed(ctx, current, limit)
+	position, err := s.waitUntilTimePassed(ctx, current, limit)
 	if err != nil {
 		return ledger.TransactionID{}, err
 	}
 	source, release := s.newSourceFactory(ctx, current)()
 	defer release()
 	// A time in the local chunks needs no archive.
-	genesis, firstLocal := current.Replica.GetGenesis(), current.Replica.GetChunks().GetFirstLocalVersion()
+	genesis, lastVersion, firstLocal := current.Replica.GetGenesis(), position.LastID.Version, current.Replica.GetChunks().GetFirstLocalVersion()
 	id, err := history.FindLastID(source, firstLocal, lastVersion, limit)
 	if err == nil && id.IsZero() {
 		id, err = history.FindLastID(source, genesis.GetFirstAvailableVersion(), min(firstLocal-1, lastVersion), limit)
+	}
+	if err == nil {
+		err = checkTimeIsCertain(current, source, position, id.Version, limit)
 	}
 	switch {
 	case err != nil || id.Version > ledger.GenesisID.Version:
@@ -53,23 +56,44 @@ func (s *Service) FindLastID(ctx context.Context, limit ledger.Timestamp) (ledge
 	}
 }
 
-// waitUntilTimePassed returns a committed version after which every record, present or future, has a time above limit.
-func (s *Service) waitUntilTimePassed(ctx context.Context, current *instance.Instance, limit ledger.Timestamp) (ledger.Version, error) {
+// checkTimeIsCertain fails if a jump of the clocks may have put a record on the wrong side of limit. version is the last one at or before limit, or 0.
+func checkTimeIsCertain(current *instance.Instance, source history.Source, position store.Position, version ledger.Version, limit ledger.Timestamp) error {
+	var evidence ledger.TimeEvidence
+	if err := current.ReadStore(func(committed *store.Store) error {
+		entry, err := committed.GetEntry([]byte(ledger.TimeEvidenceKey))
+		if err == nil && entry.HasValue() {
+			evidence, err = ledger.DecodeTimeEvidence(entry.Value, entry.ID.Version)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	// The leader has not yet stored this period, or cannot before cluster version 3.
+	genesis := current.Replica.GetGenesis()
+	if period, isAhead := current.GetStatus().Clock.GetOpenPeriod(position.Time, genesis.GetGenesisAt(ledger.GenesisID.Version).CreatedAt); isAhead {
+		evidence.UncertainPeriods = append(evidence.UncertainPeriods, period)
+	}
+	nextVersion := max(version+1, genesis.GetFirstAvailableVersion())
+	return history.CheckUncertainPeriods(source, evidence.UncertainPeriods, nextVersion, position.LastID.Version, limit)
+}
+
+// waitUntilTimePassed returns a committed position after which every record, present or future, has a time above limit.
+func (s *Service) waitUntilTimePassed(ctx context.Context, current *instance.Instance, limit ledger.Timestamp) (store.Position, error) {
 	for barrierStart := (time.Time{}); ctx.Err() == nil; {
 		var position store.Position
 		if err := current.ReadStore(func(committed *store.Store) error {
 			position = committed.GetPosition()
 			return nil
 		}); err != nil || position.Time > limit {
-			return position.LastID.Version, err
+			return position, err
 		}
 		if !barrierStart.IsZero() {
 			remaining := limit.Subtract(position.Time) - time.Since(barrierStart)
 			if remaining > maxFutureTime && !isFutureTime(limit.GetTime(), current.GetStatus().Clock, position.ClusterVersion) {
-				return 0, fmt.Errorf("%w: the cluster's time is %s, and the true time can be as late as %s", ledger.ErrTimeUncertain,
+				return store.Position{}, fmt.Errorf("%w: the cluster's time is %s, and the true time can be as late as %s", ledger.ErrTimeUncertain,
 					position.Time.GetTime().Format(time.RFC3339Nano), limit.GetTime().Format(time.RFC3339Nano))
 			} else if remaining > maxFutureTime {
-				return 0, fmt.Errorf("%w: it is %s, and the cluster's time is %s", cluster.ErrFutureTime,
+				return store.Position{}, fmt.Errorf("%w: it is %s, and the cluster's time is %s", cluster.ErrFutureTime,
 					limit.GetTime().Format(time.RFC3339Nano), position.Time.GetTime().Format(time.RFC3339Nano))
 			}
 			timing.SleepContext(ctx, max(remaining, time.Millisecond))
@@ -77,12 +101,12 @@ func (s *Service) waitUntilTimePassed(ctx context.Context, current *instance.Ins
 		select {
 		case result := <-s.timeBarriers.DoChan("", func() (any, error) { return time.Now(), s.CommitTimeBarrier() }):
 			if barrierStart = result.Val.(time.Time); result.Err != nil {
-				return 0, result.Err
+				return store.Position{}, result.Err
 			}
 		case <-ctx.Done():
 		}
 	}
-	return 0, fmt.Errorf("%w: this node has not committed through %s", cluster.ErrTimeout, limit.GetTime().Format(time.RFC3339Nano))
+	return store.Position{}, fmt.Errorf("%w: this node has not committed through %s", cluster.ErrTimeout, limit.GetTime().Format(time.RFC3339Nano))
 }
 
 // isFutureTime reports whether instant, which is well ahead of the leader's time, is also ahead of the true time.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -10,7 +9,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/metric"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/replica"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 func (n *Node) newMetricsRegistry() *prometheus.Registry {
@@ -39,8 +37,9 @@ func (n *Node) newMetricsRegistry() *prometheus.Registry {
 	addGauge("keys", "Keys that have a value.", func(s replica.Status) float64 { return float64(n.countUserKeys(s.KeyCount)) })
 	addGauge("tombstone_horizon_version", "Version through which deletes have left the store for the deletion index.", func(replica.Status) float64 { return float64(n.getExpiry().Horizon) })
 	addGauge("retention_lag_seconds", "For how long the removal of some keys under a retention policy has been due.", func(replica.Status) float64 {
-		return n.getExpiry().Retention.GetLag(ledger.NewTimestamp(time.Now())).Seconds()
+		return n.getRetentionStatus().Lag.Seconds()
 	})
+	addGauge("retention_alarms", "On the leader, the retention policies that keep keys because their age is in doubt.", func(replica.Status) float64 { return float64(len(n.getRetentionStatus().Alarms)) })
 	addGauge("deferred_version", "Last version of the old chunks that a rebuilt node has not yet copied, or 0.", func(replica.Status) float64 { return float64(n.getLastDeferredVersion()) })
 	addGauge("deletion_index_alarms", "1 if extending or rebuilding the deletion index has failed for a minute.", func(replica.Status) float64 { return float64(len(n.listIndexAlarms())) })
 	addGauge("wal_size_bytes", "Size of the write-ahead log.", func(s replica.Status) float64 { return float64(s.WALBytes) })
@@ -73,6 +72,9 @@ func (n *Node) countUserKeys(keyCount uint64) uint64 {
 		keyCount -= min(keyCount, 1)
 	}
 	if current := n.replicas.Load(); current != nil && current.Replica.GetStore().GetRules() != nil {
+		keyCount -= min(keyCount, 1)
+	}
+	if n.getRetentionStatus().HasEvidenceKey {
 		keyCount -= min(keyCount, 1)
 	}
 	if n.copies.HasDeclarations() {

@@ -109,7 +109,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 		current.Replica.DistrustStore()
 	}
 	current.PublishStatus()
-	current.Scanner = n.ledger.NewScanner()
+	current.Scanner, current.Backlogs = n.ledger.NewScanner(), n.newBacklogWorker(current)
 	workerContext, stopWorkers := context.WithCancel(ctx)
 	n.copies.AttachChunkReader(workerContext, current)
 	n.replicas.Store(current)
@@ -122,7 +122,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	workers.Go(func() { n.maintainReplica(workerContext, current, guard) })
 	workers.Go(func() { n.archive.archiveLedger(workerContext, current) })
 	workers.Go(func() { current.Deletions.Maintain(workerContext) })
-	workers.Go(func() { n.deleteBacklogs(workerContext, current) })
+	workers.Go(func() { current.Backlogs.Run(workerContext) })
 	workers.Go(func() { ledgerread.ExpireScans(workerContext, current) })
 	workers.Go(func() { n.security.LoadPrincipalsOfWaitingNode(workerContext, current) })
 	err = current.RunLoop(ctx)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
-	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/server/prefixdelete"
@@ -18,11 +17,25 @@ const (
 	backlogReadTimeout       = 10 * time.Second
 )
 
-// deleteBacklogs deletes the keys that precede their retention policy, until ctx ends.
-func (n *Node) deleteBacklogs(ctx context.Context, current *instance.Instance) {
+// newBacklogWorker precedes the replica's loop.
+func (n *Node) newBacklogWorker(current *instance.Instance) *prefixdelete.BacklogWorker {
 	limiter := n.disk.Governor.NewLimiter(maxBacklogBytesPerSecond, func(float64) float64 { return maxBacklogBytesPerSecond })
-	worker := prefixdelete.BacklogWorker{Replica: backlogReplica{indexedReplica{n, current}, limiter}, Logger: n.logger}
-	worker.Run(ctx)
+	worker := &prefixdelete.BacklogWorker{
+		Replica: backlogReplica{indexedReplica{n, current}, limiter}, Ages: current.Replica.GetAges(), GetTime: time.Now,
+		CreatedAt: n.config.Genesis.GetGenesisAt(ledger.GenesisID.Version).CreatedAt, Logger: n.logger,
+	}
+	if err := worker.LoadEvidence(); err != nil {
+		n.logger.Warn("could not read the time evidence, so keys under a retention policy may expire late", "error", err)
+	}
+	return worker
+}
+
+// getRetentionStatus returns the zero value while no replica is open.
+func (n *Node) getRetentionStatus() prefixdelete.Status {
+	if current := n.replicas.Load(); current != nil && current.Backlogs != nil {
+		return current.Backlogs.GetStatus()
+	}
+	return prefixdelete.Status{}
 }
 
 // backlogReplica implements prefixdelete.Replica.
@@ -31,17 +44,18 @@ type backlogReplica struct {
 	limiter *pacing.Limiter
 }
 
-func (r backlogReplica) IsLeader() bool {
-	return r.current.GetStatus().LeaderID == r.node.config.NodeID
+func (r backlogReplica) GetPosition() prefixdelete.Position {
+	position, status := r.indexedReplica.GetPosition(), r.current.GetStatus()
+	return prefixdelete.Position{
+		Retention: position.Expiry.Retention, LastVersion: position.LastID.Version, Time: position.Time, Clock: status.Clock,
+		MayWrite: status.LeaderID == r.node.config.NodeID && position.ClusterVersion >= ledger.ClusterVersion3 && r.node.succession.GetView().FencedFor == "",
+	}
 }
 
-func (r backlogReplica) GetRetention() (*retention.State, ledger.Timestamp) {
-	position := r.GetPosition()
-	return position.Expiry.Retention, position.Time
-}
-
-func (r backlogReplica) AdvanceTime() error {
-	return r.node.ledger.CommitTimeBarrier()
+func (r backlogReplica) WaitUntilCurrent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, backlogReadTimeout)
+	defer cancel()
+	return r.current.WaitUntilReadable(ctx, service.Consistency{})
 }
 
 func (r backlogReplica) FindLastVersion(ctx context.Context, limit ledger.Timestamp) (ledger.Version, error) {

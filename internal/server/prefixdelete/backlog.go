@@ -8,40 +8,59 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
-	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// The backlog of a retention policy is the keys that were put before it. They are in no bucket and not in the deletion index,
-// so no cut can remove them. The leader scans the prefix a few times, deletes the keys that are due, and clears HasBacklog once a pass leaves none.
+// The leader scans a prefix, and deletes the due keys that no cut removes in time. There are two kinds:
+//
+//   - The backlog of a policy is the keys that were put before it. They are in no bucket and not in the deletion index. HasBacklog is cleared once a pass leaves none.
+//   - The keys of a bucket that is overdue. It is wider than its policy allows, or the record times stand still, or the cuts are withheld.
+//
+// Invariant: each delete is on condition of a ledger.TimeEvidence by which the key has outlived its policy. Wall clocks decide only when to look.
 
 const (
 	pollInterval = 500 * time.Millisecond
 	retryDelay   = time.Second
-	// A key of the backlog is deleted at most the duration of its policy over passesPerDuration late, plus the time of one pass.
+	// A pass starts at most the duration of its policy over passesPerDuration after the last one, and sooner if it then takes at most one part in passDelayFactor of the time.
 	passesPerDuration = 8
+	passDelayFactor   = 10
 	// One step deletes the keys of between stepRequestCount and twice as many full transactions, unless few keys are due.
 	stepRequestCount = 8
 	// Full transactions are bulk requests, which a busy leader admits at less than its rate of puts. So a pass uses
 	// small ones whenever it has deleted fewer than minDeletesPerPut keys for each that was added under the prefix.
 	minDeletesPerPut          = 2
 	maxConcurrentRequestCount = 128
+	// doubtCheckInterval limits the searches of the ledger for the record times of a backlog.
+	doubtCheckInterval = time.Minute
 )
+
+// Position is the applied state of a Replica.
+type Position struct {
+	Retention   *retention.State
+	LastVersion ledger.Version
+	// Time is that of the last batch.
+	Time  ledger.Timestamp
+	Clock ledgerclock.Status
+	// MayWrite is set on the leader of a ledger that has cluster version 3 and no fence.
+	MayWrite bool
+}
 
 // Replica is what a BacklogWorker needs of an open replica. Each call has its own timeout.
 type Replica interface {
-	IsLeader() bool
-	// GetRetention returns the applied state, and the time of the last applied batch.
-	GetRetention() (*retention.State, ledger.Timestamp)
-	// AdvanceTime makes the time of the last applied batch the present one.
-	AdvanceTime() error
+	GetPosition() Position
+	// GetEntry reads the applied state.
+	GetEntry(key []byte) (transaction.Entry, error)
+	// WaitUntilCurrent waits until the applied state has every committed record.
+	WaitUntilCurrent(ctx context.Context) error
 	// FindLastVersion returns the last record at or before limit.
 	FindLastVersion(ctx context.Context, limit ledger.Timestamp) (ledger.Version, error)
 	// ScanItems is linearizable, and paced.
@@ -49,11 +68,20 @@ type Replica interface {
 	SubmitRequest(ctx context.Context, request transaction.Request) transaction.Result
 }
 
-// BacklogWorker deletes the backlogs while its node leads. It continues its passes when the node leads again.
+// BacklogWorker runs on every node. While that leads, it writes the time evidence and deletes the due keys. It continues its passes when the node leads again.
 type BacklogWorker struct {
 	Replica Replica
-	Logger  *slog.Logger
-	passes  map[policyID]*pass
+	Ages    *retention.Ages
+	// GetTime reads the monotonic clock of Ages.
+	GetTime func() time.Time
+	// CreatedAt is the time of the ledger's first record.
+	CreatedAt ledger.Timestamp
+	Logger    *slog.Logger
+
+	passes   map[policyID]*pass
+	evidence storedEvidence
+	jumps    ledgerclock.JumpDetector
+	status   atomic.Pointer[Status]
 }
 
 // policyID differs after a policy was removed and set again.
@@ -62,25 +90,28 @@ type policyID struct {
 	since  ledger.Version
 }
 
-// pass is the current or the last scan of one backlog.
+// pass is the current or the last scan of one prefix.
 type pass struct {
 	Deletion
-	// policy is the one for which Through was due at startTime.
-	policy    ledger.RetentionPolicy
-	startTime ledger.Timestamp
-	// hasKeptKey is set if a key of the backlog was not yet due.
-	hasKeptKey bool
-	// startKeyCount is the result of Policy.CountKeys at startTime.
+	// policy is the one for which Through was due at startedAt.
+	policy               ledger.RetentionPolicy
+	startedAt, steppedAt time.Time
+	// firstKeptVersion is at or below the version of each key that the pass has left, or that was put after its start.
+	firstKeptVersion ledger.Version
+	// startKeyCount is the result of Policy.CountKeys at startedAt.
 	startKeyCount uint64
+	// isKeptKeyInDoubt is set if a kept key of the backlog was overdue by its record time at doubtCheckedAt.
+	isKeptKeyInDoubt bool
+	doubtCheckedAt   time.Time
 }
 
-// Run returns when ctx ends.
+// Run follows LoadEvidence, and returns when ctx ends.
 func (w *BacklogWorker) Run(ctx context.Context) {
 	for delay := pollInterval; timing.SleepContext(ctx, delay); {
 		hasProgress, err := w.advancePasses(ctx)
 		switch {
 		case err != nil && ctx.Err() == nil:
-			w.Logger.Warn("the deletion of the keys that precede a retention policy failed and will be retried", "error", err)
+			w.Logger.Warn("a step of the retention policies failed and will be retried", "error", err)
 			delay = retryDelay
 		case hasProgress:
 			delay = 0
@@ -92,74 +123,107 @@ func (w *BacklogWorker) Run(ctx context.Context) {
 
 // advancePasses takes one step for each policy, so that a large backlog delays no other.
 func (w *BacklogWorker) advancePasses(ctx context.Context) (hasProgress bool, err error) {
-	state, _ := w.Replica.GetRetention()
-	policies := state.GetPolicies()
+	defer w.publishStatus()
+	position := w.Replica.GetPosition()
+	policies := position.Retention.GetPolicies()
 	maps.DeleteFunc(w.passes, func(id policyID, _ *pass) bool {
-		return !slices.ContainsFunc(policies, func(policy retention.Policy) bool {
-			return policy.HasBacklog && id == policyID{policy.Prefix, policy.Since}
-		})
+		return !slices.ContainsFunc(policies, func(policy retention.Policy) bool { return id == policyID{policy.Prefix, policy.Since} })
 	})
+	if err := w.readEvidence(position); err != nil || !position.MayWrite {
+		// The monotonic clock of a follower can stop unnoticed, which would look like a jump.
+		w.jumps = ledgerclock.JumpDetector{}
+		return false, err
+	}
+	if err := w.writeDueEvidence(ctx, position); err != nil {
+		return false, fmt.Errorf("write the time evidence: %w", err)
+	}
 	for index := range policies {
-		if policies[index].HasBacklog && w.Replica.IsLeader() {
-			isActive, stepErr := w.advancePass(ctx, state, index)
-			if hasProgress = hasProgress || isActive; stepErr != nil {
-				err = errors.Join(err, fmt.Errorf("prefix %q: %w", policies[index].Prefix, stepErr))
-			}
+		isActive, stepErr := w.advancePass(ctx, position, index)
+		if hasProgress = hasProgress || isActive; stepErr != nil {
+			err = errors.Join(err, fmt.Errorf("prefix %q: %w", policies[index].Prefix, stepErr))
 		}
 	}
 	return hasProgress, err
 }
 
-func (w *BacklogWorker) advancePass(ctx context.Context, state *retention.State, policyIndex int) (isActive bool, _ error) {
-	policy := &state.Policies[policyIndex]
+func (w *BacklogWorker) advancePass(ctx context.Context, position Position, policyIndex int) (isActive bool, _ error) {
+	policy := &position.Retention.Policies[policyIndex]
 	// A change of the policies refuses the transactions that were planned before it.
-	unchanged := []transaction.Condition{{Kind: transaction.IDEquals, Key: []byte(ledger.RetentionKey), ID: state.PoliciesID}}
-	switch current := w.passes[policyID{policy.Prefix, policy.Since}]; {
+	unchanged := transaction.Condition{Kind: transaction.IDEquals, Key: []byte(ledger.RetentionKey), ID: position.Retention.PoliciesID}
+	id := policyID{policy.Prefix, policy.Since}
+	switch current := w.passes[id]; {
 	case current == nil || current.policy != policy.RetentionPolicy:
-		return true, w.startPass(ctx, policy)
+		delete(w.passes, id)
+		return w.startDuePass(ctx, position, policy, nil)
 	case !current.IsComplete:
-		current.Conditions = unchanged
+		current.Conditions = []transaction.Condition{unchanged, w.evidence.getCondition()}
+		current.Through = min(current.Through, w.evidence.FindLastVersion(policy.GetDuration()))
 		return true, w.deleteNextKeys(ctx, current, policy)
-	case !current.hasKeptKey:
-		settings := state.GetSettings()
+	case policy.HasBacklog && current.firstKeptVersion > policy.Since:
+		settings := position.Retention.GetSettings()
 		settings.Policies[policyIndex].HasBacklog = false
-		_, err := w.submitRequest(ctx, transaction.Request{Conditions: unchanged, Writes: []transaction.Write{{Key: []byte(ledger.RetentionKey), Value: settings.Encode()}}})
+		_, err := w.submitRequest(ctx, transaction.Request{Conditions: []transaction.Condition{unchanged}, Writes: []transaction.Write{{Key: []byte(ledger.RetentionKey), Value: settings.Encode()}}})
 		return false, err
-	// The local clock decides only when to look at the ledger's time.
-	case time.Since(current.startTime.GetTime()) >= policy.GetDuration()/passesPerDuration || time.Since(policy.SinceTime.GetTime()) >= policy.GetDuration():
-		return false, w.startPass(ctx, policy)
+	default:
+		w.checkKeptKeys(ctx, position, policy, current)
+		return w.startDuePass(ctx, position, policy, current)
 	}
-	return false, nil
 }
 
-func (w *BacklogWorker) startPass(ctx context.Context, policy *retention.Policy) error {
-	if err := w.Replica.AdvanceTime(); err != nil {
-		return err
+// getCutDelay returns how long after its duration a key is left to the cuts. They can be a bucket late, and be withheld for most of another.
+func getCutDelay(policy *retention.Policy) time.Duration {
+	return 2*policy.GetBucketSpan() + time.Second
+}
+
+// startDuePass takes the last complete pass under the same policy, or nil.
+func (w *BacklogWorker) startDuePass(ctx context.Context, position Position, policy *retention.Policy, previous *pass) (isStarted bool, _ error) {
+	now, clockTime := w.GetTime(), getClockTime(position.Clock, position.Time)
+	through := min(w.Ages.FindLastVersion(now, policy.GetDuration()), policy.Since)
+	if !policy.HasBacklog {
+		if through = w.Ages.FindLastVersion(now, policy.GetDuration()+getCutDelay(policy)); !w.mayHaveOverdueKeys(policy, through, clockTime) {
+			return false, nil
+		}
 	}
-	_, now := w.Replica.GetRetention()
-	id, through := policyID{policy.Prefix, policy.Since}, policy.Since
-	if now.Subtract(policy.SinceTime) < policy.GetDuration() {
-		if previous := w.passes[id]; previous != nil && previous.policy == policy.RetentionPolicy && now.Subtract(previous.startTime) < policy.GetDuration()/passesPerDuration {
-			return nil
+	if previous != nil {
+		delay := min(policy.GetDuration()/passesPerDuration, max(policy.GetBucketSpan(), passDelayFactor*previous.steppedAt.Sub(previous.startedAt)))
+		if isLastPass := policy.HasBacklog && through == policy.Since; through < previous.firstKeptVersion || now.Sub(previous.startedAt) < delay && !isLastPass {
+			return false, nil
 		}
-		// Without the record of that time, the keys wait for a later pass.
-		version, err := w.Replica.FindLastVersion(ctx, max(now-ledger.Timestamp(policy.GetDuration().Microseconds()), 0))
-		if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) && !errors.Is(err, ledger.ErrTimeUncertain) {
-			return err
-		} else if through = min(version, policy.Since); err != nil {
-			through = 0
-		}
+	}
+	if err := w.writeEvidence(ctx, position, w.evidence.UncertainPeriods); err != nil {
+		return false, fmt.Errorf("write the time evidence: %w", err)
+	}
+	// A cut that only a slow leader had delayed precedes that write.
+	position = w.Replica.GetPosition()
+	if !policy.HasBacklog && !slices.ContainsFunc(position.Retention.GetPolicies(), func(applied retention.Policy) bool {
+		return applied.RetentionPolicy == policy.RetentionPolicy && w.mayHaveOverdueKeys(&applied, through, clockTime)
+	}) {
+		return false, nil
 	}
 	if w.passes == nil {
 		w.passes = map[policyID]*pass{}
 	}
-	w.passes[id] = &pass{Deletion: Deletion{Prefix: []byte(policy.Prefix), Through: through}, policy: policy.RetentionPolicy, startTime: now, startKeyCount: policy.CountKeys()}
-	return nil
+	w.passes[policyID{policy.Prefix, policy.Since}] = &pass{
+		Deletion: Deletion{Prefix: []byte(policy.Prefix), Through: through}, policy: policy.RetentionPolicy,
+		startedAt: now, firstKeptVersion: position.LastVersion + 1, startKeyCount: policy.CountKeys(),
+	}
+	return true, nil
+}
+
+// mayHaveOverdueKeys takes the last version that is overdue by its age. A bucket states no version of its first put, so that put's record time stands in, unless it is uncertain.
+func (w *BacklogWorker) mayHaveOverdueKeys(policy *retention.Policy, through ledger.Version, clockTime ledger.Timestamp) bool {
+	oldest, found := policy.FindOldestKeys()
+	if !found || through <= policy.Since {
+		return false
+	}
+	return oldest.LastVersion <= through || clockTime.Subtract(oldest.FirstTime) >= policy.GetDuration()+getCutDelay(policy) ||
+		slices.ContainsFunc(w.evidence.UncertainPeriods, func(period ledger.UncertainPeriod) bool { return period.Overlaps(oldest.FirstTime, oldest.LatestTime) })
 }
 
 // deleteNextKeys commits several transactions at once, since one at a time would delete fewer keys than a busy cluster adds.
 func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, policy *retention.Policy) error {
-	due, err := w.listDueKeys(ctx, current, policy.Since)
+	defer func() { current.steppedAt = w.GetTime() }()
+	due, err := w.listDueKeys(ctx, current)
 	if err != nil {
 		return err
 	}
@@ -184,16 +248,16 @@ func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, polic
 			current.DeletedCount += len(requests[index].Writes)
 		}
 	}
-	if current.IsComplete && current.DeletedCount > 0 {
-		w.Logger.Info("deleted keys that precede a retention policy", "prefix", current.policy.Prefix, "key_count", current.DeletedCount, "has_more", current.hasKeptKey)
+	if current.IsComplete && current.DeletedCount > 0 && policy.HasBacklog {
+		w.Logger.Info("deleted keys that precede a retention policy", "prefix", current.policy.Prefix, "key_count", current.DeletedCount, "has_more", current.firstKeptVersion <= policy.Since)
 	}
 	return err
 }
 
 // splitPage returns at least one page, and each for one transaction.
 func splitPage(whole transaction.Page, maxKeyCount int, needsSmallRequests bool) (pages []transaction.Page) {
-	// The allowance covers the IDs in the conditions, and the condition on the policies.
-	const allowanceCost = 4 * transaction.OperationCost
+	// The allowance covers the IDs in the conditions, and the conditions on the policies and the evidence.
+	const allowanceCost = 6 * transaction.OperationCost
 	first, cost := 0, allowanceCost
 	for index, item := range whole.Items {
 		keyCost := 2 * (transaction.OperationCost + transaction.Cost(len(item.Key)))
@@ -205,7 +269,7 @@ func splitPage(whole transaction.Page, maxKeyCount int, needsSmallRequests bool)
 }
 
 // listDueKeys omits the keys that are not due, but for the last of each scan.
-func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, since ledger.Version) (transaction.Page, error) {
+func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass) (transaction.Page, error) {
 	scan := current.GetScan()
 	scan.Limit, scan.MaxBytes = stepRequestCount*scan.Limit, stepRequestCount*scan.MaxBytes
 	var items []transaction.Item
@@ -216,7 +280,9 @@ func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, since le
 			return page, err
 		}
 		for index, item := range page.Items {
-			current.hasKeptKey = current.hasKeptKey || current.Through < item.ID.Version && item.ID.Version <= since
+			if item.ID.Version > current.Through {
+				current.firstKeptVersion = min(current.firstKeptVersion, item.ID.Version)
+			}
 			if item.ID.Version <= current.Through || index == len(page.Items)-1 {
 				// The copy releases the page's values.
 				scan.StartAfter = bytes.Clone(item.Key)

@@ -18,7 +18,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// memoryReplica has one record per minute, and a ledger time that only the test advances. It is far behind the local clock.
+// memoryReplica has one record per minute. Only the test advances now, which is both its ledger time and its monotonic time.
 type memoryReplica struct {
 	t      *testing.T
 	mutex  sync.Mutex
@@ -27,6 +27,9 @@ type memoryReplica struct {
 	now    ledger.Timestamp
 	lastID ledger.TransactionID
 	ids    map[string]ledger.TransactionID
+	ages   retention.Ages
+	// evidence is the entry of ledger.TimeEvidenceKey, which ids omits.
+	evidence transaction.Entry
 	// beforeRequest may change the state between a scan and its transaction.
 	beforeRequest func(*transaction.Request)
 }
@@ -34,6 +37,8 @@ type memoryReplica struct {
 const (
 	testKeyCount, keysPerRecord = 12_000, 100
 	minute                      = ledger.Timestamp(60_000_000)
+	// driftAllowance exceeds what retention.Ages adds to the durations of these tests.
+	driftAllowance = minute / 10
 )
 
 func newMemoryReplica(t *testing.T) *memoryReplica {
@@ -51,8 +56,11 @@ func newMemoryReplica(t *testing.T) *memoryReplica {
 
 func (r *memoryReplica) applyWrites(writes ...transaction.Write) {
 	r.lastID = ledger.TransactionID{Term: 1, Version: r.lastID.Version + 1}
+	r.ages.AddSample(r.getTime(), r.lastID.Version, 0)
 	for _, write := range writes {
-		if r.ids[string(write.Key)] = r.lastID; write.Delete {
+		if string(write.Key) == ledger.TimeEvidenceKey {
+			r.evidence = transaction.Entry{ID: r.lastID, Value: write.Value}
+		} else if r.ids[string(write.Key)] = r.lastID; write.Delete {
 			delete(r.ids, string(write.Key))
 		} else if string(write.Key) == ledger.RetentionKey {
 			editor := retention.Editor{State: r.state}
@@ -68,10 +76,13 @@ func (r *memoryReplica) setPolicy(duration time.Duration) {
 	r.applyWrites(transaction.Write{Key: []byte(ledger.RetentionKey), Value: settings.Encode()})
 }
 
-func (r *memoryReplica) IsLeader() bool     { return true }
-func (r *memoryReplica) AdvanceTime() error { return nil }
+func (r *memoryReplica) getTime() time.Time                         { return r.now.GetTime() }
+func (r *memoryReplica) GetEntry([]byte) (transaction.Entry, error) { return r.evidence, nil }
+func (r *memoryReplica) WaitUntilCurrent(context.Context) error     { return nil }
 
-func (r *memoryReplica) GetRetention() (*retention.State, ledger.Timestamp) { return r.state, r.now }
+func (r *memoryReplica) GetPosition() Position {
+	return Position{Retention: r.state, LastVersion: r.lastID.Version, Time: r.now, MayWrite: true}
+}
 
 func (r *memoryReplica) FindLastVersion(_ context.Context, limit ledger.Timestamp) (ledger.Version, error) {
 	return ledger.Version(limit / minute), nil
@@ -94,7 +105,11 @@ func (r *memoryReplica) SubmitRequest(_ context.Context, request transaction.Req
 		return transaction.Result{Code: transaction.Timeout}
 	}
 	for _, condition := range request.Conditions {
-		if !condition.IsSatisfiedBy(transaction.Entry{ID: r.ids[string(condition.Key)]}) {
+		entry := transaction.Entry{ID: r.ids[string(condition.Key)]}
+		if string(condition.Key) == ledger.TimeEvidenceKey {
+			entry = r.evidence
+		}
+		if !condition.IsSatisfiedBy(entry) {
 			return transaction.Result{Code: transaction.ConditionFailed}
 		}
 	}
@@ -110,14 +125,15 @@ func (r *memoryReplica) runWorker(worker *BacklogWorker) int {
 	return len(r.ids) - 1
 }
 
-func newTestWorker(replica Replica) *BacklogWorker {
-	return &BacklogWorker{Replica: replica, Logger: slog.New(slog.DiscardHandler)}
+func newTestWorker(replica *memoryReplica) *BacklogWorker {
+	return &BacklogWorker{Replica: replica, Ages: &replica.ages, GetTime: replica.getTime, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func TestBacklogLosesEachKeyOnceItIsDueInLedgerTime(t *testing.T) {
+func TestBacklogLosesEachKeyOnceItIsDue(t *testing.T) {
 	r := newMemoryReplica(t)
 	worker := newTestWorker(r)
 	r.setPolicy(80 * time.Minute)
+	r.now += driftAllowance
 	require.Equal(t, 80*keysPerRecord, r.runWorker(worker))
 	r.now += 70 * minute
 	require.Equal(t, 10*keysPerRecord, r.runWorker(worker))
@@ -140,7 +156,11 @@ func TestLongerPolicyStopsTheDeletesInFlight(t *testing.T) {
 	r := newMemoryReplica(t)
 	r.setPolicy(time.Minute)
 	lengthenPolicy := sync.OnceFunc(func() { r.setPolicy(1000 * time.Hour) })
-	r.beforeRequest = func(*transaction.Request) { lengthenPolicy() }
+	r.beforeRequest = func(request *transaction.Request) {
+		if request.Writes[0].Delete {
+			lengthenPolicy()
+		}
+	}
 	require.Equal(t, testKeyCount, r.runWorker(newTestWorker(r)))
 	require.True(t, r.state.Policies[0].HasBacklog)
 }
@@ -148,7 +168,7 @@ func TestLongerPolicyStopsTheDeletesInFlight(t *testing.T) {
 func TestBacklogUsesSmallRequestsWhileKeysArriveFasterThanItDeletesThem(t *testing.T) {
 	r := newMemoryReplica(t)
 	r.setPolicy(time.Minute)
-	r.now += minute
+	r.now += minute + driftAllowance
 	worker := newTestWorker(r)
 	_, err := worker.advancePasses(t.Context())
 	require.NoError(t, err)
@@ -160,7 +180,11 @@ func TestBacklogUsesSmallRequestsWhileKeysArriveFasterThanItDeletesThem(t *testi
 	}
 	r.state = editor.State
 	keyCounts := map[bool]int{}
-	r.beforeRequest = func(request *transaction.Request) { keyCounts[request.EstimateCost().IsBulk()] += len(request.Writes) }
+	r.beforeRequest = func(request *transaction.Request) {
+		if request.Writes[0].Delete {
+			keyCounts[request.EstimateCost().IsBulk()] += len(request.Writes)
+		}
+	}
 	require.Zero(t, r.runWorker(worker))
 	require.GreaterOrEqual(t, keyCounts[false], minDeletesPerPut*addedCount)
 	require.NotZero(t, keyCounts[true])

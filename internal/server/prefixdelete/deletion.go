@@ -1,5 +1,5 @@
 // Package prefixdelete deletes the keys under a prefix with ordinary transactions, so rules, histories and watches apply as to any delete.
-// It serves a client's delete by prefix, and the keys that are older than their retention policy.
+// It serves a client's delete by prefix, and the keys under a retention policy that no cut removes.
 //
 // Invariant: a Deletion removes no key whose last put follows its version. Each delete has a condition on the
 // put that the scan saw, so a repeated or delayed transaction is harmless and needs no request ID.

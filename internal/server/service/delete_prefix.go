@@ -72,6 +72,8 @@ func (s *Service) checkPrefixDelete(call *Call, request *PrefixDelete) *Error {
 	page, err := s.backend.GetItems(call, nil, 0, Consistency{})
 	if err != nil {
 		return s.ConvertError(err)
+	} else if failure := s.ConfirmAuthorization(call); failure != nil {
+		return failure
 	}
 	if request.Confirm != request.Prefix || request.Through.IsZero() {
 		return NewError(CodeConfirmationRequired, "this request deletes every key that begins with %.200q; to confirm that, send the prefix in confirm, "+
@@ -88,6 +90,10 @@ func (s *Service) checkPrefixDelete(call *Call, request *PrefixDelete) *Error {
 func (s *Service) deletePage(call *Call, deletion *prefixdelete.Deletion) (id ledger.TransactionID, isPassed bool, _ *Error) {
 	page, failure := s.ScanItems(call, deletion.GetScan(), Consistency{}, nil)
 	if call.ReleaseWorker(); failure != nil {
+		return id, false, failure
+	}
+	// A page without due keys submits nothing, so no leader checks the principal, and the response names its last key.
+	if failure := s.ConfirmAuthorization(call); failure != nil {
 		return id, false, failure
 	}
 	for {

@@ -1,9 +1,11 @@
 package service
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -39,7 +41,7 @@ type retentionView struct {
 	policiesID, rulesID ledger.TransactionID
 }
 
-// readRetention is linearizable.
+// readRetention is linearizable. It confirms the authorization, because a change that submits nothing still answers from the view.
 func (s *Service) readRetention(call *Call) (view retentionView, _ *Error) {
 	page, err := s.backend.GetItems(call, [][]byte{[]byte(ledger.RetentionKey), []byte(ledger.CutsKey), []byte(ledger.RulesKey)}, MaxPageBytes, Consistency{})
 	for _, item := range page.Items {
@@ -56,7 +58,10 @@ func (s *Service) readRetention(call *Call) (view retentionView, _ *Error) {
 			view.rules, _ = ledger.DecodeRules(item.Value) // An invalid value already refuses every write.
 		}
 	}
-	return view, s.ConvertError(err)
+	if err != nil {
+		return view, s.ConvertError(err)
+	}
+	return view, s.ConfirmAuthorization(call)
 }
 
 // newVersionCondition holds while id, which may be zero, is the last write of key.
@@ -110,15 +115,17 @@ func (s *Service) PutRetention(call *Call, change *RetentionChange) (id ledger.T
 			return id, failure
 		}
 		previous := view.settings.GetPolicy(policy.Prefix)
-		if previous.Seconds == policy.Seconds {
-			return view.settings.ChangeID, checkPolicyWasSet(view.settings.ChangeID, policy.Prefix)
+		if previous.Seconds == 0 && policy.Seconds == 0 {
+			return view.settings.ChangeID, s.checkRemovalIsRepeat(call, &view, change)
+		} else if previous.Seconds == policy.Seconds {
+			return view.settings.ChangeID, nil
 		}
 		changed, failure := view.applyChange(policy)
 		switch {
 		case failure != nil:
 			return id, failure
 		case change.TransactionID != view.settings.ChangeID:
-			return id, NewError(CodeRetentionConflict, "transaction_id is not the current version of the retention policies, which is %s; read them and apply the change again", view.settings.ChangeID)
+			return id, newRetentionConflict(view.settings.ChangeID)
 		case policy.Seconds != 0 && (previous.Seconds == 0 || policy.Seconds < previous.Seconds) && change.Confirm != policy.Prefix:
 			return id, NewError(CodeConfirmationRequired, "this policy removes every key that begins with %q, present or future, %v after its last put; to confirm that, send the prefix in confirm",
 				policy.Prefix, time.Duration(policy.Seconds)*time.Second)
@@ -142,12 +149,26 @@ func (s *Service) changeSettings(call *Call, view *retentionView, key string, va
 	return result, getResultError(result)
 }
 
-// checkPolicyWasSet fails for a removal in a ledger that has never had a policy, since no transaction can answer it.
-func checkPolicyWasSet(changeID ledger.TransactionID, prefix string) *Error {
-	if changeID.IsZero() {
-		return NewError(CodeNotFound, "prefix %.40q has no retention policy", prefix)
+// checkRemovalIsRepeat takes the removal of a policy that view lacks. It succeeds only if the policy existed at the version that change names.
+func (s *Service) checkRemovalIsRepeat(call *Call, view *retentionView, change *RetentionChange) *Error {
+	if id := change.TransactionID; !id.IsZero() && id.Version < view.settings.ChangeID.Version {
+		page, err := s.ledger.GetItemsAsOf(call, [][]byte{[]byte(ledger.RetentionKey)}, MaxPageBytes, id)
+		if errors.Is(err, cluster.ErrTransactionInvalid) || errors.Is(err, cluster.ErrHistoryUnavailable) {
+			return newRetentionConflict(view.settings.ChangeID)
+		} else if err != nil {
+			return s.ConvertError(err)
+		}
+		for _, item := range page.Items {
+			if named := ledger.GetRetentionInForce(item.Value, item.ID); named.GetPolicy(change.Prefix).Seconds != 0 {
+				return nil
+			}
+		}
 	}
-	return nil
+	return NewError(CodeNotFound, "prefix %.40q has no retention policy", change.Prefix)
+}
+
+func newRetentionConflict(changeID ledger.TransactionID) *Error {
+	return NewError(CodeRetentionConflict, "transaction_id is not the current version of the retention policies, which is %s; read them and apply the change again", changeID)
 }
 
 // applyChange returns the settings with policy, or without that of its prefix if its Seconds are 0.

@@ -151,7 +151,7 @@ func checkAuthors(source audit.Source) error {
 				}
 				records[string(name)] = changed
 			}
-			if (string(write.Key) == ledger.CutsKey || write.Delete && !transaction.IsSystemKey(write.Key)) && string(record.Principal) == ledger.RetentionPrincipal ||
+			if (string(write.Key) == ledger.CutsKey || string(write.Key) == ledger.TimeEvidenceKey || write.Delete && !transaction.IsSystemKey(write.Key)) && string(record.Principal) == ledger.RetentionPrincipal ||
 				string(write.Key) == ledger.DeletionIndexKey && string(record.Principal) == ledger.ExpiryPrincipal ||
 				string(write.Key) == membership.HeldVersionsKey && string(record.Principal) == membership.HeldVersionsPrincipal {
 				continue

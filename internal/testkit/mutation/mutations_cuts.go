@@ -55,7 +55,7 @@ func init() {
 	for _, defect := range []struct{ name, packagePath, test, file, oldText, newText string }{
 		{"replica-trusts-cut", "./internal/model/retention", "TestRecordThatContradictsTheStateIsRefused", "model/retention/editor.go", "!e.State.isDueCut(record)", "false"},
 		{"replay-trusts-removed-digest", "./audit", replay, "../audit/cuts.go", "record.digest != record.statedDigest || record.count != record.statedCount", "false"},
-		{"replay-accepts-early-cut", "./audit", replay, "../audit/cuts.go", "; count > 0 && ", "; count < 0 && "},
+		{"replay-accepts-early-cut", "./audit", replay, "../audit/due_removals.go", "; age < policy.GetDuration() {", "; age < 0 {"},
 		{"replay-accepts-unindexed-put", "./audit", replay, "../audit/cuts.go", "!put.HasFlag(writesort.FlagExpires)", "false"},
 	} {
 		registerMutations(mutation{
@@ -67,12 +67,12 @@ func init() {
 
 // These mutations change the deletion of the keys that precede a policy.
 func init() {
-	const directory, dueTest = "server/prefixdelete/", "TestBacklogLosesEachKeyOnceItIsDueInLedgerTime"
+	const directory, dueTest = "server/prefixdelete/", "TestBacklogLosesEachKeyOnceItIsDue"
 	for _, defect := range []struct{ name, test, expectedFailure, file, oldText, newText string }{
 		{"backlog-deletes-later-put", dueTest, "Not equal", "deletion.go", "Kind: transaction.IDEquals", "Kind: transaction.KeyExists"},
 		{"backlog-passes-failed-transaction", dueTest, "Not equal", "backlog.go", "hasFailed || !areCommitted[index]", "false"},
-		{"backlog-ends-with-keys", dueTest, "Not equal", "backlog.go", "case !current.hasKeptKey:", "case current.IsComplete:"},
-		{"backlog-ignores-longer-policy", "TestLongerPolicyStopsTheDeletesInFlight", "Not equal", "backlog.go", "current.Conditions = unchanged", ""},
+		{"backlog-ends-with-keys", dueTest, "Not equal", "backlog.go", "case policy.HasBacklog && current.firstKeptVersion > policy.Since:", "case policy.HasBacklog:"},
+		{"backlog-ignores-longer-policy", "TestLongerPolicyStopsTheDeletesInFlight", "Not equal", "backlog.go", "{unchanged, w.evidence.getCondition()}", "{w.evidence.getCondition()}"},
 	} {
 		registerMutations(mutation{
 			name: "cuts/" + defect.name, edits: []overlay.Replacement{replaceText(directory+defect.file, defect.oldText, defect.newText)},

@@ -83,6 +83,9 @@ func (c *Checker) commitCut(record *ledger.Record) error {
 		if age := record.Time.Subtract(c.GetRecordTime(put.ID.Version)); policy.Seconds == 0 || age < policy.GetDuration() || put.ID.Version <= c.retention.since[policy.Prefix] {
 			return fmt.Errorf("P1: it removes key %q of version %d after %v, under the policy %+v", key, put.ID.Version, age, policy)
 		}
+		if submissionTime := c.records[put.ID.Version-1].request.submissionTime; c.GetTrueTime != nil && c.GetTrueTime().Subtract(submissionTime) < policy.GetDuration() {
+			return fmt.Errorf("P1: it removes key %q after %v of true time, under the policy %+v", key, c.GetTrueTime().Subtract(submissionTime), policy)
+		}
 		removedDigest.AddHash(ledger.HashEntry([]byte(key), put.ID.Version, put.Value))
 		removedCount++
 		c.state[key], c.retention.removedPuts[key] = append(entries, transaction.Entry{ID: record.ID, Deleted: true}), put.ID.Version
