@@ -1175,6 +1175,8 @@ paths:
                 public_key: {type: string, description: An Ed25519 key in base64.}
                 add_standby_addresses: {type: array, items: {type: string}}
                 remove_standby_addresses: {type: array, items: {type: string}}
+                standby_ledger_id: {type: string, description: "The ledger that the standby at the added addresses would start. The cluster refuses the requests that name it."}
+                base_version: {type: integer, format: int64, description: "The `settings_version` that the sender has read. With another one, a request that would change anything is refused."}
       responses:
         "200":
           description: The settings and the fence.
@@ -1184,6 +1186,7 @@ paths:
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
+        "409": {$ref: "#/components/responses/ChangeRefused"}
         default: {$ref: "#/components/responses/Retryable"}
 
   /v1/succession/fence:
@@ -1207,6 +1210,7 @@ paths:
                 fenced: {type: boolean}
                 final_version: {type: integer, format: int64, description: "With `fenced`, makes the fence final. Refused unless the fence has been in force since this version."}
                 standby_stopped: {type: boolean, description: "Confirms that the successor never runs. Only this lifts a final fence."}
+                base_version: {type: integer, format: int64, description: "The `fence_version` that the sender has read. With another one, a request that would change the fence is refused. With this one, a request to lift the fence advances it even if none is set."}
       responses:
         "200":
           description: The settings and the fence.
@@ -1224,10 +1228,10 @@ paths:
       operationId: executePromotionStep
       tags: [succession]
       summary: Run one step of a promotion on a standby node
-      description: Only `ledgerkv standby` of the same release sends it, and its bodies are internal. A member answers 404.
+      description: Only `ledgerkv standby` of the same release sends it, and its bodies are internal. A member answers 404, apart from the `query` for the promotion that made it one.
       security: []
       parameters:
-        - {name: step, in: path, required: true, schema: {type: string, enum: [inspect, hold, prepare, commit, resume]}}
+        - {name: step, in: path, required: true, schema: {type: string, enum: [query, inspect, promise, hold, prepare, commit, resume]}}
         - {name: Ledger-Promotion-Proof, in: header, required: true, description: "The succession key's signature of the new ledger's ID. Any other value gives 403.", schema: {type: string}}
         - $ref: "#/components/parameters/Timeout"
       requestBody:
@@ -1978,6 +1982,7 @@ components:
       properties:
         public_key: {type: string, description: Empty if the cluster has no succession key.}
         standby_addresses: {type: array, items: {type: string}}
+        standby_ledger_ids: {type: object, additionalProperties: {type: string}, description: "By address, the ledger that the standby would start."}
         statements: {type: array, items: {type: string}}
         settings_version: {$ref: "#/components/schemas/Version"}
         fenced_for: {type: string, description: "The intended successor's ledger ID, or empty."}
@@ -2052,6 +2057,7 @@ components:
             base_version: {$ref: "#/components/schemas/Version"}
             lag_seconds: {type: number, description: An upper bound on the age of the oldest write that the node lacks.}
             failure: {type: string, description: Why the node does not read its cluster.}
+            unreachable_peer_ids: {type: array, items: {type: integer, format: int64}, description: The running nodes of the standby whose peer ports this one does not reach.}
         successor:
           type: object
           description: Present once the node serves no client, because its ledger has a successor.

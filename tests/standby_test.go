@@ -990,7 +990,7 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	waitForStandby(ctx, t, written.TransactionID, first.Nodes[0], second.Nodes[0])
 
-	// A signed promotion whose node is not held, as after a cancellation.
+	// A signed promotion that no node has accepted, as release 0.3.0 left it after a cancellation.
 	genesis, err := config.LoadGenesis(cluster.GetConfigDirectory())
 	require.NoError(t, err)
 	key, err := provision.LoadSuccessionKey(getSuccessionKeyPath(cluster))
@@ -1006,7 +1006,6 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(first.GetConfigDirectory(), "promotion.json"), decision, 0o600))
-	require.Contains(t, runFailingCommand(ctx, t, 1, listSwitchArguments(cluster, first)...), "canceled meanwhile")
 
 	paths, err := filepath.Glob(filepath.Join(second.Nodes[0].GetLedgerDirectory(), "*"))
 	require.NoError(t, err)
@@ -1021,10 +1020,16 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 	_, err = writer.Put(ctx, "key", nil)
 	require.NoError(t, err)
 
-	switchToStandby(ctx, t, cluster, first)
+	result := switchToStandby(ctx, t, cluster, first)
+	require.Greater(t, result.LastKeptID.Version, written.TransactionID.Version, "the switch completed a canceled promotion")
 	// The decision of a run that was overtaken must not replace trust.json.
+	expectedGenesis, err := config.LoadGenesis(first.GetConfigDirectory())
+	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(first.GetConfigDirectory(), "promotion.json"), decision, 0o600))
-	require.Contains(t, runFailingCommand(ctx, t, 1, listSwitchArguments(cluster, first)...), "another run has promoted")
+	require.Equal(t, result.LastKeptID, switchToStandby(ctx, t, cluster, first).LastKeptID)
+	actualGenesis, err := config.LoadGenesis(first.GetConfigDirectory())
+	require.NoError(t, err)
+	require.Equal(t, expectedGenesis.ComputeHash(), actualGenesis.ComputeHash())
 	waitUntilSuperseded(ctx, t, second.Nodes...)
 	require.Contains(t, runFailingCommand(ctx, t, 1, listFailoverArguments(cluster, second)...), "already has the successor")
 }

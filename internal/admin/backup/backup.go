@@ -91,6 +91,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	defer connection.Close()
 	c := &copier{options: options, source: newClusterSource(options), verifiedFiles: map[snapshotFileKey]bool{}}
+	c.followSuccessor(ctx, connection)
 	defer c.source.HTTPClient.CloseIdleConnections()
 	sortEndpoints(ctx, c.source, connection, 0)
 	if err := c.requestPlan(ctx); err != nil {
@@ -124,6 +125,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	if err := ledgercopy.CheckChainFits(c.plan.Genesis, c.plan.Chain); err != nil {
 		return nil, fmt.Errorf("the location holds version %d, but cannot be restored to it: %w", c.result.SignedVersion, err)
+	}
+	if err := c.checkSuperseded(ctx); err != nil {
+		return nil, err
 	}
 	c.reportCompletion(ctx)
 	c.result.LedgerID, c.result.ReceivedBytes, c.result.SnapshotVersion = c.plan.Genesis.LedgerID, c.source.ReceivedBytes.Load(), c.plan.Snapshot.GetVersion()

@@ -78,21 +78,21 @@ func Create(ctx context.Context, options CreateOptions) (_ *Created, err error) 
 	isRegistering := false
 	err = provision.WriteStandby(options.StandbyOptions, &settings, func() error {
 		isRegistering = true
+		change := succession.SettingsChange{StandbyLedgerID: settings.Successor.LedgerID}
 		if created.HasNewKey {
 			key, err := provision.LoadOrCreateSuccessionKey(options.KeyPath)
 			if err != nil {
 				return err
 			}
-			settings.PublicKey = succession.GetPublicKey(key)
+			change.PublicKey = succession.GetPublicKey(key)
 		}
-		change := succession.SettingsChange{PublicKey: settings.PublicKey}
 		for _, member := range options.Members {
 			change.AddedAddresses = append(change.AddedAddresses, member.ClientAddress)
 		}
 		if state, err = target.ChangeSettings(ctx, change); err != nil {
 			return fmt.Errorf("register the standby: %w", err)
 		}
-		created.IsOldest = state.IsOldestStandby(change.AddedAddresses)
+		settings.PublicKey, created.IsOldest = state.PublicKey, state.IsOldestStandby(change.AddedAddresses)
 		if settings.SettingsVersion = state.SettingsVersion; settings.Token == "" {
 			return nil
 		}
@@ -136,7 +136,7 @@ func (s *Standby) Remove(ctx context.Context, options client.Options) error {
 	}
 	target := NewCluster(options, s.GetFollowedLedgerID())
 	defer target.Close()
-	if _, err := target.setFence(ctx, succession.FenceChange{SuccessorID: s.settings.Successor.LedgerID, IsStandbyStopped: true}); err != nil {
+	if err := target.liftFence(ctx, succession.FenceChange{SuccessorID: s.settings.Successor.LedgerID, IsStandbyStopped: true}); err != nil {
 		return err
 	}
 	if _, err := target.ChangeSettings(ctx, succession.SettingsChange{RemovedAddresses: s.listAddresses()}); err != nil || s.scheme == "http://" {

@@ -5,22 +5,15 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"hubbard.example/ledgerkv/internal/admin/provision"
-	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
-	"hubbard.example/ledgerkv/internal/model/access"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
@@ -30,7 +23,7 @@ import (
 )
 
 const (
-	// decisionFileName holds the Result of a decided promotion, and the standby.Promotion that each node must receive.
+	// decisionFileName holds a decision.
 	decisionFileName = "promotion.json"
 
 	// A step waits plannedStepTimeout for a node while the cluster is fenced, and otherwise stepTimeout, which covers an archive that hangs.
@@ -79,69 +72,67 @@ type Result struct {
 	Warnings []string `json:"warnings"`
 }
 
-type decision struct {
-	Result
-	Promotion *standby.Promotion `json:"promotion"`
-}
-
-// promoter is one run of Promote.
+// promoter is one run of Promote or Cancel.
 type promoter struct {
 	*Standby
 	Options
-	// participants are the nodes that have completed each step so far.
-	participants []NodeResult[standby.Report]
-	fencedAt     time.Time
-	result       Result
+	ballot succession.Ballot
+	// voters hold the answers to the query, and then to the promise. participants are the nodes that have completed each step so far.
+	voters, participants []NodeResult[standby.Report]
+	inspections          []NodeResult[standby.Report]
+	// baseFenceVersion was read before the promise, so each later cancellation voids this run's request for a fence.
+	baseFenceVersion ledger.Version
+	fencedAt         time.Time
+	result           Result
+	// deliveryFailures explain the pending nodes that run.
+	deliveryFailures []string
 }
 
 // Promote turns the standby into the cluster, and returns once that serves. A run that follows an interrupted one completes it.
 func (s *Standby) Promote(ctx context.Context, options Options) (*Result, error) {
 	p := &promoter{Standby: s, Options: options}
-	var decided decision
-	content, err := os.ReadFile(s.getDecisionPath())
-	if err == nil {
-		if err = json.Unmarshal(content, &decided); err == nil && (decided.Promotion == nil || decided.Promotion.Genesis == nil) {
-			err = errors.New("it has no promotion")
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", s.getDecisionPath(), err)
-		}
-		options.Report("Continuing the promotion that an earlier run decided.")
+	p.result = Result{LedgerID: p.settings.Successor.LedgerID, PredecessorID: p.GetFollowedLedgerID(), IsPlanned: p.Cluster != nil, Warnings: []string{}}
+	decided, err := p.findDecision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isEarlier := decided != nil
+	if isEarlier {
+		err = p.checkContinuation(ctx, decided)
+	} else {
+		decided, err = p.decidePromotion(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The nodes hold the decision, so a directory that cannot be written must not stop it.
+	if err := errors.Join(p.writeDecisionFile(decided), p.deliverPromotion(ctx, decided)); err != nil {
+		return nil, fmt.Errorf("the promotion is decided, and cannot be undone; repeat this command to complete it: %w", err)
+	}
+	if isEarlier {
+		options.Report("Continued the promotion that an earlier run decided.")
 		for index, warning := range decided.Warnings {
 			decided.Warnings[index] = "at the time of that decision, " + warning
 		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	} else if decided, err = p.decidePromotion(ctx); err != nil {
-		return nil, err
 	}
-	if err := p.commitPreparedNodes(ctx, &decided); err != nil {
-		return nil, err
-	}
-	if err := p.deliverPromotion(ctx, &decided); err != nil {
-		return nil, fmt.Errorf("the promotion is decided, and cannot be undone; repeat this command to complete it: %w", err)
-	}
+	decided.Warnings = append(decided.Warnings, p.deliveryFailures...)
 	return &decided.Result, nil
 }
 
-// decidePromotion leaves everything as it was if it fails.
-func (p *promoter) decidePromotion(ctx context.Context) (decided decision, err error) {
-	p.result = Result{LedgerID: p.settings.Successor.LedgerID, PredecessorID: p.GetFollowedLedgerID(), IsPlanned: p.Cluster != nil, Warnings: []string{}}
-	if err := p.inspectNodes(ctx); err != nil {
-		return decided, err
-	}
-	inspected := p.listParticipants()
+// preparePromotion follows the promises of a majority that bind this run to no earlier promotion. It leaves everything as it was if it fails.
+func (p *promoter) preparePromotion(ctx context.Context) (decided *decision, err error) {
 	defer func() {
-		if err != nil && !p.hasDecision() {
-			err = errors.Join(err, p.undoPreparation(context.WithoutCancel(ctx), inspected))
+		if err != nil {
+			err = errors.Join(err, p.undoPreparation(context.WithoutCancel(ctx), err))
 		}
 	}()
+	decided = new(decision)
 	request := &standby.StepRequest{IsPlanned: p.result.IsPlanned}
-	fence := succession.FenceChange{SuccessorID: p.result.LedgerID, IsFenced: true}
+	fence := succession.FenceChange{SuccessorID: p.result.LedgerID, IsFenced: true, BaseVersion: &p.baseFenceVersion}
 	if request.IsPlanned {
 		p.fencedAt = time.Now()
 		state, err := p.Cluster.setFence(ctx, fence)
-		if request.Version, fence.FinalVersion = state.FenceVersion, state.FenceVersion; err != nil {
+		if request.Version, fence.FinalVersion, fence.BaseVersion = state.FenceVersion, state.FenceVersion, nil; err != nil {
 			return decided, fmt.Errorf("fence the cluster: %w", err)
 		}
 		p.Report(fmt.Sprintf("Fenced ledger %s at version %d.", p.result.PredecessorID, state.FenceVersion))
@@ -160,43 +151,51 @@ func (p *promoter) decidePromotion(ctx context.Context) (decided decision, err e
 		return decided, err
 	}
 	if request.IsPlanned {
+		if err := p.checkPeerLinks(); err != nil {
+			return decided, err
+		}
 		if _, err := p.Cluster.setFence(ctx, fence); err != nil {
 			return decided, fmt.Errorf("make the fence final: %w", err)
 		}
 	}
 	decided.Result = p.result
-	content, err := json.MarshalIndent(decided, "", "  ")
-	if err != nil {
-		return decided, err
-	}
-	if p.hasDecision() {
-		return decided, fmt.Errorf("another run has written %s meanwhile; repeat this command to complete that promotion", p.getDecisionPath())
-	}
-	return decided, durable.ReplaceFile(vfs.Default, p.getDecisionPath(), content)
+	return decided, nil
 }
 
-func (p *promoter) listParticipants() (members []config.Member) {
-	for _, participant := range p.participants {
-		members = append(members, participant.Member)
+func listMembers(results []NodeResult[standby.Report]) (members []config.Member) {
+	for _, result := range results {
+		members = append(members, result.Member)
 	}
 	return members
 }
 
-// keepParticipants drops the nodes that failed, and fails unless a majority remains.
-func (p *promoter) keepParticipants(step string, results []NodeResult[standby.Report]) error {
+func (p *promoter) listParticipants() []config.Member {
+	return listMembers(p.participants)
+}
+
+// selectMajority returns the nodes that did not fail, and an error unless those are a majority.
+func (p *promoter) selectMajority(step string, results []NodeResult[standby.Report]) (selected []NodeResult[standby.Report], _ error) {
 	var failures error
-	p.participants = nil
 	for _, result := range results {
 		if failures = errors.Join(failures, result.Err); result.Err == nil {
-			p.participants = append(p.participants, result)
-		} else {
+			selected = append(selected, result)
+		}
+	}
+	if majority := cluster.GetMajority(len(p.members)); len(selected) < majority {
+		return selected, errors.Join(fmt.Errorf("%d of %d standby nodes %s, expected at least %d", len(selected), len(p.members), step, majority), failures)
+	}
+	return selected, nil
+}
+
+// keepParticipants drops the nodes that failed, and fails unless a majority remains.
+func (p *promoter) keepParticipants(step string, results []NodeResult[standby.Report]) (err error) {
+	for _, result := range results {
+		if result.Err != nil {
 			p.result.Warnings = append(p.result.Warnings, fmt.Sprintf("%v; it will copy the state of the others", result.Err))
 		}
 	}
-	if majority := cluster.GetMajority(len(p.members)); len(p.participants) < majority {
-		return errors.Join(fmt.Errorf("%d of %d standby nodes %s, expected at least %d", len(p.participants), len(p.members), step, majority), failures)
-	}
-	return nil
+	p.participants, err = p.selectMajority(step, results)
+	return err
 }
 
 func (p *promoter) advanceParticipants(ctx context.Context, step standby.Step, request *standby.StepRequest) error {
@@ -205,25 +204,17 @@ func (p *promoter) advanceParticipants(ctx context.Context, step standby.Step, r
 		timeout = plannedStepTimeout
 	}
 	startTime := time.Now()
-	results := p.executeStep(ctx, p.Key, p.listParticipants(), step, request, timeout)
+	results := p.sendStep(ctx, p.listParticipants(), step, *request, timeout)
 	p.Report(fmt.Sprintf("The step %s took %.2f s.", step, time.Since(startTime).Seconds()))
 	return p.keepParticipants("completed the step "+string(step), results)
 }
 
 // inspectNodes changes nothing. It selects the nodes that the later steps wait for.
 func (p *promoter) inspectNodes(ctx context.Context) error {
-	var results []NodeResult[standby.Report]
-	for _, status := range p.ListStatuses(ctx) {
-		if status.Err == nil && status.Value.Standby == nil {
-			return fmt.Errorf("node %d is already promoted; repeat the command in the copy of the standby's directory that has %s", status.ID, decisionFileName)
+	for _, node := range p.participants {
+		if known := node.Value.Successor; known != nil {
+			return fmt.Errorf("ledger %s already has the successor %.64q, as node %d knows; a second one would split the clients", p.result.PredecessorID, known.SuccessorID, node.ID)
 		}
-		if status.Err == nil && status.Value.Successor != nil {
-			return fmt.Errorf("ledger %s already has the successor %.64q, as node %d knows; a second one would split the clients", p.result.PredecessorID, status.Value.Successor.SuccessorID, status.ID)
-		}
-		results = append(results, NodeResult[standby.Report]{Member: status.Member, Err: status.Err})
-	}
-	if err := p.keepParticipants("answered", results); err != nil {
-		return err
 	}
 	isFenced := false
 	if p.Cluster != nil {
@@ -234,9 +225,9 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 		if err := p.checkRightToSucceed(state.Settings); err != nil {
 			return err
 		}
-		isFenced = state.FencedFor != ""
+		isFenced, p.baseFenceVersion = state.FencedFor != "", state.FenceVersion
 	}
-	results = p.executeStep(ctx, p.Key, p.listParticipants(), standby.StepInspect, &standby.StepRequest{IsPlanned: p.Cluster != nil}, inspectTimeout)
+	results := p.sendStep(ctx, p.listParticipants(), standby.StepInspect, standby.StepRequest{IsPlanned: p.Cluster != nil}, inspectTimeout)
 	for index, result := range results {
 		switch report := result.Value; {
 		case report == nil:
@@ -246,7 +237,40 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 			results[index].Err = fmt.Errorf("node %d: it is %.1f s behind, expected at most %v", result.ID, report.LagSeconds, maxPlannedLag)
 		}
 	}
-	return p.keepParticipants("are ready", results)
+	if err := p.keepParticipants("are ready", results); err != nil {
+		return err
+	}
+	p.inspections = p.participants
+	err := p.checkPeerLinks()
+	if err != nil && p.Cluster == nil {
+		// Nothing serves that the promotion could end, and the new cluster starts once the ports are open.
+		p.Report(fmt.Sprintf("Warning: %v", err))
+		return nil
+	}
+	return err
+}
+
+// checkPeerLinks fails unless one participant could lead a majority of them.
+func (p *promoter) checkPeerLinks() error {
+	failuresByID := map[ledger.NodeID]map[ledger.NodeID]string{}
+	for _, inspection := range p.inspections {
+		failuresByID[inspection.ID] = inspection.Value.PeerFailures
+	}
+	var failures error
+	for _, leader := range p.participants {
+		linkedCount := 0
+		for _, follower := range p.participants {
+			if failure := failuresByID[leader.ID][follower.ID]; failure != "" {
+				failures = errors.Join(failures, fmt.Errorf("node %d does not reach the peer port of node %d: %.300q", leader.ID, follower.ID, failure))
+			} else if failuresByID[follower.ID][leader.ID] == "" {
+				linkedCount++
+			}
+		}
+		if linkedCount >= cluster.GetMajority(len(p.members)) {
+			return nil
+		}
+	}
+	return errors.Join(errors.New("no majority of the standby's nodes is connected by their peer ports, so they could not form a cluster"), failures)
 }
 
 // checkRightToSucceed admits only the oldest standby, also to a planned switch. A fence does not
@@ -323,22 +347,8 @@ func (p *promoter) prepareNodes(ctx context.Context, request *standby.StepReques
 	}
 }
 
-func countMergeResults(report *standby.Report) int {
-	count := len(report.LaterSettings)
-	for _, change := range report.LaterPrincipals {
-		if change.RateLimit != (access.RateLimit{}) {
-			count++
-		}
-	}
-	return count
-}
-
 func (p *promoter) buildPromotion() (*standby.Promotion, error) {
-	// All participants have one state, but a node of release 0.3.0 merges only a part of the discarded settings.
-	report := slices.MaxFunc(p.participants, func(left, right NodeResult[standby.Report]) int {
-		return cmp.Compare(countMergeResults(left.Value), countMergeResults(right.Value))
-	}).Value
-	followed := p.settings.Followed
+	report, followed := p.participants[0].Value, p.settings.Followed
 	parent := report.Parent
 	if parent.TransactionID.Version < p.settings.SettingsVersion {
 		return nil, fmt.Errorf("the standby has come only to %s, and was created at version %d; let it finish its first copy, or use `ledgerkv restore`", parent.TransactionID, p.settings.SettingsVersion)
@@ -379,85 +389,16 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	return promotion, nil
 }
 
-func (p *promoter) undoPreparation(ctx context.Context, members []config.Member) error {
-	if err := p.resumeNodes(ctx, p.Options, members); err != nil {
+// undoPreparation leaves the fence and the holds to a run that has taken over, since that may rely on them.
+func (p *promoter) undoPreparation(ctx context.Context, cause error) error {
+	if errors.Is(cause, succession.ErrPreempted) {
+		return errors.New("this run promoted nothing; if the other one does not complete either, repeat it, or run `ledgerkv standby cancel`")
+	}
+	if err := p.resumeNodes(ctx, true); err != nil {
 		return fmt.Errorf("this run promoted nothing, but a fence or a hold may remain; repeat it, or run `ledgerkv standby cancel`: %w", err)
 	}
 	p.Report("Nothing was promoted, and no fence remains.")
 	return nil
-}
-
-// Cancel ends a promotion that was interrupted before its decision. options.Cluster is nil if no fence needs lifting.
-func (s *Standby) Cancel(ctx context.Context, options Options) error {
-	if s.hasDecision() {
-		return fmt.Errorf("the promotion in %s is decided, and cannot be undone; complete it with `ledgerkv standby promote`", s.getDecisionPath())
-	}
-	return s.resumeNodes(ctx, options, s.members)
-}
-
-// resumeNodes lets the cluster serve, and then members follow it. It changes nothing if the fence is final.
-func (s *Standby) resumeNodes(ctx context.Context, options Options, members []config.Member) (failures error) {
-	if options.Cluster != nil {
-		_, failures = options.Cluster.setFence(ctx, succession.FenceChange{SuccessorID: s.settings.Successor.LedgerID})
-		if getStatusCode(failures) == http.StatusConflict {
-			return failures
-		}
-	}
-	for _, result := range s.executeStep(ctx, options.Key, members, standby.StepResume, &standby.StepRequest{}, stepTimeout) {
-		if result.Err != nil {
-			failures = errors.Join(failures, fmt.Errorf("a standby node may still be held: %w", result.Err))
-		}
-	}
-	return failures
-}
-
-// commitPreparedNodes returns nil once a majority has accepted the promotion. Until then, no node discards its state, and the cluster sees no statement.
-func (p *promoter) commitPreparedNodes(ctx context.Context, decided *decision) (failures error) {
-	members := p.listParticipants()
-	if len(members) == 0 {
-		members = p.members
-	}
-	acceptedCount, refusedCount := 0, 0
-	for _, result := range p.executeStep(ctx, p.Key, members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion}, queryTimeout) {
-		// A member has no route for promotions.
-		if getStatusCode(result.Err) == http.StatusNotFound {
-			if result.Err = p.checkMemberStatement(ctx, result.Member, decided.Promotion.Statement); errors.Is(result.Err, errOtherPromotion) {
-				return errors.Join(result.Err, os.Remove(p.getDecisionPath()))
-			}
-		}
-		switch {
-		case result.Err != nil:
-			failures = errors.Join(failures, result.Err)
-		case result.Value != nil && result.Value.IsNotHeld:
-			failures, refusedCount = errors.Join(failures, fmt.Errorf("node %d: %w", result.ID, standby.ErrNotHeld)), refusedCount+1
-		default:
-			acceptedCount++
-		}
-	}
-	if majority := cluster.GetMajority(len(p.members)); acceptedCount == 0 && len(p.members)-refusedCount < majority {
-		return errors.Join(errors.New("the promotion was canceled meanwhile; if the cluster is still fenced, repeat this command"), os.Remove(p.getDecisionPath()))
-	} else if acceptedCount < majority {
-		return fmt.Errorf("%d standby nodes have accepted the promotion, expected at least %d; repeat this command: %w", acceptedCount, majority, failures)
-	}
-	return nil
-}
-
-var errOtherPromotion = errors.New("another run has promoted the standby; use the copy of its directory that has " + decisionFileName)
-
-// checkMemberStatement fails unless expected has promoted member.
-func (p *promoter) checkMemberStatement(ctx context.Context, member config.Member, expected succession.SignedStatement) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	var list succession.StatementList
-	if err := exchangeJSON(ctx, p.nodes, p.scheme+member.ClientAddress+succession.StatementsPath, nil, nil, &list); err != nil || slices.Contains(list.Statements, expected) {
-		return err
-	}
-	for _, signed := range list.Statements {
-		if statement, err := signed.Open(succession.GetPublicKey(p.Key), p.GetFollowedLedgerID()); err == nil && statement.SuccessorID == p.settings.Successor.LedgerID {
-			return fmt.Errorf("node %d: %w", member.ID, errOtherPromotion)
-		}
-	}
-	return fmt.Errorf("node %d is still starting as a member", member.ID)
 }
 
 // deliverPromotion returns once a node of the new cluster serves.
@@ -467,7 +408,7 @@ func (p *promoter) deliverPromotion(ctx context.Context, decided *decision) erro
 	if p.Cluster != nil {
 		requests.Go(func() { p.Cluster.announceSuccessor(ctx, decided.Promotion.Statement, time.Second) })
 	}
-	// A node that is down must not delay the wait for the others.
+	// A node that is down must not delay the wait for the others. The request has no ballot, so a node of release 0.3.0 takes it too.
 	var results []NodeResult[standby.Report]
 	requests.Go(func() {
 		results = p.executeStep(ctx, p.Key, p.members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion, HasMajority: true}, queryTimeout)
@@ -483,6 +424,8 @@ func (p *promoter) deliverPromotion(ctx context.Context, decided *decision) erro
 		if failure := results[index].Err; failure != nil && getStatusCode(failure) != http.StatusNotFound && (status.Err != nil || status.Value.Standby != nil) {
 			if decided.PendingIDs = append(decided.PendingIDs, status.ID); err != nil {
 				err = errors.Join(err, failure)
+			} else if getStatusCode(failure) != 0 {
+				p.deliveryFailures = append(p.deliveryFailures, failure.Error())
 			}
 		}
 	}

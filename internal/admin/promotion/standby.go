@@ -1,8 +1,8 @@
 // Package promotion creates a standby for a running cluster, and promotes it. docs/guides/standby.md describes both.
 //
 // Invariants:
-//  1. A promotion is decided when its file is durable in the standby's directory. Until then a failure resumes the cluster
-//     and the standby, unless the fence is already final. Afterwards every run delivers that one decision, so two runs never create two ledgers.
+//  1. The standby's nodes decide a promotion, under the rules of succession.Vote. A statement reaches the cluster, and promotion.json
+//     the standby's directory, only after a node has decided. A command without --accept-loss advances no promotion that loses writes.
 //  2. A planned switch signs its statement only for a state that has every record and every refusal of the fenced cluster.
 //     It makes the fence final before that statement leaves the process, so no concurrent command lets the cluster resume.
 //  3. Only the oldest standby is promoted, with or without a fence, so standbys that cannot reach each other start one successor at most.
@@ -20,8 +20,8 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -209,7 +209,13 @@ func (s *Standby) executeStep(ctx context.Context, key ed25519.PrivateKey, membe
 	defer cancel()
 	header := http.Header{standby.ProofHeader: {succession.SignProof(key, s.settings.Successor.LedgerID)}}
 	return askMembers(members, func(member config.Member, report *standby.Report) error {
-		return exchangeJSON(ctx, s.nodes, fmt.Sprintf("%s%s/v1/promotion/steps/%s?timeout=%v", s.scheme, member.ClientAddress, step, timeout), header, request, report)
+		err := exchangeJSON(ctx, s.nodes, fmt.Sprintf("%s%s/v1/promotion/steps/%s?timeout=%v", s.scheme, member.ClientAddress, step, timeout), header, request, report)
+		if err == nil && report.IsPreempted {
+			return succession.ErrPreempted
+		} else if err == nil && report.NodeID != 0 && report.NodeID != member.ID {
+			return fmt.Errorf("%s is node %d", member.ClientAddress, report.NodeID)
+		}
+		return err
 	})
 }
 
@@ -230,37 +236,86 @@ func (c *Cluster) Close() {
 	c.httpClient.CloseIdleConnections()
 }
 
-// exchangeState repeats a request, which must be idempotent, on the nodes in turn.
-func (c *Cluster) exchangeState(ctx context.Context, path string, body any) (state succession.State, err error) {
+// exchangeState repeats a request, which must be idempotent, on the nodes in turn. A node of release 0.3.0 refuses the newer fields of body, and receives formerBody.
+func (c *Cluster) exchangeState(ctx context.Context, path string, body, formerBody any) (state succession.State, err error) {
+	foreignEndpoints := map[string]bool{}
 	for deadline := time.Now().Add(clusterTimeout); ; c.endpoints = append(c.endpoints[1:], c.endpoints[0]) {
+		endpoint := c.endpoints[0]
 		attemptContext, cancel := context.WithTimeout(ctx, queryTimeout)
-		err = exchangeJSON(attemptContext, c.httpClient, strings.TrimSuffix(c.endpoints[0], "/")+path, c.header, body, &state)
-		cancel()
-		status := getStatusCode(err)
-		if status == http.StatusNotFound {
-			return state, fmt.Errorf("%s does not know standbys; upgrade the cluster, and finalize the upgrade: %w", c.endpoints[0], err)
+		url := strings.TrimSuffix(endpoint, "/") + path
+		attemptErr := exchangeJSON(attemptContext, c.httpClient, url, c.header, body, &state)
+		if getStatusCode(attemptErr) == http.StatusBadRequest && formerBody != nil {
+			attemptErr = exchangeJSON(attemptContext, c.httpClient, url, c.header, formerBody, &state)
 		}
-		isFinal := status/100 == 4 && status != http.StatusTooManyRequests
-		if err == nil {
+		if cancel(); attemptErr == nil {
 			return state, nil
-		} else if isFinal || time.Now().After(deadline) || !timing.SleepContext(ctx, retryDelay) {
-			return state, fmt.Errorf("%s: %w", c.endpoints[0], err)
+		}
+		// Statuses 404 and 421 describe one endpoint. The failure of a node of the ledger says more.
+		isFinal := false
+		switch status := getStatusCode(attemptErr); status {
+		case http.StatusNotFound, http.StatusMisdirectedRequest:
+			if status == http.StatusNotFound {
+				attemptErr = fmt.Errorf("it does not know standbys; upgrade the cluster, and finalize the upgrade: %w", attemptErr)
+			}
+			foreignEndpoints[endpoint] = true
+			if isFinal = !slices.ContainsFunc(c.endpoints, func(other string) bool { return !foreignEndpoints[other] }); isFinal || err == nil {
+				err = fmt.Errorf("%s: %w", endpoint, attemptErr)
+			}
+		default:
+			isFinal = status/100 == 4 && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
+			err = fmt.Errorf("%s: %w", endpoint, attemptErr)
+		}
+		if isFinal || time.Now().After(deadline) || !timing.SleepContext(ctx, retryDelay) {
+			return state, err
 		}
 	}
 }
 
-// ChangeSettings with the zero change only reads.
+// changeCurrentState sends a change that names the state just read, so that no delayed copy of it undoes a later change. It repeats that after a concurrent one.
+func (c *Cluster) changeCurrentState(ctx context.Context, send func(base succession.State) (succession.State, error)) (succession.State, error) {
+	base, err := c.GetState(ctx)
+	for err == nil {
+		state, sendErr := send(base)
+		if getStatusCode(sendErr) != http.StatusConflict {
+			return state, sendErr
+		}
+		if state, err = c.GetState(ctx); err != nil || state.SettingsVersion == base.SettingsVersion && state.Fence == base.Fence {
+			return state, sendErr
+		}
+		base = state
+	}
+	return base, err
+}
+
+// ChangeSettings sets change.BaseVersion.
 func (c *Cluster) ChangeSettings(ctx context.Context, change succession.SettingsChange) (succession.State, error) {
-	return c.exchangeState(ctx, "/v1/succession/settings", change)
+	former := succession.SettingsChange{PublicKey: change.PublicKey, AddedAddresses: change.AddedAddresses, RemovedAddresses: change.RemovedAddresses}
+	return c.changeCurrentState(ctx, func(base succession.State) (succession.State, error) {
+		change.BaseVersion = &base.SettingsVersion
+		return c.exchangeState(ctx, "/v1/succession/settings", change, former)
+	})
 }
 
 // GetState is linearizable.
 func (c *Cluster) GetState(ctx context.Context) (succession.State, error) {
-	return c.exchangeState(ctx, "/v1/succession/settings", nil)
+	return c.exchangeState(ctx, "/v1/succession/settings", nil, nil)
 }
 
 func (c *Cluster) setFence(ctx context.Context, change succession.FenceChange) (succession.State, error) {
-	return c.exchangeState(ctx, "/v1/succession/fence", change)
+	former := change
+	if former.BaseVersion = nil; change.BaseVersion == nil {
+		return c.exchangeState(ctx, "/v1/succession/fence", change, nil)
+	}
+	return c.exchangeState(ctx, "/v1/succession/fence", change, former)
+}
+
+// liftFence also voids every earlier request for a fence. It fails with status 409 if the fence is final.
+func (c *Cluster) liftFence(ctx context.Context, change succession.FenceChange) error {
+	_, err := c.changeCurrentState(ctx, func(base succession.State) (succession.State, error) {
+		change.BaseVersion = &base.FenceVersion
+		return c.setFence(ctx, change)
+	})
+	return err
 }
 
 // announceSuccessor spares the nodes that answer within timeout the wait for their next poll.
@@ -282,9 +337,4 @@ func getPrincipalName(successor *ledger.Genesis) string {
 
 func (s *Standby) getDecisionPath() string {
 	return filepath.Join(s.directory, decisionFileName)
-}
-
-func (s *Standby) hasDecision() bool {
-	_, err := os.Stat(s.getDecisionPath())
-	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -136,10 +136,10 @@ func queryMembers(ctx context.Context, clusterDirectory string) (client.MemberLi
 	if err := cmp.Or(genesisErr, err); err != nil {
 		return client.MemberList{}, err
 	}
-	if options.LedgerID != "" && options.LedgerID != genesis.LedgerID {
-		return client.MemberList{}, fmt.Errorf("the credentials belong to ledger %.64q, expected %q", options.LedgerID, genesis.LedgerID)
+	if ledgerID := options.ResolveLedgerID(); ledgerID != "" && ledgerID != genesis.LedgerID {
+		return client.MemberList{}, fmt.Errorf("the credentials belong to ledger %.64q, expected %q", ledgerID, genesis.LedgerID)
 	}
-	options.LedgerID, options.Timeout = genesis.LedgerID, memberQueryTimeout
+	options.LedgerID, options.Timeout = cmp.Or(options.LedgerID, genesis.LedgerID), memberQueryTimeout
 	connection, err := client.New(options)
 	if err != nil {
 		return client.MemberList{}, err

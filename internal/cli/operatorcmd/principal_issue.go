@@ -206,7 +206,7 @@ func (f *issueFlags) writeDirectory(flags *cmdline.ClientFlags, secrets provisio
 	if err != nil {
 		return err
 	}
-	secrets.Endpoints, secrets.LedgerID = options.ResolveEndpoints(), options.LedgerID
+	secrets.Endpoints, secrets.LedgerID = options.ResolveEndpoints(), options.ResolveLedgerID()
 	return provision.WriteCredentials(f.outputDirectory, secrets)
 }
 

@@ -173,7 +173,8 @@ func newStandbyStatusCommand() *cobra.Command {
 		Use:   "status STANDBY_DIR",
 		Short: "Show how far each node of a standby has come",
 		Long: `Show how far each node of a standby has come. LAG bounds the age of the oldest write
-that a node lacks. The exit status is 0 if every node is ready and all have one base.`,
+that a node lacks. The exit status is 0 if every node is ready and reaches the peer ports
+of the others, and all have one base.`,
 		Example: "  ledgerkv standby status standby",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -197,6 +198,9 @@ that a node lacks. The exit status is 0 if every node is ready and all have one 
 			}
 			if state := status.Standby; state != nil && state.Failure != "" && !status.Ready {
 				failures = errors.Join(failures, fmt.Errorf("node %d: %.1000q", result.ID, state.Failure))
+			}
+			if state := status.Standby; state != nil && len(state.UnreachablePeerIDs) > 0 {
+				failures = errors.Join(failures, fmt.Errorf("node %d does not reach the peer ports of nodes %v, which it needs after a promotion", result.ID, state.UnreachablePeerIDs))
 			}
 			fmt.Fprintf(table, "%d\t%s\t%.20s\t%s\t%s\t%s\n", result.ID, result.ClientAddress, status.Role, status.Committed, lag, base)
 		}

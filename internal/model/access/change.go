@@ -3,6 +3,7 @@ package access
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -22,6 +23,9 @@ func (p *Principal) CanManage(record *Record) bool {
 	}
 	return !slices.ContainsFunc(record.Grants, func(grant Grant) bool { return !p.allowsPrefix(Admin, grant.Prefix) })
 }
+
+// firstAdminPattern matches the name of the first admin of a standby. A record of that name would supersede its credential.
+var firstAdminPattern = regexp.MustCompile(`^admin@[0-9a-f]{8}$`)
 
 // PlanChange returns the transaction that replaces previous, which is nil for a
 // new name, with the valid record. Its conditions fail if previous is outdated,
@@ -53,6 +57,8 @@ func (t *Table) checkChangeLocked(caller, previous *Principal, record *Record) e
 		return fmt.Errorf("principal %q was revoked by transaction %s, and a name is never issued again", record.Name, previous.ID)
 	case previous != nil && !caller.CanManage(&previous.Record), !record.Revoked && !caller.CanManage(record):
 		return fmt.Errorf("principal %q is %w: %q needs admin on the prefix of each of its grants", record.Name, ErrNotManaged, caller.Name)
+	case previous == nil && firstAdminPattern.MatchString(record.Name) && !caller.allowsPrefix(Admin, ""):
+		return fmt.Errorf("principal %q is %w: that may be the name of a successor's first admin, so %q needs admin on every key", record.Name, ErrNotManaged, caller.Name)
 	case previous == nil && len(t.byName) >= MaxPrincipalCount:
 		return fmt.Errorf("the cluster has %d principals, which is the limit", len(t.byName))
 	}

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -31,6 +32,8 @@ type FenceChange struct {
 	FinalVersion ledger.Version `json:"final_version,omitzero"`
 	// IsStandbyStopped is the operator's word that the successor never runs. It lifts a final fence too.
 	IsStandbyStopped bool `json:"standby_stopped,omitzero"`
+	// BaseVersion, unless nil, is the FenceVersion that the sender has read. Any later write of the fence voids the request, which may have been delayed.
+	BaseVersion *ledger.Version `json:"base_version,omitzero"`
 }
 
 // DecodeFence takes the value that version has written to FenceKey.
@@ -67,6 +70,23 @@ func (f Fence) ApplyChange(change FenceChange) (Fence, error) {
 		return f, fmt.Errorf("the fence of version %d was lifted meanwhile", change.FinalVersion)
 	}
 	return f, nil
+}
+
+// PlanWrite is ApplyChange with the check of change.BaseVersion. A cancellation writes even if no fence is set, which voids each request that is still in transit.
+func (f Fence) PlanWrite(change FenceChange) (value []byte, needsWrite bool, _ error) {
+	next, err := f.ApplyChange(change)
+	if err != nil {
+		return nil, false, err
+	}
+	needsWrite = !bytes.Equal(next.Encode(), f.Encode())
+	switch {
+	case change.BaseVersion == nil:
+	case *change.BaseVersion == f.FenceVersion:
+		needsWrite = needsWrite || next.FencedFor == ""
+	case needsWrite:
+		return nil, false, fmt.Errorf("base_version is %d, and another command has set or lifted the fence at version %d", *change.BaseVersion, f.FenceVersion)
+	}
+	return next.Encode(), needsWrite, nil
 }
 
 // IsFenceChange reports whether a transaction with these writes passes a fence.

@@ -177,6 +177,8 @@ type Settings struct {
 	PublicKey PublicKey `json:"public_key"`
 	// StandbyAddresses are the client addresses at which nodes and clients look for a statement, in the order of their registration.
 	StandbyAddresses []string `json:"standby_addresses"`
+	// StandbyLedgers maps a standby's addresses to the ID of the ledger that it would start. Release 0.3.0 registers none.
+	StandbyLedgers map[string]string `json:"standby_ledger_ids,omitempty"`
 	// Statements lead to this ledger, in order of time.
 	Statements []SignedStatement `json:"statements"`
 }

@@ -49,35 +49,7 @@ func (p *Promotion) Verify(key succession.PublicKey, predecessor, template *ledg
 	return nil
 }
 
-// ReadPromotion returns the Promotion that the node has accepted, or nil.
-func (d Directory) ReadPromotion() (*Promotion, error) {
-	promotion := new(Promotion)
-	if exists, err := d.readFile(promotionFileName, promotion); !exists {
-		return nil, err
-	}
-	return promotion, nil
-}
-
-// AcceptPromotion makes a verified Promotion durable. A node accepts only one, so at most one ledger can gain a majority.
-func (d Directory) AcceptPromotion(promotion *Promotion, hasMajority bool) error {
-	switch accepted, err := d.ReadPromotion(); {
-	case err != nil:
-		return err
-	case accepted == nil:
-		var prepared Report
-		if _, err := d.readFile(holdFileName, &prepared); err != nil {
-			return err
-		} else if !hasMajority && prepared.StateID != promotion.StateID {
-			return ErrNotHeld
-		}
-		return d.writeFile(promotionFileName, promotion)
-	case accepted.Statement != promotion.Statement:
-		return fmt.Errorf("%w: the node has accepted another promotion, through %s", ErrRefused, accepted.Genesis.Parent.TransactionID)
-	}
-	return nil
-}
-
-// CompletePromotion turns the data directory into that of a member of the accepted ledger. It can be repeated after a crash at any point.
+// CompletePromotion turns the data directory into that of a member of the decided ledger. It can be repeated after a crash at any point.
 // stopped, unless nil, is the Follower of the directory, whose Run has ended; it is closed. syncMarker is that of continuation.WriteLog.
 func CompletePromotion(ctx context.Context, options Options, promotion *Promotion, stopped *Follower, syncMarker *rejoin.SyncMarker) (err error) {
 	f := stopped

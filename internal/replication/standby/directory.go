@@ -18,13 +18,19 @@ import (
 const (
 	// baseFileName holds a baseFile, and marks the copy of the base snapshot as complete.
 	baseFileName = "standby-base.json"
+	// copyFileName precedes the copy of the base, and marks the state beside it as the standby's own.
+	copyFileName = "standby-copy"
+	// unsignedFileName holds unsignedWrites.
+	unsignedFileName = "standby-unsigned.json"
 	// holdFileName holds the last Report while a promotion keeps the node from following.
 	holdFileName = "standby-hold.json"
 	// refusalsFileName holds the refusals of the fenced cluster, if the held state includes them.
 	refusalsFileName = "standby-refusals"
-	// promotionFileName holds the accepted Promotion. From then on the node can only become a member of that ledger.
+	// promotionFileName holds the decided Promotion. From then on the node can only become a member of that ledger.
 	promotionFileName = "standby-promotion.json"
 
+	// keptDirectoryPrefix starts the name of a directory with the files of an earlier node, which the standby never reads or deletes.
+	keptDirectoryPrefix = "kept-"
 	// SupersededLedgerName is the ledger directory of a node whose state its successor did not use.
 	SupersededLedgerName = "ledger.superseded"
 )
@@ -33,7 +39,7 @@ type baseFile struct {
 	Version ledger.Version `json:"base_version"`
 }
 
-// Directory is the path of a standby node's data directory.
+// Directory is the path of a standby node's data directory, or of the directory of its config.toml.
 type Directory string
 
 func (d Directory) readFile(name string, value any) (exists bool, err error) {
@@ -63,5 +69,5 @@ func (d Directory) writeFile(name string, value any) error {
 
 // RemoveFiles follows the completion of a promotion.
 func (d Directory) RemoveFiles() error {
-	return d.removeEntries(baseFileName, holdFileName, refusalsFileName, promotionFileName)
+	return d.removeEntries(baseFileName, copyFileName, unsignedFileName, holdFileName, refusalsFileName, promotionFileName)
 }

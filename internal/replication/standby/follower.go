@@ -82,9 +82,10 @@ type Follower struct {
 	cancelRound atomic.Pointer[context.CancelFunc]
 
 	// turn is held by a round or a step of a promotion. It guards the fields below, apart from the two stores of writer.
-	turn    sync.Mutex
-	writer  statewriter.Writer
-	records *transfer.Authenticator
+	turn     sync.Mutex
+	writer   statewriter.Writer
+	records  *transfer.Authenticator
+	unsigned unsignedWrites
 	// claims holds the cluster's positions that the store has not reached, oldest first.
 	claims                  []positionClaim
 	archiveReadAt, syncedAt time.Time
@@ -153,6 +154,9 @@ func (f *Follower) runRound(ctx context.Context) error {
 	}
 	if ctx.Err() == nil && f.progress.setFailure(err) {
 		f.options.Logger.Warn("cannot follow the cluster", "error", err)
+	}
+	if f.failure == nil {
+		f.failure = f.saveUnsignedWrites()
 	}
 	if f.failure == nil && (f.writer.Chunks.NeedsSync() || time.Since(f.syncedAt) >= syncInterval) {
 		f.failure, f.syncedAt = f.writer.Chunks.Sync(), time.Now()
@@ -303,7 +307,7 @@ func (f *Follower) resetAuthenticator(tree ledger.Tree) error {
 	if err != nil {
 		return fmt.Errorf("%w: membership records through version %d: %w", store.ErrDamaged, position.LastID.Version, err)
 	}
-	f.lastArchivedVersion = 0
+	f.lastArchivedVersion, f.unsigned.scannedVersion = 0, 0
 	f.records = &transfer.Authenticator{Verifier: verifier, FollowsMembership: true, MaxUnsignedBytes: math.MaxInt, Visit: f.applyFrame, Tree: tree}
 	return nil
 }

@@ -1,9 +1,11 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -39,6 +41,9 @@ func Open(ctx context.Context, options Options) (*Follower, error) {
 		}
 	}
 	isHeld, err := f.files.readFile(holdFileName, new(Report))
+	if err == nil {
+		_, err = f.files.readFile(unsignedFileName, &f.unsigned)
+	}
 	if f.baseVersion = base.Version; err == nil {
 		f.isHeld.Store(isHeld)
 		err = f.openFiles(ctx, f.genesis, math.MaxUint64)
@@ -101,6 +106,11 @@ func (f *Follower) startFollowing() error {
 
 // copyBase creates the store and the first chunk, and returns the version of the snapshot that it used.
 func (f *Follower) copyBase(ctx context.Context) (ledger.Version, error) {
+	if keptPath, err := f.files.claimDirectory(); err != nil {
+		return 0, err
+	} else if keptPath != "" {
+		f.options.Logger.Warn("the data directory had files that this standby node did not write; they may hold writes that no other ledger has", "moved_to", keptPath)
+	}
 	// Without the base file, these are the remains of an interrupted copy.
 	if err := f.files.removeEntries(stateEntryNames...); err != nil || f.options.BaseVersion == 0 {
 		return 0, err
@@ -193,6 +203,32 @@ func (f *Follower) copyBaseChunk(ctx context.Context, source *archive.Archive, s
 var stateEntryNames = []string{
 	datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName, datadir.DeletionsDirectoryName, "download",
 	datadir.LedgerDirectoryName, datadir.LedgerDirectoryName + ledger.PrunedMarkerSuffix,
+}
+
+// claimDirectory moves any state that precedes the standby's first copy into a new directory, whose path it returns.
+func (d Directory) claimDirectory() (keptPath string, _ error) {
+	if _, err := os.Lstat(d.getPath(copyFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	// A promotion replaces the last three.
+	for _, name := range slices.Concat(stateEntryNames, []string{datadir.WALDirectoryName, SupersededLedgerName, SupersededLedgerName + ledger.PrunedMarkerSuffix}) {
+		entries, err := os.ReadDir(d.getPath(name))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+			continue
+		}
+		if keptPath == "" {
+			if keptPath, err = os.MkdirTemp(string(d), keptDirectoryPrefix); err != nil {
+				return "", err
+			}
+		}
+		if err := os.Rename(d.getPath(name), filepath.Join(keptPath, name)); err != nil {
+			return "", err
+		}
+	}
+	if err := errors.Join(durable.SyncDirectory(vfs.Default, cmp.Or(keptPath, string(d))), durable.SyncDirectory(vfs.Default, string(d))); err != nil {
+		return "", err
+	}
+	return keptPath, durable.ReplaceFile(vfs.Default, d.getPath(copyFileName), nil)
 }
 
 func (d Directory) getPath(name string) string {

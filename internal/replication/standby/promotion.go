@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,28 +15,35 @@ import (
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/succession"
-	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// A command promotes the nodes in three steps, and sends each to all nodes before the next:
+// A command promotes the nodes in these steps, and sends each to all nodes before the next. succession.Vote orders the commands.
 //
-//  1. StepHold stops a node from following, and reports how far it has come.
-//  2. StepPrepare brings it to the version of the most advanced node, and reports the state that it would start with.
-//  3. StepCommit gives it the new ledger, once a majority has reported one state.
+//  1. StepPromise makes a node refuse every earlier command, and reports any promotion that it has accepted.
+//  2. StepHold stops it from following, and reports how far it has come.
+//  3. StepPrepare brings it to the version of the most advanced node, and reports the state that it would start with.
+//  4. StepCommit has it accept the new ledger, once a majority has reported one state.
+//  5. StepCommit with StepRequest.HasMajority makes it a member of that ledger.
 //
-// StepResume undoes the first two. A node that has resumed refuses the third, so the first one that accepts it decides the outcome.
+// A command that must continue an accepted promotion omits the second and the third. StepResume undoes those.
+
+// Protocol is the version of the steps. Release 0.3.0 has none, and refuses a request that names one.
+const Protocol = 1
 
 // Step names one request of a promotion.
 type Step string
 
 // The steps.
 const (
+	// StepQuery changes nothing, and reports the node's vote. A promoted member answers it too.
+	StepQuery Step = "query"
 	// StepInspect changes nothing. With StepRequest.IsPlanned, it also tries to read the cluster's refusals.
 	StepInspect Step = "inspect"
+	StepPromise Step = "promise"
 	StepHold    Step = "hold"
 	StepPrepare Step = "prepare"
 	StepCommit  Step = "commit"
@@ -64,6 +72,10 @@ var ErrNotHeld = fmt.Errorf("%w: the node is not held with the state of this pro
 
 // StepRequest is the body of a step.
 type StepRequest struct {
+	Protocol int               `json:"protocol,omitzero"`
+	Ballot   succession.Ballot `json:"ballot,omitzero"`
+	// Withdraws is that of succession.Vote.CloseBallot, for StepResume.
+	Withdraws bool `json:"withdraws,omitzero"`
 	// IsPlanned is set if the cluster is fenced. StepHold then waits for Version, and StepPrepare reads the refusals.
 	IsPlanned bool `json:"planned,omitempty"`
 	// Version and Root are the end of the records that StepPrepare keeps. The node at SourceAddress has them.
@@ -72,9 +84,10 @@ type StepRequest struct {
 	SourceAddress string         `json:"source_address,omitempty"`
 	// DiscardedWrites has those of Report.UnsignedWrites that follow Version.
 	DiscardedWrites []SystemWrite `json:"discarded_writes,omitempty"`
-	// Promotion is that of StepCommit.
+	// Promotion is that of StepCommit. The node keeps Summary for the command that continues it.
 	Promotion *Promotion `json:"promotion,omitempty"`
-	// HasMajority is set once a majority has accepted Promotion. Until then, only a node that is held with its state does.
+	Summary   string     `json:"summary,omitempty"`
+	// HasMajority is set once a majority has accepted Promotion under Ballot or, without a ballot, once another node has decided it.
 	HasMajority bool `json:"has_majority,omitempty"`
 }
 
@@ -107,8 +120,19 @@ type Report struct {
 	// ArchiveFailure is why StepHold did not read the archive to its end, or empty.
 	ArchiveFailure string `json:"archive_failure,omitempty"`
 
-	// IsNotHeld is the answer to a StepCommit that the node has refused with ErrNotHeld.
-	IsNotHeld bool `json:"not_held,omitempty"`
+	// PeerFailures is set by StepInspect. It has each sibling whose peer port the node does not reach.
+	PeerFailures map[ledger.NodeID]string `json:"peer_failures,omitempty"`
+
+	// IsPreempted is the whole answer to a step that the node has refused with succession.ErrPreempted.
+	IsPreempted bool `json:"preempted,omitempty"`
+	// These and StateID answer StepQuery, StepPromise and StepCommit. Promotion is that of Vote, and PublicKey has signed it.
+	NodeID    ledger.NodeID        `json:"node_id,omitempty"`
+	Vote      succession.Vote      `json:"vote,omitzero"`
+	Promotion *Promotion           `json:"promotion,omitempty"`
+	PublicKey succession.PublicKey `json:"succession_key,omitempty"`
+	Summary   string               `json:"summary,omitempty"`
+	// Successor is nil unless the node knows one of the followed ledger.
+	Successor *succession.Statement `json:"successor,omitempty"`
 
 	// StateID is set by StepPrepare. Nodes with equal ones write equal files for one Promotion.
 	StateID string `json:"state_id,omitempty"`
@@ -122,7 +146,7 @@ type Report struct {
 	ReplacedSuccessionKeys []succession.PublicKey `json:"replaced_succession_keys,omitempty"`
 }
 
-// ExecuteStep runs any step but StepCommit. proof is passed on to a sibling.
+// ExecuteStep runs StepInspect, StepHold, StepPrepare or StepResume, once the Acceptor has admitted it. proof is passed on to a sibling.
 func (f *Follower) ExecuteStep(ctx context.Context, step Step, request *StepRequest, proof string) (*Report, error) {
 	if step == StepHold && request.IsPlanned && !f.isHeld.Load() {
 		if err := f.progress.waitUntil(ctx, func(progress *Progress) (bool, error) { return progress.LastID.Version >= request.Version, nil }); err != nil {
@@ -155,7 +179,7 @@ func (f *Follower) ExecuteStep(ctx context.Context, step Step, request *StepRequ
 		f.isHeld.Store(false)
 		return f.describeState()
 	}
-	return nil, fmt.Errorf("%w: step is %.40q, expected inspect, hold, prepare, commit or resume", ErrRefused, step)
+	return nil, fmt.Errorf("%w: step is %.40q, expected inspect, hold, prepare or resume", ErrRefused, step)
 }
 
 func (f *Follower) describeState() (*Report, error) {
@@ -185,13 +209,17 @@ func (f *Follower) describeState() (*Report, error) {
 		if report.LastSeenID = record.ID; record.Kind == ledger.KindTransaction {
 			report.UnsignedCount++
 		}
-		for _, write := range record.Writes {
-			if transaction.IsSystemKey(write.Key) {
-				report.UnsignedWrites = append(report.UnsignedWrites, SystemWrite{record.ID, write.Key, write.Value})
-			}
-			if string(write.Key) == succession.FenceKey {
-				report.FencedFor = succession.DecodeFence(write.Value, record.ID.Version).FencedFor
-			}
+	}
+	if err := f.saveUnsignedWrites(); err != nil {
+		return nil, err
+	}
+	report.UnsignedWrites = slices.Clone(f.unsigned.Writes)
+	for _, write := range report.UnsignedWrites {
+		if write.ID.Version > report.LastSeenID.Version {
+			report.LastSeenID, report.UnsignedCount = write.ID, report.UnsignedCount+1
+		}
+		if string(write.Key) == succession.FenceKey {
+			report.FencedFor = succession.DecodeFence(write.Value, write.ID.Version).FencedFor
 		}
 	}
 	entry, err := f.writer.Store.GetEntry([]byte(succession.SettingsKey))

@@ -10,6 +10,8 @@ import (
 	"hubbard.example/ledgerkv/internal/server/usage"
 )
 
+const deletePrefixPattern = "/v1/delete-prefix"
+
 // handleRequest gives e its response, and accounts for it.
 func (s *Server) handleRequest(e *exchange) {
 	failure := s.dispatchRequest(e)
@@ -85,13 +87,19 @@ func (s *Server) runHandler(e *exchange) *service.Error {
 		failure = s.service.ApplyRateLimit(e.call, min(max(e.request.ContentLength, 0), e.route.maxBodyBytes))
 	}
 	if failure != nil {
-		return failure
+		return cmp.Or(s.service.ConfirmServing(e.call, false), failure)
 	}
 	s.requestBody(e)
 	if failure = e.route.handle(s, e); failure == nil {
 		e.call.AssertKeysAuthorized()
 	}
-	if e.route.isWrite || e.bodyStream != nil {
+	switch {
+	case e.route.isWrite && (e.route.operation != service.OperationWrite || e.route.pattern == deletePrefixPattern):
+		// These answer from a read if they find nothing to change.
+		return cmp.Or(s.service.ConfirmServing(e.call, true), failure)
+	case e.route.isWrite && failure != nil && (failure.Code == service.CodePermissionDenied || failure.Code == service.CodeUnauthenticated):
+		return cmp.Or(s.service.ConfirmServing(e.call, false), failure)
+	case e.route.isWrite, e.bodyStream != nil:
 		return failure
 	}
 	if refusal := cmp.Or(s.service.ConfirmPrincipalsRecent(e.call, failure, e.query.timeout), s.service.ConfirmAuthorization(e.call), e.confirmCertificate()); refusal != nil {

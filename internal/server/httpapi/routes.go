@@ -75,7 +75,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodPut, pattern: "/v1/backup/completions/{version}", parameters: timeoutParameters, operation: service.OperationBackUp, handle: (*Server).handleBackupCompletion},
 		{method: http.MethodGet, pattern: "/v1/profiles/{kind}", parameters: []string{parameterSeconds}, operation: service.OperationProfileNode, handle: (*Server).handleProfile},
 		{method: http.MethodGet, pattern: "/v1/usage", parameters: []string{parameterBy, parameterLimit, parameterTimeout}, operation: service.OperationInspectUsage, handle: (*Server).handleUsage},
-		{method: http.MethodGet, pattern: "/v1/whoami", operation: service.OperationInspectNode, handle: (*Server).handleOwnPrincipal},
+		{method: http.MethodGet, pattern: "/v1/whoami", operation: service.OperationReadOwnPrincipal, handle: (*Server).handleOwnPrincipal},
 		{method: http.MethodGet, pattern: "/v1/status", parameters: []string{parameterRootAt}, operation: service.OperationInspectNode, handle: (*Server).handleStatus},
 		{method: http.MethodGet, pattern: "/healthz", operation: service.OperationCheckHealth, handle: (*Server).handleHealth},
 		{method: http.MethodGet, pattern: "/readyz", operation: service.OperationCheckHealth, handle: (*Server).handleReadiness},

@@ -93,6 +93,9 @@ func (s *Server) handlePromotionRecords(e *exchange) *service.Error {
 
 func (s *Server) handlePromotionStep(e *exchange) *service.Error {
 	proof := string(e.request.Header.GetValue(standby.ProofHeader))
+	if decision := s.service.GetDecision(proof); decision != nil && standby.Step(e.argument) == standby.StepQuery {
+		return s.writeJSON(e, decision)
+	}
 	if failure := s.service.AuthorizePromotion(proof); failure != nil {
 		return failure
 	}

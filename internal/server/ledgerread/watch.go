@@ -17,6 +17,9 @@ import (
 // StartWatcher implements service.LedgerBackend. A node that is cut off accepts no watcher.
 func (s *Service) StartWatcher(ctx context.Context, filter watch.Filter, after *ledger.Cursor) (*watch.Watcher, error) {
 	current, err := s.Replicas.WaitUntilCurrent(ctx)
+	if err == nil {
+		err = s.Succession.GetView().CheckServing()
+	}
 	if err == nil && after != nil {
 		if err := current.Replica.GetGenesis().CheckCursor(*after); err != nil {
 			return nil, cursorError{err}

@@ -222,8 +222,10 @@ func (n *Node) getServiceOptions() service.Options {
 
 // serveUntilStopped runs the client port and the replica until either fails or ctx ends.
 func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listener, peerAddress net.Addr) (err error) {
+	serviceOptions := n.getServiceOptions()
+	serviceOptions.Decision, serviceOptions.DecisionKey = n.newAcceptor(n.config.Genesis.LedgerID).DescribeDecision()
 	server := httpapi.NewServer(httpapi.Options{
-		Service:          service.New(n.getServiceOptions()),
+		Service:          service.New(serviceOptions),
 		Admission:        n.admission,
 		Registry:         n.newMetricsRegistry(),
 		Logger:           n.logger,

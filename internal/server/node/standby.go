@@ -40,22 +40,24 @@ const standbyBytesPerSecond = 128 << 20
 type standbyNode struct {
 	clientBackend
 	settings *config.Standby
-	files    standby.Directory
+	acceptor standby.Acceptor
 	// bucket is nil without an [archive] section.
 	bucket objectstore.Bucket
-	// promoted is closed once the node has accepted a promotion.
+	// promoted is closed once the node has decided a promotion.
 	promoted     chan struct{}
 	markPromoted func()
 	// stepMutex admits one step of a promotion at a time.
 	stepMutex sync.Mutex
 	// failure is why the data directory was last closed, or nil.
 	failure atomic.Pointer[error]
+	// peerFailures is the last result of monitorPeers, or nil.
+	peerFailures atomic.Pointer[map[ledger.NodeID]string]
 }
 
 // runStandby follows the cluster until ctx ends or, with the result true, until the node's directories are those of a member.
 func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted bool, err error) {
 	n, promoted := new(Node), make(chan struct{})
-	s := &standbyNode{clientBackend: clientBackend{n}, settings: options.Config.Standby, files: standby.Directory(options.DataDirectory), promoted: promoted}
+	s := &standbyNode{clientBackend: clientBackend{n}, settings: options.Config.Standby, promoted: promoted}
 	s.markPromoted = sync.OnceFunc(func() { close(promoted) })
 	closeDirectory, err := n.initialize(options, base, s.settings.Followed)
 	if err != nil {
@@ -67,7 +69,9 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 			return false, fmt.Errorf("configure the archive: %w", err)
 		}
 	}
-	promotion, err := s.files.ReadPromotion()
+	s.acceptor = n.newAcceptor(s.settings.Successor.LedgerID)
+	n.succession.RecordKey(s.settings.PublicKey, s.settings.SettingsVersion)
+	promotion, err := s.acceptor.ReadDecision()
 	if err != nil {
 		return false, err
 	}
@@ -76,7 +80,7 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 	var syncMarker *rejoin.SyncMarker
 	if promotion == nil {
 		if follower, err = s.serveClients(ctx); err == nil {
-			promotion, err = s.files.ReadPromotion()
+			promotion, err = s.acceptor.ReadDecision()
 		}
 		syncMarker = n.directory.SyncMarker
 	}
@@ -93,12 +97,21 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 	if err := config.ReplaceStandbyFile(n.config.Directory, promotion.Genesis); err != nil {
 		return false, fmt.Errorf("the promotion must write to the configuration directory: %w", err)
 	}
-	return true, errors.Join(s.files.RemoveFiles(), os.RemoveAll(filepath.Join(n.config.Directory, successor.MarkerFileName)))
+	return true, errors.Join(s.acceptor.DataDirectory.RemoveFiles(), os.RemoveAll(filepath.Join(n.config.Directory, successor.MarkerFileName)))
 }
 
 // serveClients returns when ctx ends or the node is promoted, with the Follower that was open then.
 func (s *standbyNode) serveClients(ctx context.Context) (*standby.Follower, error) {
 	member, _ := s.config.GetMember(s.config.NodeID)
+	workerContext, stopWorkers := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stopWorkers()
+	peerListener, err := s.listenForProbes(ctx)
+	if err != nil {
+		s.logger.Error("cannot open the peer port, which this node needs after a promotion", "error", err)
+	}
+	workers.Go(func() { s.answerProbes(workerContext, peerListener) })
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(s.options.ClientListenAddress, member.ClientAddress))
 	if err != nil {
 		return nil, fmt.Errorf("listen for clients: %w", err)
@@ -116,9 +129,8 @@ func (s *standbyNode) serveClients(ctx context.Context) (*standby.Follower, erro
 	defer s.security.MaintainFiles(func() bool { return s.GetStatus().Ready })()
 	s.logger.Info("listening as a standby", "client_address", listener.Addr().String(), "followed_ledger_id", s.config.Genesis.LedgerID)
 
-	workerContext, stopWorkers := context.WithCancel(ctx)
-	var workers sync.WaitGroup
 	var follower *standby.Follower
+	workers.Go(func() { s.monitorPeers(workerContext) })
 	workers.Go(func() { s.pollStandbys(workerContext) })
 	workers.Go(func() { follower = s.superviseFollower(workerContext) })
 	workers.Go(func() {

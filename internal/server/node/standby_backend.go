@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -50,6 +53,9 @@ func (s *standbyNode) GetStatus() cluster.Status {
 	if current := s.replicas.Load(); current != nil {
 		status.Standby.BaseVersion = current.Follower.GetBaseVersion()
 	}
+	if failures := s.peerFailures.Load(); failures != nil {
+		status.Standby.UnreachablePeerIDs = slices.Sorted(maps.Keys(*failures))
+	}
 	if failure := cmp.Or(s.failure.Load(), &progress.Failure); *failure != nil {
 		status.Standby.Failure = health.RedactQuotedText((*failure).Error())
 	}
@@ -75,37 +81,54 @@ func (s *standbyNode) newMetricsRegistry() *prometheus.Registry {
 	return registry
 }
 
-// getSuccessionKey takes the configured key until the store has reached it.
-func (s *standbyNode) getSuccessionKey() succession.PublicKey {
-	if view := s.succession.GetView(); view.SettingsVersion >= s.settings.SettingsVersion {
-		return view.PublicKey
+// GetTransactionStatus implements service.Backend.
+func (s *standbyNode) GetTransactionStatus(ctx context.Context, id ledger.TransactionID) (transaction.Status, error) {
+	current, err := s.replicas.GetInstance()
+	if err == nil {
+		// That fails at once while the store belongs to an ancestor, and passes at once otherwise.
+		err = current.Follower.WaitUntilDecided(ctx, ledger.TransactionID{})
 	}
-	return s.settings.PublicKey
+	if err != nil {
+		return "", err
+	}
+	return s.clientBackend.GetTransactionStatus(ctx, id)
 }
 
 // VerifyProof implements service.PromotionBackend.
 func (s *standbyNode) VerifyProof(proof string) bool {
-	return s.getSuccessionKey().VerifyProof(proof, s.settings.Successor.LedgerID)
+	return s.succession.GetView().NewestKey.PublicKey.VerifyProof(proof, s.settings.Successor.LedgerID)
 }
 
-// ExecuteStep implements service.PromotionBackend.
-func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, request *standby.StepRequest, proof string) (report *standby.Report, err error) {
-	s.stepMutex.Lock()
-	defer s.stepMutex.Unlock()
-	if step == standby.StepCommit && request.Promotion != nil {
-		if err = request.Promotion.Verify(s.getSuccessionKey(), s.settings.Followed, s.settings.Successor); err == nil {
-			err = s.files.AcceptPromotion(request.Promotion, request.HasMajority)
-		}
-		if errors.Is(err, standby.ErrNotHeld) {
-			return &standby.Report{IsNotHeld: true}, nil
-		} else if err == nil {
-			s.markPromoted()
-		}
-		return &standby.Report{}, err
+// ExecuteStep implements service.PromotionBackend. The vote is durable before the step has any other effect.
+func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, request *standby.StepRequest, proof string) (*standby.Report, error) {
+	// These two change nothing, so they neither wait for another step nor delay one.
+	if step != standby.StepQuery && step != standby.StepInspect {
+		s.stepMutex.Lock()
+		defer s.stepMutex.Unlock()
 	}
-	if promotion, err := s.files.ReadPromotion(); err != nil || promotion != nil {
-		return nil, cmp.Or(err, fmt.Errorf("%w: the node is already promoted", standby.ErrRefused))
+	view := s.succession.GetView()
+	if request.Promotion != nil {
+		if err := request.Promotion.Verify(view.NewestKey.PublicKey, s.settings.Followed, s.settings.Successor); err != nil {
+			return nil, err
+		}
 	}
+	report, err := s.acceptor.RecordStep(step, request, view.NewestKey.PublicKey)
+	switch {
+	case errors.Is(err, succession.ErrPreempted) && request.Protocol != 0:
+		return &standby.Report{IsPreempted: true}, nil
+	case err != nil:
+		return nil, err
+	case report.Vote.IsDecided:
+		s.markPromoted()
+		return report, nil
+	case step == standby.StepQuery, step == standby.StepPromise, step == standby.StepCommit:
+		report.NodeID, report.Successor = s.config.NodeID, view.Successor
+		return report, nil
+	}
+	return s.executeFollowerStep(ctx, step, request, proof)
+}
+
+func (s *standbyNode) executeFollowerStep(ctx context.Context, step standby.Step, request *standby.StepRequest, proof string) (report *standby.Report, _ error) {
 	current, err := s.replicas.GetInstance()
 	if err != nil {
 		return nil, err
@@ -113,10 +136,18 @@ func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, reques
 	// The step's own requests can outlast ctx, whose memory the next request uses.
 	stepContext, cancel := context.WithDeadline(context.Background(), instance.GetDeadline(ctx))
 	defer cancel()
+	var peerFailures map[ledger.NodeID]string
+	var probes sync.WaitGroup
+	if step == standby.StepInspect {
+		probes.Go(func() { peerFailures = s.probePeers(stepContext) })
+	}
 	err = current.UseReplica(func() (err error) {
 		report, err = current.Follower.ExecuteStep(stepContext, step, request, proof)
 		return err
 	})
+	if probes.Wait(); err == nil {
+		report.PeerFailures = peerFailures
+	}
 	return report, err
 }
 

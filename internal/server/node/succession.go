@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"sync"
+	"time"
 
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 )
 
@@ -46,7 +50,27 @@ func (n *Node) newNodeClient(ledgerID string) (httpClient *http.Client, scheme s
 
 func (n *Node) pollStandbys(ctx context.Context) {
 	httpClient, scheme := n.newNodeClient("")
+	var catchUp sync.WaitGroup
+	defer catchUp.Wait()
+	catchUp.Go(func() { n.awaitCatchUp(ctx) })
 	n.succession.PollStandbys(ctx, httpClient, scheme)
+}
+
+// awaitCatchUp tells the tracker when the store first holds every write that preceded the start of the process.
+func (n *Node) awaitCatchUp(ctx context.Context) {
+	const attemptTimeout, retryInterval = 5 * time.Second, 100 * time.Millisecond
+	for timing.SleepContext(ctx, retryInterval) {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		_, err := n.replicas.WaitUntilCurrent(attemptContext)
+		if cancel(); err == nil {
+			n.succession.MarkCaughtUp()
+			return
+		}
+	}
+}
+
+func (n *Node) newAcceptor(successorID string) standby.Acceptor {
+	return standby.Acceptor{NodeDirectory: standby.Directory(n.config.Directory), DataDirectory: standby.Directory(n.options.DataDirectory), SuccessorID: successorID}
 }
 
 // mayForward reports whether this node passes requests to its leader. Only a change of the fence passes a fence.

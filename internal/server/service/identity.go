@@ -45,6 +45,9 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 	if len(call.Scope.BatchLedger) > 0 {
 		request.FirstLedger, request.IsLegacyOutboxEntry = call.Scope.BatchLedger, true
 	}
+	if failure := s.checkStandbyTag(call, request); failure != nil {
+		return failure
+	}
 	kind, name := transaction.ClassifyClientID(request.ClientID)
 	opening, tag, hasIndex := transaction.SplitLegacyOutboxID(request.ClientID)
 	hasFirstLedger, hasOutboxForm := len(request.FirstLedger) > 0, hasIndex && len(tag) > 0

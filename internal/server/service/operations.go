@@ -38,6 +38,7 @@ const ledgerReadRights = access.Read | access.Audit
 var (
 	OperationCheckHealth      = &Operation{Scope: ScopePublic}
 	OperationInspectNode      = &Operation{Scope: ScopeLocal}
+	OperationReadOwnPrincipal = &Operation{Scope: ScopeLocal}
 	OperationInspectCluster   = &Operation{Scope: ScopeAnyPrefix, Rights: access.AllRights | access.Create}
 	OperationRead             = &Operation{Scope: ScopeKeys, Rights: access.Read}
 	OperationWrite            = &Operation{Scope: ScopeKeys, Rights: access.Write | access.Create}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/internal/server/usage"
 	"hubbard.example/ledgerkv/ledger"
@@ -28,6 +30,9 @@ type Options struct {
 	Succession    *successor.Tracker
 	StandbySource StandbySource
 	Promotion     PromotionBackend
+	// Decision is the promotion that has made this node a member, or nil. DecisionKey has signed it.
+	Decision    *standby.Report
+	DecisionKey succession.PublicKey
 	// GetSyncTime, unless nil, returns a time before which every committed change is known to be in Principals.
 	GetSyncTime func() time.Time
 	// Genesis may be nil if the ledger was not restored and has cluster version 3.
@@ -51,6 +56,8 @@ type Service struct {
 	succession         *successor.Tracker
 	standbySource      StandbySource
 	promotion          PromotionBackend
+	decision           *standby.Report
+	decisionKey        succession.PublicKey
 	getSyncTime        func() time.Time
 	genesis            *ledger.Genesis
 	usage              *usage.Tracker
@@ -78,6 +85,8 @@ func New(options Options) *Service {
 		succession:         options.Succession,
 		standbySource:      options.StandbySource,
 		promotion:          options.Promotion,
+		decision:           options.Decision,
+		decisionKey:        options.DecisionKey,
 		getSyncTime:        options.GetSyncTime,
 		genesis:            options.Genesis,
 		usage:              usage.NewTracker(),

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -35,12 +36,36 @@ func (s *Service) checkServing(operation *Operation) *Error {
 	view := s.succession.GetView()
 	err := view.CheckServing()
 	switch {
-	case err == nil, operation.Scope == ScopePublic, operation.Scope == ScopeLocal, operation == OperationBackUp, operation == OperationRejoin:
+	case err == nil, operation.Scope == ScopePublic, operation.Scope == ScopeLocal && operation != OperationReadOwnPrincipal, operation == OperationBackUp, operation == OperationRejoin:
 		return nil
 	case operation == OperationChangeSuccession && view.Successor == nil:
 		return nil
 	}
 	return s.ConvertError(err)
+}
+
+// ConfirmServing repeats the check of Authorize for an answer that may come from a read alone, which has applied any earlier fence by now.
+// mayHaveWritten is set if the call can also have changed the ledger just before that fence.
+func (s *Service) ConfirmServing(call *Call, mayHaveWritten bool) *Error {
+	failure := s.checkServing(call.operation)
+	if failure != nil && mayHaveWritten {
+		return NewError(CodeTimeout, "the node stopped serving during this request; send the same request again: %s", failure.Message)
+	}
+	return failure
+}
+
+// checkStandbyTag refuses a request that is marked as new in a ledger which has not started. That ledger would execute a copy of it, whatever this one decides.
+func (s *Service) checkStandbyTag(call *Call, request *transaction.Request) *Error {
+	if s.succession == nil {
+		return nil
+	}
+	for _, ledgerID := range s.succession.GetView().StandbyLedgers {
+		tag := []byte(ledger.GetClientTag(ledgerID))
+		if bytes.Contains(request.ClientID, tag) || bytes.Contains(call.principal.GetNameBytes(), tag) || len(request.FirstLedger) > 0 && bytes.HasPrefix([]byte(ledgerID), request.FirstLedger) {
+			return NewError(CodeWrongLedger, "the request's client_id, first_ledger or principal names ledger %s (%s), which is a standby; use that only after its promotion", ledgerID, tag)
+		}
+	}
+	return nil
 }
 
 // ListStatements answers from memory.
@@ -69,31 +94,21 @@ func (s *Service) GetSuccession(call *Call) (succession.State, *Error) {
 
 // ChangeSuccession names the succession key, and adds or removes the addresses of standby nodes.
 func (s *Service) ChangeSuccession(call *Call, change succession.SettingsChange) (succession.State, *Error) {
-	return s.writeSuccessionKey(call, succession.SettingsKey, func(previous []byte, _ ledger.Version) ([]byte, *Error) {
+	return s.writeSuccessionKey(call, succession.SettingsKey, func(previous []byte, version ledger.Version) ([]byte, bool, *Error) {
 		settings, err := succession.DecodeSettings(previous)
 		if err != nil {
-			return nil, s.ConvertError(err)
+			return nil, false, s.ConvertError(err)
 		}
-		if change.PublicKey != "" {
-			settings.PublicKey = change.PublicKey
+		if settings, err = settings.ApplyChange(change); err != nil {
+			return nil, false, NewError(CodeInvalidRequest, "%v", err)
 		}
-		if err := succession.ValidateAddresses(change.AddedAddresses); err != nil {
-			return nil, NewError(CodeInvalidRequest, "%v", err)
+		value := settings.Encode()
+		if slices.Equal(previous, value) {
+			return nil, false, nil
+		} else if change.BaseVersion != nil && *change.BaseVersion != version {
+			return nil, false, NewError(CodeChangeRefused, "base_version is %d, and the settings have version %d", *change.BaseVersion, version)
 		}
-		addresses := settings.StandbyAddresses
-		for _, address := range change.AddedAddresses {
-			if !slices.Contains(addresses, address) {
-				addresses = append(addresses, address)
-			}
-		}
-		settings.StandbyAddresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(change.RemovedAddresses, address) })
-		if err := errors.Join(settings.PublicKey.Validate(), succession.ValidateAddresses(settings.StandbyAddresses)); err != nil {
-			return nil, NewError(CodeInvalidRequest, "%v", err)
-		}
-		if failure := s.checkServing(OperationWrite); failure != nil && !slices.Equal(previous, settings.Encode()) {
-			return nil, failure
-		}
-		return settings.Encode(), nil
+		return value, true, s.checkServing(OperationWrite)
 	})
 }
 
@@ -102,17 +117,17 @@ func (s *Service) SetFence(call *Call, change succession.FenceChange) (successio
 	if !succession.IsLedgerID(change.SuccessorID) {
 		return succession.State{}, NewError(CodeInvalidRequest, "successor_id is %.64q, expected 32 lowercase hexadecimal digits", change.SuccessorID)
 	}
-	return s.writeSuccessionKey(call, succession.FenceKey, func(previous []byte, version ledger.Version) ([]byte, *Error) {
-		fence, err := succession.DecodeFence(previous, version).ApplyChange(change)
+	return s.writeSuccessionKey(call, succession.FenceKey, func(previous []byte, version ledger.Version) ([]byte, bool, *Error) {
+		value, needsWrite, err := succession.DecodeFence(previous, version).PlanWrite(change)
 		if err != nil {
-			return nil, NewError(CodeChangeRefused, "%v", err)
+			return nil, false, NewError(CodeChangeRefused, "%v", err)
 		}
-		return fence.Encode(), nil
+		return value, needsWrite, nil
 	})
 }
 
-// writeSuccessionKey replaces the value of key by the result of update, unless that is equal. It repeats the call after a concurrent change.
-func (s *Service) writeSuccessionKey(call *Call, key string, update func(previous []byte, version ledger.Version) ([]byte, *Error)) (succession.State, *Error) {
+// writeSuccessionKey replaces the value of key by the result of update, if that needs a write. It repeats the call after a concurrent change.
+func (s *Service) writeSuccessionKey(call *Call, key string, update func(previous []byte, version ledger.Version) (value []byte, needsWrite bool, _ *Error)) (succession.State, *Error) {
 	if failure := s.requireClusterVersion3(call, "a standby"); failure != nil {
 		return succession.State{}, failure
 	}
@@ -122,17 +137,18 @@ func (s *Service) writeSuccessionKey(call *Call, key string, update func(previou
 			return succession.State{}, s.ConvertError(err)
 		}
 		var previous []byte
+		var version ledger.Version
 		condition := transaction.Condition{Kind: transaction.KeyAbsent, Key: []byte(key)}
 		if len(page.Items) > 0 {
 			item := page.Items[0]
 			if condition.Kind, condition.ID = transaction.IDEquals, item.ID; key != succession.FenceKey || item.ID.Version > s.genesis.GetID().Version {
-				previous = item.Value
+				previous, version = item.Value, item.ID.Version
 			}
 		}
-		value, failure := update(previous, condition.ID.Version)
+		value, needsWrite, failure := update(previous, version)
 		if failure != nil {
 			return succession.State{}, failure
-		} else if slices.Equal(value, previous) {
+		} else if !needsWrite {
 			return s.GetSuccession(call)
 		}
 		requests := []transaction.Request{{Conditions: []transaction.Condition{condition}, Writes: []transaction.Write{{Key: []byte(key), Value: value}}}}
@@ -175,6 +191,14 @@ func (s *Service) AuthorizePromotion(proof string) *Error {
 		return NewError(CodePermissionDenied, "header %s is no signature of this standby's ledger ID by the succession key of ledger %s", standby.ProofHeader, s.genesis.LedgerID)
 	}
 	return nil
+}
+
+// GetDecision returns the promotion that has made this node a member, or nil unless proof is by the key that signed it.
+func (s *Service) GetDecision(proof string) *standby.Report {
+	if s.decision == nil || !s.decisionKey.VerifyProof(proof, s.genesis.LedgerID) {
+		return nil
+	}
+	return s.decision
 }
 
 // ExecutePromotionStep follows AuthorizePromotion.

@@ -3,6 +3,8 @@
 // Invariants:
 //  1. Once a node has seen a valid statement, it serves its ledger to no client again, also after a restart.
 //  2. Its replica keeps running, so that every write that it confirmed is committed, signed and archived for the operator.
+//  3. A node serves only after it has asked each standby that was registered before its start, however late its store applies that.
+//  4. A node never returns to a succession key that it has seen replaced, also while it replays the ledger on an empty disk.
 package successor
 
 import (
@@ -23,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"hubbard.example/ledgerkv/internal/base/checkedjson"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
@@ -33,6 +36,8 @@ import (
 const (
 	// MarkerFileName holds the statement beside config.toml, where it outlasts the data directory.
 	MarkerFileName = "superseded"
+	// keyFileName holds a keyFile, in the same directory.
+	keyFileName = "succession-key.json"
 
 	pollInterval = time.Second
 	// pollTimeout also bounds how long an unreachable standby delays the start of a node.
@@ -54,16 +59,34 @@ type View struct {
 	// Successor is nil unless the ledger has one. SignedSuccessor is its signed form.
 	Successor       *succession.Statement
 	SignedSuccessor succession.SignedStatement
-	// isOpened is set by the first system keys. awaitsPoll is set from then until the first poll, if they name a standby.
-	isOpened, awaitsPoll bool
-	hasFenceKey          bool
+	// NewestKey verifies statements and proofs. It is later than Settings while the store replays.
+	NewestKey VersionedKey
+	// isCaughtUp is set once the store has every write that preceded the node's start. Until then,
+	// settings that name a standby set awaitsPoll, which lasts until a poll with those settings has ended.
+	isCaughtUp, awaitsPoll bool
+	hasFenceKey            bool
+}
+
+// VersionedKey is the succession key as of a version of the settings.
+type VersionedKey struct {
+	PublicKey succession.PublicKey `json:"succession_key"`
+	Version   ledger.Version       `json:"settings_version"`
+}
+
+type keyFile struct {
+	// LedgerID distinguishes the file of an earlier node in the same directory.
+	LedgerID string `json:"ledger_id"`
+	VersionedKey
 }
 
 // Tracker mirrors the system keys of package succession. It is safe for concurrent use.
 type Tracker struct {
 	genesis    *ledger.Genesis
 	markerPath string
-	logger     *slog.Logger
+	keyPath    string
+	// savedKey is that of the file. It belongs to PollStandbys.
+	savedKey VersionedKey
+	logger   *slog.Logger
 	// mutex orders the replacements of view, and markerMutex the writes of the marker.
 	mutex, markerMutex sync.Mutex
 	view               atomic.Pointer[View]
@@ -76,6 +99,9 @@ func NewTracker(genesis *ledger.Genesis, nodeDirectory string, logger *slog.Logg
 	t := &Tracker{genesis: genesis, markerPath: filepath.Join(nodeDirectory, MarkerFileName), logger: logger, settingsChanged: make(chan struct{}, 1)}
 	view := &View{}
 	t.view.Store(view)
+	t.keyPath = filepath.Join(nodeDirectory, keyFileName)
+	t.savedKey = t.loadKey()
+	view.NewestKey = t.savedKey
 	content, err := os.ReadFile(t.markerPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return t, nil
@@ -93,6 +119,53 @@ func NewTracker(genesis *ledger.Genesis, nodeDirectory string, logger *slog.Logg
 		view.Successor, view.SignedSuccessor, t.hasMarker = &statement, signed, true
 	}
 	return t, nil
+}
+
+// loadKey ignores a damaged file, since the ledger has the key too.
+func (t *Tracker) loadKey() VersionedKey {
+	var file keyFile
+	content, err := os.ReadFile(t.keyPath)
+	if err == nil {
+		err = checkedjson.Unmarshal(content, &file)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.logger.Warn("ignoring the saved succession key", "path", t.keyPath, "error", err)
+	}
+	if err != nil || file.LedgerID != t.genesis.LedgerID {
+		return VersionedKey{}
+	}
+	return file.VersionedKey
+}
+
+// saveKey tries once for each version, because the configuration directory may be read-only.
+func (t *Tracker) saveKey(key VersionedKey) {
+	if key == t.savedKey {
+		return
+	}
+	t.savedKey = key
+	content, err := checkedjson.Marshal(keyFile{t.genesis.LedgerID, key})
+	if err == nil {
+		err = durable.ReplaceFile(vfs.Default, t.keyPath, content)
+	}
+	if err != nil {
+		t.logger.Warn("on an empty disk, this node would accept a replaced succession key until it has replayed the replacement", "error", err)
+	}
+}
+
+// RecordKey tells the tracker of a key that the store may not have reached.
+func (t *Tracker) RecordKey(key succession.PublicKey, version ledger.Version) {
+	t.updateView(func(view *View) { view.recordKey(key, version) })
+}
+
+func (v *View) recordKey(key succession.PublicKey, version ledger.Version) {
+	if version > v.NewestKey.Version {
+		v.NewestKey = VersionedKey{key, version}
+	}
+}
+
+// MarkCaughtUp follows the first linearizable read of the process. A standby that is registered afterwards pauses no client.
+func (t *Tracker) MarkCaughtUp() {
+	t.updateView(func(view *View) { view.isCaughtUp = true })
 }
 
 // GetView returns an empty View for a nil Tracker.
@@ -113,9 +186,10 @@ func (t *Tracker) updateView(update func(*View)) {
 
 // ApplyItems is part of the store.SystemObserver.
 func (t *Tracker) ApplyItems(items []transaction.Item) {
-	if len(items) == 0 && t.view.Load().isOpened {
+	if len(items) == 0 {
 		return
 	}
+	formerVersion := t.view.Load().SettingsVersion
 	t.updateView(func(view *View) {
 		for _, item := range items {
 			view.hasFenceKey = view.hasFenceKey || string(item.Key) == succession.FenceKey
@@ -129,10 +203,10 @@ func (t *Tracker) ApplyItems(items []transaction.Item) {
 		if view.KeyCount = min(uint64(view.SettingsVersion), 1); view.hasFenceKey {
 			view.KeyCount++
 		}
-		if !view.isOpened {
-			view.isOpened, view.awaitsPoll = true, len(view.StandbyAddresses) > 0
-		}
 	})
+	if t.view.Load().SettingsVersion == formerVersion {
+		return
+	}
 	select {
 	case t.settingsChanged <- struct{}{}:
 	default:
@@ -146,6 +220,8 @@ func (t *Tracker) applySettings(view *View, item transaction.Item) {
 		return
 	}
 	view.Settings, view.SettingsVersion = settings, item.ID.Version
+	view.recordKey(settings.PublicKey, item.ID.Version)
+	view.awaitsPoll = (view.awaitsPoll || !view.isCaughtUp) && len(settings.StandbyAddresses) > 0
 	if view.Announcement = ""; settings.PublicKey != "" {
 		view.Announcement = succession.Announcement{Version: item.ID.Version, PublicKey: settings.PublicKey, StandbyAddresses: settings.StandbyAddresses}.Format()
 	}
@@ -175,7 +251,7 @@ func (v *View) ListStatements() succession.StatementList {
 
 // AcceptStatement stops the service for good, unless it fails with succession.ErrInvalidStatement. After any other error the marker is not yet durable.
 func (t *Tracker) AcceptStatement(signed succession.SignedStatement) error {
-	statement, err := signed.Open(t.view.Load().PublicKey, t.genesis.LedgerID)
+	statement, err := signed.Open(t.view.Load().NewestKey.PublicKey, t.genesis.LedgerID)
 	if err != nil {
 		return err
 	}
@@ -204,11 +280,12 @@ func (t *Tracker) writeMarker() error {
 // PollStandbys asks the standby nodes for a statement until ctx ends. scheme ends with "://".
 func (t *Tracker) PollStandbys(ctx context.Context, httpClient *http.Client, scheme string) {
 	defer httpClient.CloseIdleConnections()
+	defer func() { t.saveKey(t.view.Load().NewestKey) }()
 	for ctx.Err() == nil {
 		view := t.view.Load()
 		// A ledger without a standby runs no timer.
 		var nextPoll <-chan time.Time
-		wakeUp := t.settingsChanged
+		t.saveKey(view.NewestKey)
 		switch {
 		case view.Successor != nil:
 			if t.writeMarker() == nil {
@@ -221,15 +298,17 @@ func (t *Tracker) PollStandbys(ctx context.Context, httpClient *http.Client, sch
 				requests.Go(func() { t.pollStandby(ctx, httpClient, scheme+address) })
 			}
 			requests.Wait()
-			nextPoll, wakeUp = time.After(pollInterval), nil
+			nextPoll = time.After(pollInterval)
 		}
 		if view.awaitsPoll {
-			t.updateView(func(view *View) { view.awaitsPoll = false })
+			t.updateView(func(current *View) {
+				current.awaitsPoll = current.awaitsPoll && (ctx.Err() != nil || current.SettingsVersion != view.SettingsVersion)
+			})
 		}
 		select {
 		case <-ctx.Done():
 		case <-nextPoll:
-		case <-wakeUp:
+		case <-t.settingsChanged:
 		}
 	}
 }
