@@ -15,6 +15,8 @@ export interface Request {
   body?: string;
   /** The default is POST with a body, and GET without one. */
   method?: "PUT";
+  /** It runs at the start of each attempt. */
+  onAttempt?: () => void;
 }
 
 export interface Response {

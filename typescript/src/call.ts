@@ -125,6 +125,7 @@ export class Call {
     const start = this.#attemptCount % endpoints.length;
     const candidates = [...endpoints.slice(start), ...endpoints.slice(0, start)];
     const endpoint = candidates.find((candidate) => this.#running.every((attempt) => attempt.endpoint !== candidate)) ?? candidates[0]!;
+    this.plan.request.onAttempt?.();
     this.#running.push(this.plan.startAttempt(endpoint, this.#attemptCount++, () => this.#wakeCall()));
     [this.#lastStartTime, this.#retryTime] = [now, undefined];
   }

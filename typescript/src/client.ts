@@ -8,8 +8,8 @@ import {
 } from "./codec";
 import { LedgerError } from "./errors";
 import type {
-  CallOptions, ClientOptions, CommitResult, DeletePrefixOptions, Item, LedgerEvent, PendingWrite, Position, RangeOptions, ReadOptions,
-  Retention, RetentionChange, ScanOptions, Transaction, TransactionId, Value, WatchEvent, WatchOptions, Write,
+  CallOptions, ClientOptions, CommitResult, DeletePrefixOptions, Item, LedgerEvent, PendingWrite, Position, PrefixDeleteResult,
+  RangeOptions, ReadOptions, Retention, RetentionChange, ScanOptions, Transaction, TransactionId, Value, WatchEvent, WatchOptions, Write,
 } from "./model";
 import { Session, type RequestId } from "./session";
 import { Transport } from "./transport";
@@ -139,14 +139,21 @@ export class Client {
     return (await this.#readPath(`/v1/transactions/${encodeURIComponent(id)}/receipt`, {}, options)).text;
   }
 
-  /** Deletes the keys under `prefix` in many transactions, and may be repeated. The count omits the keys of an attempt whose response was lost or overtaken. */
+  /** It is `deletePrefixWithResult` for a caller that needs only a lower bound of the count. */
   async deletePrefix(prefix: string, options: DeletePrefixOptions): Promise<number> {
+    return (await this.deletePrefixWithResult(prefix, options)).deletedCount;
+  }
+
+  /** Deletes the keys under `prefix` in many transactions, and may be repeated. */
+  async deletePrefixWithResult(prefix: string, options: DeletePrefixOptions): Promise<PrefixDeleteResult> {
     const through = options.through ?? getTransactionId((await this.#readPath("/v1/kv", { prefix, keys_only: true, limit: 1 }, options)).json, "read_at");
-    for (let deletedCount = 0, { startAfter } = options; ;) {
-      const page = await this.#sendChange({ path: "/v1/delete-prefix" }, { prefix, confirm: options.confirm, through, start_after: startAfter }, options);
+    let attemptCount = 0;
+    const target = { path: "/v1/delete-prefix", onAttempt: (): void => { attemptCount++; } };
+    for (let deletedCount = 0, requestCount = 1, { startAfter } = options; ; requestCount++) {
+      const page = await this.#sendChange(target, { prefix, confirm: options.confirm, through, start_after: startAfter }, options);
       deletedCount += Number(page.deleted_count);
       if (page.has_more !== true) {
-        return deletedCount;
+        return { deletedCount, isLowerBound: attemptCount > requestCount };
       }
       startAfter = getString(page, "next_start_after");
     }
@@ -204,7 +211,7 @@ export class Client {
   }
 
   /** Sends a change that needs no request ID. */
-  async #sendChange(target: Pick<Request, "path" | "method">, body: Json, options: CallOptions): Promise<Json> {
+  async #sendChange(target: Pick<Request, "path" | "method" | "onAttempt">, body: Json, options: CallOptions): Promise<Json> {
     const deadline = this.#getDeadline(options);
     await this.#transport.getClusterTime(deadline, options.signal);
     const { json } = await this.#transport.sendRequest({ ...target, kind: "write", body: JSON.stringify(body) }, deadline, options.signal);

@@ -90,6 +90,12 @@ export interface DeletePrefixOptions extends CallOptions {
   startAfter?: string;
 }
 
+export interface PrefixDeleteResult {
+  deletedCount: number;
+  /** It is set if a request was repeated, since an attempt without a response can have deleted further keys. */
+  isLowerBound: boolean;
+}
+
 /** It removes each key that begins with `prefix`, `seconds` of ledger time after its last put. */
 export interface RetentionPolicy {
   prefix: string;

@@ -105,8 +105,10 @@ async function executeCommand({ operation, key, session, position, number, confi
       return;
     case "count_keys":
       return printMessage({ sequence: await client.countKeys(key, { ...range, reverse: scan.reverse }) });
-    case "delete_prefix":
-      return printMessage({ sequence: await client.deletePrefix(key, { confirm, through: position || undefined, startAfter: scan.start_after }) });
+    case "delete_prefix": {
+      const deleted = await client.deletePrefixWithResult(key, { confirm, through: position || undefined, startAfter: scan.start_after });
+      return printMessage({ sequence: deleted.deletedCount, reference: deleted.isLowerBound ? "lower bound" : "" });
+    }
     case "set_retention":
       await client.putRetention({ prefix: key, seconds: number, confirm, transactionId: (await client.getRetention()).transactionId });
       return (await client.getRetention()).policies.forEach((policy) => printMessage({ key: policy.prefix, sequence: policy.seconds }));

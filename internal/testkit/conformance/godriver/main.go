@@ -160,11 +160,15 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 		return d.setRetention(ctx, client.RetentionChange{Prefix: command.Key, Duration: time.Duration(command.Number) * time.Second, Confirm: command.Confirm})
 	case conformance.DeletePrefix:
 		through, _ := ledger.ParseTransactionID(command.Position) // The empty position gives the zero ID.
-		deletedCount, err := d.client.DeletePrefix(ctx, client.PrefixDelete{Prefix: command.Key, Confirm: command.Confirm, Through: through, StartAfter: command.Scan.StartAfter})
+		deleted, err := d.client.DeletePrefixWithResult(ctx, client.PrefixDelete{Prefix: command.Key, Confirm: command.Confirm, Through: through, StartAfter: command.Scan.StartAfter})
 		if err != nil {
 			return err
 		}
-		d.printMessage(conformance.Message{Sequence: uint64(deletedCount)})
+		message := conformance.Message{Sequence: uint64(deleted.DeletedCount)}
+		if deleted.IsLowerBound {
+			message.Reference = "lower bound"
+		}
+		d.printMessage(message)
 	case conformance.OpenOutbox:
 		if d.outbox, err = d.client.OpenOutbox(command.Key); err != nil {
 			return err

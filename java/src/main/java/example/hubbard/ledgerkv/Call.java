@@ -120,6 +120,7 @@ final class Call {
     Endpoint endpoint = candidates.stream().filter(candidate -> running.stream().noneMatch(attempt -> attempt.endpoint == candidate)).findFirst().orElse(candidates.get(0));
     String probePath = PROBE_PATHS[attemptCount++ / endpoints.size() % PROBE_PATHS.length];
     Request sent = request.kind == Request.Kind.PROBE ? new Request(request.kind, probePath, null) : request;
+    request.attemptCount++;
     running.add(new Attempt(endpoint, sent, transport.createHeaders(endpoint, ledgerId), changes).startAttempt());
     lastStartMs = Deadline.readClockMs();
     retryMs = NO_RETRY;

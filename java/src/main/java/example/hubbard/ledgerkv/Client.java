@@ -149,20 +149,27 @@ public final class Client implements Closeable {
     return readPath("/v1/transactions/" + transactionId + "/receipt", null, false, null).text;
   }
 
+  /** It is deletePrefixWithResult for a caller that needs only a lower bound of the count. */
+  public long deletePrefix(String prefix, String confirm, String through, String startAfter) throws LedgerException {
+    return deletePrefixWithResult(prefix, confirm, through, startAfter).deletedCount;
+  }
+
   /**
    * Deletes the keys under prefix that follow startAfter, in many transactions, and may be repeated. The parameter confirm must equal prefix.
    * A key that was put after the transaction through stays, or with null one that was put after the start of the call.
-   * The count omits the keys of an attempt whose response was lost or overtaken.
    */
-  public long deletePrefix(String prefix, String confirm, String through, String startAfter) throws LedgerException {
+  public PrefixDeleteResult deletePrefixWithResult(String prefix, String confirm, String through, String startAfter) throws LedgerException {
     String scanPath = Codec.formatPath("/v1/kv", "prefix", Codec.checkText("prefix", prefix), "keys_only", true, "limit", 1);
     String lastId = through != null ? through : Codec.getTransactionId(readPath(scanPath, null, false, null).json, "read_at");
     JsonObject body = Codec.createObject("prefix", prefix, "confirm", confirm, "through", lastId, "start_after", startAfter == null ? "" : startAfter);
+    boolean isLowerBound = false;
     for (long deletedCount = 0; ;) {
-      JsonObject page = sendChange("POST", "/v1/delete-prefix", body);
+      Request request = new Request(Request.Kind.WRITE, "/v1/delete-prefix", body.toString());
+      JsonObject page = sendChange(request);
+      isLowerBound |= request.attemptCount > 1;
       deletedCount += Codec.getLong(page, "deleted_count");
       if (!Codec.isTrue(page, "has_more")) {
-        return deletedCount;
+        return new PrefixDeleteResult(deletedCount, isLowerBound);
       }
       body.addProperty("start_after", Codec.getString(page, "next_start_after"));
     }
@@ -182,7 +189,9 @@ public final class Client implements Closeable {
     if (transactionId != null) {
       body.addProperty("transaction_id", transactionId);
     }
-    return Codec.getTransactionId(sendChange("PUT", "/v1/retention", body), "transaction_id");
+    Request request = new Request(Request.Kind.WRITE, "/v1/retention", body.toString());
+    request.method = "PUT";
+    return Codec.getTransactionId(sendChange(request), "transaction_id");
   }
 
   /** Ends every running call with the code canceled. */
@@ -238,11 +247,9 @@ public final class Client implements Closeable {
   }
 
   /** Sends a change that needs no request ID. */
-  private JsonObject sendChange(String method, String path, JsonObject body) throws LedgerException {
+  private JsonObject sendChange(Request request) throws LedgerException {
     Deadline deadline = createDeadline();
     transport.getClusterTimeMs(deadline);
-    Request request = new Request(Request.Kind.WRITE, path, body.toString());
-    request.method = method;
     JsonObject json = transport.sendRequest(request, deadline).json;
     if (json.has("transaction_id")) {
       recordId(Codec.getTransactionId(json, "transaction_id"));

@@ -15,6 +15,8 @@ final class Request {
   String method = "POST";
   /** Unless it is null, the request fails instead of going to a successor of that ledger. */
   String boundLedgerId;
+  /** It counts the attempts of all calls. */
+  int attemptCount;
 
   Request(Kind kind, String path, String body) {
     this.kind = kind;

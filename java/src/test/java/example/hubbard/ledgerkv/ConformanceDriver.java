@@ -114,7 +114,8 @@ public final class ConformanceDriver {
         OUTPUT.println(Codec.createObject("sequence", client.countKeys(key, read)));
         break;
       case "delete_prefix":
-        OUTPUT.println(Codec.createObject("sequence", client.deletePrefix(key, command.get("confirm").getAsString(), position, read.startAfter)));
+        PrefixDeleteResult deleted = client.deletePrefixWithResult(key, command.get("confirm").getAsString(), position, read.startAfter);
+        OUTPUT.println(Codec.createObject("sequence", deleted.deletedCount, "reference", deleted.isLowerBound ? "lower bound" : ""));
         break;
       case "set_retention":
         client.putRetention(key, number, command.get("confirm").getAsString(), client.getRetention().transactionId);
