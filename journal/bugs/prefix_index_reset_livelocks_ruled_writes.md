@@ -1,4 +1,4 @@
-# With two large rule segments, ruled transactions never commit (open)
+# With two large rule segments, ruled transactions never commit
 
 Case: `prefix_index_reset_livelocks_ruled_writes`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `prefix_index_reset_livelocks_ruled_writes`. Found by a model tester on re
 
 **Elsewhere:** the limit of 4,096 segments on the same line, and `applyCut` in retention.go, which also discards everything. One segment with keys of 100 bytes is reloaded continuously too.
 
-**Fix hint:** keep the ranges that waiting requests need, and bound the read-ahead by bytes over all segments.
+**Fix:** Each missed prefix now has a window that lasts until its request is evaluated, apart from the cache, and all missing prefixes of a submission load together. Read-ahead has one budget over all segments, and a segment evicts another only after as many misses as that has keys. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `sequencer/TestEachPrefixOfAWaitingRequestIsLoadedOnce`, with the mutation `prefix/progress-is-only-cached`, and `TestPrefixConditionsMatchSerialExecution` with small limits.

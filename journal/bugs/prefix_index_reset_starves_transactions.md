@@ -1,4 +1,4 @@
-# A transaction with many prefix conditions never commits beside small ones (open)
+# A transaction with many prefix conditions never commits beside small ones
 
 Case: `prefix_index_reset_starves_transactions`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `prefix_index_reset_starves_transactions`. Found by a model tester on rele
 
 **Elsewhere:** prefix_read_ahead_overflows_index reaches the same reset by size, in the documented layout. `applyCut` in retention.go resets the index too, and any reset discards the progress of a first check over many deleted keys (neither was run).
 
-**Fix hint:** evict single ranges, never those of a waiting request, and load a request's prefixes together.
+**Fix:** Each missed prefix now has a window that lasts until its request is evaluated, apart from the cache, and all missing prefixes of a submission load together. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `sequencer/TestEachPrefixOfAWaitingRequestIsLoadedOnce`, with the mutation `prefix/progress-is-only-cached`, and `TestPrefixConditionsMatchSerialExecution` with small limits.

@@ -1,4 +1,4 @@
-# Prefix conditions on two large segments make the leader reload its index without end (open)
+# Prefix conditions on two large segments make the leader reload its index without end
 
 Case: `prefix_read_ahead_overflows_index`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `prefix_read_ahead_overflows_index`. Found by a model tester on release 0.
 
 **Elsewhere:** one segment of 400,000 keys of 200 bytes showed the same extra CPU time. Each reset also drops the rules' ranges. prefix_index_reset_starves_transactions reaches line 97 by the segment count.
 
-**Fix hint:** give read-ahead a shared byte budget below the limit, and evict single ranges.
+**Fix:** Each missed prefix now has a window that lasts until its request is evaluated, apart from the cache, and all missing prefixes of a submission load together. Read-ahead has one budget over all segments, and a segment evicts another only after as many misses as that has keys. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `sequencer/TestEachPrefixOfAWaitingRequestIsLoadedOnce`, with the mutation `prefix/progress-is-only-cached`, and `TestPrefixConditionsMatchSerialExecution` with small limits. `keyrange/TestReadAheadIsProportionalToMisses`, with the mutation `prefix/read-ahead-evicts-freely`.

@@ -1,4 +1,4 @@
-# A backlog of prefix checks saturates the leader's loop and does not drain (open)
+# A backlog of prefix checks saturates the leader's loop and does not drain
 
 Case: `prefix_wait_backlog_collapses_throughput`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -16,4 +16,6 @@ Case: `prefix_wait_backlog_collapses_throughput`. Found by a model tester on rel
 
 **Elsewhere:** a waiting request also holds the other terminals' requests of its forwarded message (`suspendForPrefix`). A job that needs another prefix goes to the end of the queue, so under a backlog many time out together.
 
-**Fix hint:** keep the waits ordered by prefix, and resume only those in the loaded range. Load all prefixes of a request together.
+**Fix:** Each prefix knows the submissions that wait for it, so a load searches nothing. Only that submission leaves its message, and one task loads up to 32 prefixes. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** The case.

@@ -1,4 +1,4 @@
-# A follower's slow disk delays each refused write by 2 s (open)
+# A follower's slow disk delays each refused write by 2 s
 
 Case: `refusal_waits_for_slow_follower_disk`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `refusal_waits_for_slow_follower_disk`. Found by a model tester on release
 
 **Elsewhere:** by code reading, a follower that is catching up after a restart. A stream or an outbox pays 2 s for each group with a refused line.
 
-**Fix hint:** wait only for a few commit latencies, and not at all on a node that is behind its answers, as the lookups already do.
+**Fix:** A node waits at most 0.5 s for the version, and not at all while it is over 100 ms behind. [Entry 376](../decisions/376-the-cost-of-a-refusal.md) has the options, the figures and the cost.
+
+**Test:** The case, and `ledgerread/TestOnlyALaggingNodeHasAnOverdueVersion`.

@@ -1,4 +1,4 @@
-# With many rules, bulk writes delay every small write by 200 ms (open)
+# With many rules, bulk writes delay every small write by 200 ms
 
 Case: `rule_checks_escape_bulk_pacing`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `rule_checks_escape_bulk_pacing`. Found by a model tester on release 0.3.0
 
 **Elsewhere:** the same cost caps small handoffs under 32 rules near 16,000 a second.
 
-**Fix hint:** add the matched rules to the evaluated cost, end a round by elapsed time, and search once.
+**Fix:** Each prefix is looked up once instead of twice, and each lookup counts toward the round and the bulk budget. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `sequencer/TestRuleChecksCountTowardTheCostOfARound`, with the mutation `prefix/checks-cost-nothing`.

@@ -1,4 +1,4 @@
-# After a read burst, rule refusals keep the cluster overloaded (open)
+# After a read burst, rule refusals keep the cluster overloaded
 
 Case: `rule_refusals_sustain_overload_after_burst`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `rule_refusals_sustain_overload_after_burst`. Found by a model tester on r
 
 **Elsewhere:** failed prefix conditions, and failed conditions on hot keys, which took 2 s under overload.
 
-**Fix hint:** answer with `failures_complete: false` instead of queueing, and bound the versions that are indexed.
+**Fix:** The failures come from the current rows unless those have changed. Only a few refusals at a time read the ledger, and the others are answered with an incomplete list. [Entry 376](../decisions/376-the-cost-of-a-refusal.md) has the options, the figures and the cost.
+
+**Test:** The case, `store/TestUnchangedItemsAreThoseOfTheEarlierVersion` and `ledgerread/TestLedgerReadsOfRefusalsFormNoQueue`.

@@ -1,4 +1,4 @@
-# Transactions with prefix conditions in many segments never commit (open)
+# Transactions with prefix conditions in many segments never commit
 
 Case: `segment_limit_livelocks_prefix_conditions`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `segment_limit_livelocks_prefix_conditions`. Found by a model tester on re
 
 **Elsewhere:** the byte limit on the same line (`prefix_index_reset_livelocks_ruled_writes`). Rules whose ID precedes the first slash, such as `hold-{id}/open/`.
 
-**Fix hint:** forget only the `segments` map at that limit, and pin the ranges of the oldest waiting request. Read ahead only after repeated misses in a segment.
+**Fix:** Each missed prefix now has a window that lasts until its request is evaluated, apart from the cache, and all missing prefixes of a submission load together. A segment is read ahead only from its eighth miss. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `sequencer/TestEachPrefixOfAWaitingRequestIsLoadedOnce`, with the mutation `prefix/progress-is-only-cached`, and `TestPrefixConditionsMatchSerialExecution` with small limits.

@@ -1,4 +1,4 @@
-# A short retention policy keeps a large transaction under rules from committing (open)
+# A short retention policy keeps a large transaction under rules from committing
 
 Case: `short_retention_starves_large_ruled_transaction`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `short_retention_starves_large_ruled_transaction`. Found by a model tester
 
 **Elsewhere:** delete by prefix under a rule, with 500 keys per transaction. `limitMemory` (prefixes.go:96-100) discards the index in the same way. A common first segment, as in `port/hold/` and `port/event/`, brings expiring keys into the index without any condition on them.
 
-**Fix hint:** remove only the ranges under the cut's prefix, and load a request's missing prefixes in parallel.
+**Fix:** The cache keeps the version of each key and compares it with the cuts at each lookup, so a cut discards nothing and blocks no load. Each missed prefix now has a window that lasts until its request is evaluated, apart from the cache, and all missing prefixes of a submission load together. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `sequencer/TestEachPrefixOfAWaitingRequestIsLoadedOnce`, with the mutation `prefix/progress-is-only-cached`, and `TestPrefixConditionsMatchSerialExecution` with small limits.

@@ -1,4 +1,4 @@
-# With two large segments under rules, the leader reloads its index of prefixes continuously (open)
+# With two large segments under rules, the leader reloads its index of prefixes continuously
 
 Case: `two_ruled_segments_reload_index_continuously`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `two_ruled_segments_reload_index_continuously`. Found by a model tester on
 
 **Elsewhere:** one segment whose keys exceed about 90 bytes. Any two segments of over 512,000 keys, such as `event/` and `container/`, under conditions on prefixes.
 
-**Fix hint:** stop reading ahead before the index is full, and evict single ranges instead of all.
+**Fix:** Read-ahead has one budget over all segments, and a segment evicts another only after as many misses as that has keys. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** `keyrange/TestReadAheadIsProportionalToMisses`, with the mutation `prefix/read-ahead-evicts-freely`.

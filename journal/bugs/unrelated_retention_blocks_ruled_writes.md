@@ -1,4 +1,4 @@
-# Between distant nodes, short retention policies block every write under a rule (open)
+# Between distant nodes, short retention policies block every write under a rule
 
 Case: `unrelated_retention_blocks_ruled_writes`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,6 @@ Case: `unrelated_retention_blocks_ruled_writes`. Found by a model tester on rele
 
 **Elsewhere:** conditions on a prefix and delete by prefix under a rule wait in the same queue, as do the other requests of their forwarded message. Slow syncs or an apply backlog should act like the round trip (not run).
 
-**Fix hint:** wait only for cuts that overlap the load, or filter the loaded keys by their versions against the speculative cuts.
+**Fix:** The cache keeps the version of each key and compares it with the cuts at each lookup, so a cut discards nothing and blocks no load. [Entry 375](../decisions/375-progress-of-prefix-checks.md) has the options, the figures and the cost.
+
+**Test:** The case. The mutations `cuts/load-before-cut-is-applied` and `prefix/window-keeps-expired-key` check that no expired key counts.

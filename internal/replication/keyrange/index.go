@@ -1,8 +1,8 @@
-// Package keyrange answers whether any key exists under a prefix, from memory. An Index holds
-// some ranges of the key space completely. Its owner adds ranges on demand and applies every write.
+// Package keyrange answers whether any key exists under a prefix, from memory. Its types each hold
+// some ranges of the key space completely. Their owner adds ranges on demand and applies every write.
 //
-// Invariant: within a range, the index has exactly the keys that exist. It has no key outside its ranges.
-// A lookup therefore costs two searches, however many keys were deleted under the prefix.
+// Invariant: within a range, the holder has every key that exists, with the version of its last put. It has no other key,
+// except those that a cut has removed. A cut writes no key, so each lookup compares the versions with the current cuts.
 package keyrange
 
 import (
@@ -10,10 +10,17 @@ import (
 	"unsafe"
 
 	"github.com/tidwall/btree"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
 )
 
-// elementOverheadBytes is the memory of a key or of a range's bound in its tree, besides its text.
-const elementOverheadBytes = 40
+const (
+	// ElementOverheadBytes is the memory of a key or of a range's bound in its tree, besides its text.
+	ElementOverheadBytes = 48
+	// maxExpiredKeyCount bounds the work of one lookup in an Index. The store passes a longer series of expired keys.
+	maxExpiredKeyCount = 64
+)
 
 // Presence is what an Index knows about a prefix.
 type Presence uint8
@@ -29,7 +36,7 @@ const (
 type Index struct {
 	// ends maps the start of each range to its exclusive end. No two ranges overlap or touch.
 	ends      btree.Map[string, string]
-	keys      btree.Set[string]
+	keys      btree.Map[string, ledger.Version]
 	sizeBytes int
 }
 
@@ -38,19 +45,36 @@ func (x *Index) GetSizeBytes() int {
 	return x.sizeBytes
 }
 
-// FindPresence does not retain prefix.
-func (x *Index) FindPresence(prefix []byte) Presence {
-	text, presence := aliasString(prefix), Unknown
-	x.keys.Ascend(text, func(key string) bool {
-		if strings.HasPrefix(key, text) {
-			presence = Present
+// FindPresence does not retain prefix. If it returns Unknown, no key exists from prefix up to unknownKey, which may be prefix itself.
+func (x *Index) FindPresence(prefix string, cuts ledger.Cuts) (_ Presence, unknownKey string) {
+	for range maxExpiredKeyCount {
+		first := findFirstKey(&x.keys, prefix)
+		if first.Version == 0 {
+			if unknownKey = x.FindUnknownKey(prefix); isPrefixEnd(prefix, unknownKey) {
+				return Absent, prefix
+			}
+			return Unknown, unknownKey
+		} else if !isExpired(first, cuts) {
+			return Present, prefix
+		}
+		x.removeKey(first.Key)
+	}
+	return Unknown, prefix
+}
+
+// findFirstKey returns the zero value if no key has prefix.
+func findFirstKey(keys *btree.Map[string, ledger.Version], prefix string) (first transaction.KeyVersion) {
+	keys.Ascend(prefix, func(key string, version ledger.Version) bool {
+		if strings.HasPrefix(key, prefix) {
+			first = transaction.KeyVersion{Key: key, Version: version}
 		}
 		return false
 	})
-	if presence == Unknown && isPrefixEnd(text, x.FindUnknownKey(text)) {
-		return Absent
-	}
-	return presence
+	return first
+}
+
+func isExpired(put transaction.KeyVersion, cuts ledger.Cuts) bool {
+	return len(cuts) > 0 && cuts.IsExpired([]byte(put.Key), put.Version)
 }
 
 // isPrefixEnd reports whether end, which is not below prefix, is above every UTF-8 key with prefix.
@@ -74,35 +98,38 @@ func (x *Index) FindUnknownKey(start string) string {
 	return unknown
 }
 
-// ApplyWrite reports whether it added or removed key. It does not retain key.
-func (x *Index) ApplyWrite(key []byte, isDelete bool) (hasChanged bool) {
-	text := aliasString(key)
+// ApplyWrite takes the version of a put, or 0 for a delete. It does not retain key.
+func (x *Index) ApplyWrite(key string, version ledger.Version) {
 	switch {
-	case x.ends.Len() == 0 || x.FindUnknownKey(text) == text || x.keys.Contains(text) != isDelete:
-		return false
-	case isDelete:
-		x.keys.Delete(text)
-		x.sizeBytes -= len(key) + elementOverheadBytes
+	case x.ends.Len() == 0 || x.FindUnknownKey(key) == key:
+	case version == 0:
+		x.removeKey(key)
 	default:
-		x.addKey(string(key))
-	}
-	return true
-}
-
-func (x *Index) addKey(key string) {
-	count := x.keys.Len()
-	if x.keys.Insert(key); x.keys.Len() > count {
-		x.sizeBytes += len(key) + elementOverheadBytes
+		x.setKey(strings.Clone(key), version)
 	}
 }
 
-// AddRange takes all keys that exist now from start up to end, exclusive. The range may overlap others.
-func (x *Index) AddRange(start, end string, keys []string) {
+func (x *Index) setKey(key string, version ledger.Version) {
+	// Load is Set, but faster for ascending keys.
+	if _, isReplaced := x.keys.Load(key, version); !isReplaced {
+		x.sizeBytes += len(key) + ElementOverheadBytes
+	}
+}
+
+func (x *Index) removeKey(key string) {
+	if _, isRemoved := x.keys.Delete(key); isRemoved {
+		x.sizeBytes -= len(key) + ElementOverheadBytes
+	}
+}
+
+// AddWindow takes the range of a window that has no load in progress. It may overlap others.
+func (x *Index) AddWindow(window *Window) {
+	start, end := window.start, window.end
 	if start >= end {
 		return
 	}
-	for _, key := range keys {
-		x.addKey(key)
+	for key, version := range window.keys.Scan {
+		x.setKey(key, version)
 	}
 	var mergedStarts []string
 	x.ends.Descend(end, func(otherStart, otherEnd string) bool {
@@ -122,10 +149,10 @@ func (x *Index) AddRange(start, end string, keys []string) {
 }
 
 func measureRange(start, end string) int {
-	return len(start) + len(end) + 2*elementOverheadBytes
+	return len(start) + len(end) + 2*ElementOverheadBytes
 }
 
-// aliasString avoids a copy per write and per lookup on the leader's loop. No tree retains its result.
-func aliasString(text []byte) string {
+// AliasString avoids a copy per write and per lookup on the leader's loop. It suits the parameters that are not retained.
+func AliasString(text []byte) string {
 	return unsafe.String(unsafe.SliceData(text), len(text))
 }

@@ -69,7 +69,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 		s.queue.removeFirstRequest(job)
 	case attempt.requests[0].needsBulkJob:
 		s.queue.demoteFirstSubmission(job)
-	case state.suspendForPrefix(ready):
+	case s.suspendForPrefixes(ready):
 		return
 	default:
 		isDecided := s.answerRequest(builder, job.origin, request, &attempt.requests[0], true)
@@ -87,9 +87,7 @@ func (s *Sequencer) evaluateNextRequest(builder *batchBuilder) {
 	if len(job.requests) == 0 {
 		s.options.Timer.FinishStep(stage.StepBatching, attempt.readyAt)
 		popFront(ready)
-		state.unpinKeys(attempt)
-		prefetchBufferPools[job.priority].Put(attempt.buffers)
-		attempt.finished, attempt.requests, attempt.buffers, attempt.job = true, nil, nil, nil
+		state.finishPrefetch(attempt)
 	}
 }
 
@@ -206,7 +204,7 @@ func (s *speculation) findFailedCondition(request *preparedRequest) int {
 		condition := &request.Conditions[index]
 		holds := request.conditionResults[index].Holds
 		if condition.IsOnPrefix() {
-			holds = s.prefixes.satisfiesCondition(condition)
+			holds = index != request.failedPrefixIndex
 		} else if write := s.writes.findEntry(layerKey{condition.Key, request.conditionHashes[index]}); write != nil {
 			holds = write.value.satisfiesCondition(condition)
 		}
@@ -254,7 +252,7 @@ func (s *speculation) applyWrite(record *ledger.Record, write *ledger.Write, key
 	}
 	write.Expires = s.retention.State.IsExpiring(write, id.Version)
 	s.applyRetention(record, write, next.value.hash)
-	s.prefixes.applyWrite(write.Key, write.Delete)
+	s.prefixes.applyWrite(write.Key, &next.value.entry)
 	// A cut changes no principal, and would make every request in flight read its own again.
 	if transaction.IsSystemKey(write.Key) && string(write.Key) != ledger.CutsKey {
 		s.lastSystemWrite = systemWrite{version: id.Version, batch: s.builder.pending}

@@ -15,13 +15,13 @@ type pinnedKeys struct {
 	keys, requests []string
 }
 
-// pinKeys reads the job's requests, since the tasks may still be writing the prepared ones.
+// pinKeys reads the forwarded requests, since the tasks may still be writing the prepared ones.
 func (s *speculation) pinKeys(attempt *prefetch) {
 	if attempt.finished {
 		return
 	}
 	pinned := &pinnedKeys{}
-	for _, request := range attempt.job.requests {
+	for _, request := range attempt.message {
 		key := appendRequestKey(nil, &request, s.clusterVersion)
 		if pinned.requests = append(pinned.requests, string(key)); request.Order.IsOrdered {
 			pinned.requests = append(pinned.requests, string(appendLastNumberKey(nil, key)))

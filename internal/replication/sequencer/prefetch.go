@@ -38,6 +38,11 @@ type prefetch struct {
 	buffers            *prefetchBuffers
 	remainingTaskCount int
 	finished           bool
+	// A submission that waits for a prefix has a prefetch of its own, which borrows the results of parent.
+	parent     *prefetch
+	childCount int
+	// message holds all requests that were read, including those of the children.
+	message []forward.Request
 	// pinned is nil unless batches that the reads may have missed were evicted.
 	pinned *pinnedKeys
 	// startedAt and readyAt are times of Options.Timer.
@@ -73,8 +78,8 @@ type preparedRequest struct {
 	// needsBulkJob means that the fields above are incomplete: the request needs large stored values that its job may not read.
 	needsBulkJob bool
 
-	// prefixCursor is an index among the conditions and then the writes, for findUnknownPrefix.
-	prefixCursor int
+	// failedPrefixIndex is the result of checkPrefixes, just before the evaluation.
+	failedPrefixIndex int
 	// sums is set once the request is executed.
 	sums transaction.Sums
 }
@@ -101,7 +106,7 @@ func (s *Sequencer) countTasks(job *job, delta int) {
 func (s *Sequencer) startPrefetch(job *job) {
 	state := s.speculation
 	s.prefetchCount++
-	attempt := &prefetch{job: job, fence: s.fence, number: s.prefetchCount, readIndex: state.appliedIndex}
+	attempt := &prefetch{job: job, message: job.requests, fence: s.fence, number: s.prefetchCount, readIndex: state.appliedIndex}
 	state.running = append(state.running, attempt)
 	systemVersion := state.lastSystemWrite.version
 	attempt.startedAt = s.options.Timer.StartStep()
@@ -153,11 +158,29 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 		return
 	}
 	s.speculation.running = slices.DeleteFunc(s.speculation.running, func(other *prefetch) bool { return other == attempt })
-	ready := &s.speculation.ready[attempt.job.priority]
-	*ready = append(*ready, attempt)
-	s.speculation.readyRequestCounts[attempt.job.priority] += len(attempt.requests)
+	s.speculation.addReadyPrefetch(attempt)
 	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
 	attempt.readyAt = s.options.Timer.StartStep()
+}
+
+func (s *speculation) addReadyPrefetch(attempt *prefetch) {
+	priority := attempt.job.priority
+	s.ready[priority] = append(s.ready[priority], attempt)
+	s.readyRequestCounts[priority] += len(attempt.requests)
+}
+
+// finishPrefetch follows the evaluation of the last request of attempt's job. The results last until its children have finished too.
+func (s *speculation) finishPrefetch(attempt *prefetch) {
+	if attempt.parent != nil {
+		s.finishWait(attempt.job.wait)
+		attempt = attempt.parent
+		attempt.childCount--
+	}
+	if attempt.childCount == 0 && len(attempt.job.requests) == 0 {
+		s.unpinKeys(attempt)
+		prefetchBufferPools[attempt.job.priority].Put(attempt.buffers)
+		attempt.finished, attempt.requests, attempt.buffers, attempt.job, attempt.message = true, nil, nil, nil, nil
+	}
 }
 
 // GetOldestPrefetch returns the number of the oldest prefetch whose tasks run, or 0, and a count that grows with its blocking reads.

@@ -1,242 +1,153 @@
 package sequencer
 
 import (
-	"bytes"
-	"fmt"
-	"slices"
 	"strings"
 
-	"hubbard.example/ledgerkv/internal/base/stage"
+	"github.com/tidwall/btree"
+
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/keyrange"
+	"hubbard.example/ledgerkv/ledger"
 )
 
-// The presence of keys under a prefix is decided from a keyrange.Index of the speculative state. A request whose prefix
-// the index lacks waits while the Prefetch stage loads that range. The loads also read ahead through the prefix's first
-// segment, such as hold/, so that the prefixes of other containers need no read. journal/decisions/220-prefix-conditions.md has the reasons.
+// The presence of keys under a prefix is decided from a keyrange.Cache of the speculative state. A submission that needs prefixes
+// which the cache lacks waits while the Prefetch stage loads them, each into a window of its own that follows the speculative writes.
+//
+// Invariant: a window lasts until the requests that waited for it are evaluated. Only a rollback, or the removal of all its loaded
+// keys, makes its prefix unknown again; the cache's evictions and other requests do not. journal/decisions/375-progress-of-prefix-checks.md has the reasons.
 
-const (
-	// maxIndexBytes is about a million keys. An index that exceeds it starts again without ranges.
-	maxIndexBytes     = 64 << 20
-	maxRangeLoadCount = 8
-	// A load for one prefix needs one key. The others outlast some deletes.
-	prefixLoadKeys = 64
-	// Each miss of the index reads ahead by one page, until that has loaded maxSegmentKeys of its segment.
-	segmentPageKeys, maxSegmentKeys = 16 << 10, 512 << 10
-	// Requests wait for the first pages, which usually hold the whole segment. Loads for single prefixes would only delay them.
-	awaitedPageCount = 4
-	maxSegmentCount  = 4096
-	// maxLoadChangeCount bounds the memory of a load that the disk delays. Beyond it the load is repeated.
-	maxLoadChangeCount = 1 << 19
-)
+// prefixCheckCost is that of looking up one prefix, for a condition or for one rule of one write.
+const prefixCheckCost = transaction.OperationCost / 2
+
+// PrefixLimits bounds the memory and the work for conditions on a prefix and for rules. Every field is positive.
+type PrefixLimits struct {
+	CacheBytes int
+	// WaitBytes bounds the windows of the waiting submissions of one priority. One submission may exceed it.
+	WaitBytes int
+	// StepPrefixCount bounds the prefixes that one suspension adds, and those that one call of Advance takes from their queues.
+	StepPrefixCount int
+	// TaskCount tasks of each priority load up to TaskPrefixCount prefixes each, and PageCount tasks read ahead.
+	TaskCount, TaskPrefixCount, PageCount int
+	// A prefix needs one key. Its first load reads FirstLoadKeys, which outlast some deletes, and later ones up to MaxLoadKeys.
+	FirstLoadKeys, MaxLoadKeys, PageKeys int
+}
+
+var defaultPrefixLimits = PrefixLimits{
+	CacheBytes: 64 << 20, WaitBytes: 8 << 20, StepPrefixCount: 8192,
+	TaskCount: 8, TaskPrefixCount: 32, PageCount: 4,
+	FirstLoadKeys: 8, MaxLoadKeys: 512, PageKeys: 16 << 10,
+}
 
 // prefixState is the part of a speculation that decides prefixes.
 type prefixState struct {
-	index    keyrange.Index
-	segments map[string]readAhead
-	loads    []*rangeLoad
-	waits    []prefixWait
-	// lastCut is the last batch of this speculation that has removed keys, or nil.
-	lastCut *pendingBatch
+	limits PrefixLimits
+	cache  *keyrange.Cache
+	// tracked has each prefix that a waiting submission has missed.
+	tracked btree.Map[string, *trackedPrefix]
+	queues  [priorityCount]prefixQueue
+	pages   []*pageLoad
+	// missing is a buffer for suspendForPrefixes.
+	missing []string
 }
 
-// readAhead counts what was read ahead in one segment.
-type readAhead struct {
-	pageCount, keyCount int
+// trackedPrefix is shared by the submissions that need the prefix.
+type trackedPrefix struct {
+	prefix string
+	// window is nil until its first load.
+	window         *keyrange.Window
+	referenceCount int
+	// waits are told when the prefix is next known.
+	waits     []*prefixWait
+	isQueued  [priorityCount]bool
+	isLoading bool
+	// keyLimit is that of the last load.
+	keyLimit int
+	// The cache may forget the prefix again, so it ends the waits at most once, and after a bounded number of pages.
+	hasUsedCache     bool
+	awaitedPageCount int
 }
 
-// prefixWait is a prefetch that has left its ready queue, because its first request needs prefix.
-type prefixWait struct {
-	attempt *prefetch
-	prefix  []byte
-}
-
-// rangeLoad reads the stored keys with prefix, from start on.
-type rangeLoad struct {
-	fence         Fence
-	prefix, start string
-	// isPage is set if the load reads ahead, and prefix is a segment.
-	isPage bool
-	// isOutdated is set if a cut may have removed some of the keys.
-	isOutdated bool
-	// changes has each key of the load with a write that the store may lack, and whether the key exists after the last one.
-	changes map[string]bool
-}
-
-func (l *rangeLoad) recordWrite(key []byte, isDelete bool) {
-	if len(key) >= len(l.prefix) && string(key[:len(l.prefix)]) == l.prefix && len(l.changes) < maxLoadChangeCount {
-		l.changes[string(key)] = !isDelete
-	}
-}
-
-// applyChanges turns the stored keys from start up to end into those of the speculative state.
-func (l *rangeLoad) applyChanges(keys []string, end string) []string {
-	keys = slices.DeleteFunc(keys, func(key string) bool {
-		_, isChanged := l.changes[key]
-		return isChanged
-	})
-	for key, exists := range l.changes {
-		if exists && l.start <= key && key < end {
-			keys = append(keys, key)
+// visitPrefixes calls visit for each element of prefixes with which key begins.
+func visitPrefixes(prefixes *btree.Map[string, *trackedPrefix], key string, visit func(*trackedPrefix)) {
+	for key != "" && prefixes.Len() > 0 {
+		var previous *trackedPrefix
+		prefixes.Descend(key, func(_ string, candidate *trackedPrefix) bool {
+			previous = candidate
+			return false
+		})
+		if previous == nil {
+			return
 		}
+		length := 0
+		for length < len(previous.prefix) && previous.prefix[length] == key[length] {
+			length++
+		}
+		if length == len(previous.prefix) {
+			visit(previous)
+			length--
+		}
+		key = key[:length]
 	}
-	return keys
+}
+
+// getPutVersion returns 0 for a delete.
+func getPutVersion(entry *transaction.Entry) ledger.Version {
+	if entry.Deleted {
+		return 0
+	}
+	return entry.ID.Version
 }
 
 // applyWrite follows every speculative write.
-func (p *prefixState) applyWrite(key []byte, isDelete bool) {
-	for _, load := range p.loads {
-		load.recordWrite(key, isDelete)
+func (p *prefixState) applyWrite(keyBytes []byte, entry *transaction.Entry) {
+	key, version := keyrange.AliasString(keyBytes), getPutVersion(entry)
+	p.cache.ApplyWrite(key, version)
+	for _, page := range p.pages {
+		page.window.ApplyWrite(key, version)
 	}
-	if p.index.ApplyWrite(key, isDelete) {
-		p.limitMemory()
-	}
-}
-
-func (p *prefixState) limitMemory() {
-	if p.index.GetSizeBytes() > maxIndexBytes || len(p.segments) > maxSegmentCount {
-		p.index, p.segments = keyrange.Index{}, nil
-	}
-}
-
-// satisfiesCondition takes a condition on a prefix that findUnknownPrefix has not returned.
-func (p *prefixState) satisfiesCondition(condition *transaction.Condition) bool {
-	return (p.index.FindPresence(condition.Key) == keyrange.Present) == (condition.Kind == transaction.PrefixExists)
-}
-
-// findUnknownPrefix returns a prefix that the evaluation of request needs and the index lacks, or nil.
-// It starts at the operation that last lacked one, so that a request with many loads is not searched from its start after each.
-func (s *speculation) findUnknownPrefix(request *preparedRequest) (prefix []byte) {
-	conditionCount, operationCount := len(request.Conditions), len(request.Conditions)+len(request.Writes)
-	for range operationCount {
-		if index := request.prefixCursor; index >= conditionCount {
-			prefix = s.rules.findPrefix(request.Writes[index-conditionCount].Key, &s.prefixes.index, keyrange.Unknown)
-		} else if condition := &request.Conditions[index]; condition.IsOnPrefix() && s.prefixes.index.FindPresence(condition.Key) == keyrange.Unknown {
-			prefix = condition.Key
-		}
-		if prefix != nil {
-			return prefix
-		}
-		if request.prefixCursor++; request.prefixCursor == operationCount {
-			request.prefixCursor = 0
-		}
-	}
-	return nil
-}
-
-// suspendForPrefix takes the first prefetch out of ready, and reports true, if its next request needs a range that the index lacks.
-func (s *speculation) suspendForPrefix(ready *[]*prefetch) bool {
-	attempt := (*ready)[0]
-	prefix := s.findUnknownPrefix(&attempt.requests[0])
-	if prefix == nil {
-		return false
-	}
-	s.readyRequestCounts[attempt.job.priority] -= len(attempt.requests)
-	s.prefixes.waits = append(s.prefixes.waits, prefixWait{popFront(ready), bytes.Clone(prefix)})
-	return true
-}
-
-// startRangeLoads starts the loads that the waiting requests need, oldest first.
-func (s *Sequencer) startRangeLoads() {
-	p := &s.speculation.prefixes
-	for _, wait := range p.waits {
-		if len(p.loads) >= maxRangeLoadCount || s.speculation.hasUnappliedCut() {
-			return
-		}
-		prefix := string(wait.prefix)
-		segment := prefix[:strings.IndexByte(prefix, '/')+1]
-		if p.findLoad(prefix) != nil {
-			continue
-		}
-		page := p.findLoad(segment)
-		if page == nil && segment != "" && segment != prefix && p.segments[segment].keyCount < maxSegmentKeys && !p.index.HasAllKeys(segment) {
-			if page = s.startRangeLoad(segment, segmentPageKeys); page != nil {
-				page.isPage = true
-			}
-		}
-		if page == nil || !page.isPage || p.segments[segment].pageCount >= awaitedPageCount {
-			s.startRangeLoad(prefix, prefixLoadKeys)
-		}
-	}
-}
-
-func (p *prefixState) findLoad(prefix string) *rangeLoad {
-	for _, load := range p.loads {
-		if load.prefix == prefix {
-			return load
-		}
-	}
-	return nil
-}
-
-// startRangeLoad returns nil if the Prefetch stage is full.
-func (s *Sequencer) startRangeLoad(prefix string, keyLimit int) *rangeLoad {
-	if s.prefetchTaskCount >= stage.MaxPrefetchTasks {
-		return nil
-	}
-	state := s.speculation
-	load := &rangeLoad{fence: s.fence, prefix: prefix, start: state.prefixes.index.FindUnknownKey(prefix), changes: map[string]bool{}}
-	for _, batch := range slices.Concat(state.unapplied, state.uncommitted) {
-		for _, block := range batch.writes {
-			for index := range block {
-				load.recordWrite(block[index].key.bytes, block[index].value.entry.Deleted)
-			}
-		}
-	}
-	state.prefixes.loads = append(state.prefixes.loads, load)
-	s.prefetchTaskCount++
-	scanKeys, start := s.options.ScanKeys, load.start
-	s.options.Scheduler.Schedule(stage.Prefetch, func() stage.Event {
-		keys, end, err := scanKeys(prefix, start, keyLimit)
-		if err != nil {
-			return stage.ReportError(fmt.Errorf("load the keys with prefix=%.64q: %w", prefix, err))
-		}
-		return func() error {
-			s.completeRangeLoad(load, keys, end)
-			return nil
+	visitPrefixes(&p.tracked, key, func(tracked *trackedPrefix) {
+		if tracked.window != nil {
+			tracked.window.ApplyWrite(key, version)
 		}
 	})
-	return load
 }
 
-func (s *Sequencer) completeRangeLoad(load *rangeLoad, keys []string, end string) {
-	// The load has missed the writes since a rollback.
-	if s.prefetchTaskCount--; load.fence != s.fence {
-		return
+// findPresence adds an unknown prefix to p.missing.
+func (p *prefixState) findPresence(prefixBytes []byte, cuts ledger.Cuts) keyrange.Presence {
+	prefix := keyrange.AliasString(prefixBytes)
+	presence, _ := p.cache.FindPresence(prefix, cuts)
+	if presence != keyrange.Unknown {
+		return presence
 	}
-	p := &s.speculation.prefixes
-	p.loads = slices.DeleteFunc(p.loads, func(other *rangeLoad) bool { return other == load })
-	if p.limitMemory(); len(load.changes) < maxLoadChangeCount && !load.isOutdated {
-		p.index.AddRange(load.start, end, load.applyChanges(keys, end))
+	if tracked, found := p.tracked.Get(prefix); found {
+		presence = tracked.window.FindPresence(cuts)
 	}
-	if load.isPage {
-		if p.segments == nil {
-			p.segments = map[string]readAhead{}
-		}
-		p.segments[load.prefix] = readAhead{p.segments[load.prefix].pageCount + 1, p.segments[load.prefix].keyCount + len(keys)}
+	if presence == keyrange.Unknown {
+		p.missing = append(p.missing, strings.Clone(prefix))
 	}
-	s.speculation.resumeWaitingJobs(load.prefix)
+	return presence
 }
 
-// resumeWaitingJobs follows a load of loadedPrefix. If that load did not suffice, the prefix has many deleted keys.
-// A small job then leaves the request to a bulk job, and a bulk job lets the other prefixes have their turn.
-func (s *speculation) resumeWaitingJobs(loadedPrefix string) {
-	var waiting, repeated []prefixWait
-	for _, wait := range s.prefixes.waits {
-		job := wait.attempt.job
-		switch {
-		case s.prefixes.index.FindPresence(wait.prefix) != keyrange.Unknown || job.isDiscarded.Load():
-		case string(wait.prefix) != loadedPrefix:
-			waiting = append(waiting, wait)
-			continue
-		case job.priority == priorityBulk:
-			repeated = append(repeated, wait)
-			continue
-		default:
-			wait.attempt.requests[0].needsBulkJob = true
+// checkPrefixes looks up the prefixes of the conditions and then those of the rules, until one fails or p.missing is full.
+// It returns the condition index of that failure, or -1. That decides the request only if no prefix was missing.
+func (s *speculation) checkPrefixes(request *preparedRequest) (failedIndex, checkCount int) {
+	p, cuts := &s.prefixes, s.retention.State.GetCuts()
+	for index := 0; index < len(request.Conditions) && len(p.missing) < p.limits.StepPrefixCount; index++ {
+		if condition := &request.Conditions[index]; condition.IsOnPrefix() {
+			checkCount++
+			if presence := p.findPresence(condition.Key, cuts); presence != keyrange.Unknown && (presence == keyrange.Present) != (condition.Kind == transaction.PrefixExists) {
+				return index, checkCount
+			}
 		}
-		s.ready[job.priority] = append(s.ready[job.priority], wait.attempt)
-		s.readyRequestCounts[job.priority] += len(wait.attempt.requests)
 	}
-	s.prefixes.waits = slices.Concat(waiting, repeated)
+	for index := 0; index < len(request.Writes) && len(p.missing) < p.limits.StepPrefixCount; index++ {
+		for ruleIndex := range s.rules.rules {
+			if prefix, matches := s.rules.buildPrefix(ruleIndex, request.Writes[index].Key); matches {
+				if checkCount++; p.findPresence(prefix, cuts) == keyrange.Present {
+					return transaction.RuleViolated.GetConditionIndex(index), checkCount
+				}
+			}
+		}
+	}
+	return -1, checkCount
 }

@@ -40,6 +40,8 @@ type job struct {
 	largeValueBytes atomic.Int64
 	// isDemoted jobs have one task, which spends maxJobLargeValueBytes on the requests that are evaluated first.
 	isDemoted bool
+	// wait is set if the job is one submission that has needed an unknown prefix.
+	wait *prefixWait
 }
 
 type submissionKey struct {
@@ -73,10 +75,11 @@ func (q *jobQueue) addJob(origin ledger.NodeID, requests []forward.Request) {
 	if len(requests) == 0 || q.cost > 0 && q.cost+added.cost > maxQueuedCost {
 		return
 	}
-	q.insertJob(added)
+	q.registerJob(added)
+	q.waiting[added.priority] = append(q.waiting[added.priority], added)
 }
 
-func (q *jobQueue) insertJob(added *job) {
+func (q *jobQueue) registerJob(added *job) {
 	origin, requests := added.origin, added.requests
 	if q.jobs == nil {
 		q.jobs = map[submissionKey]*job{}
@@ -90,7 +93,6 @@ func (q *jobQueue) insertJob(added *job) {
 		}
 	}
 	q.cost += added.cost
-	q.waiting[added.priority] = append(q.waiting[added.priority], added)
 }
 
 func newJob(origin ledger.NodeID, requests []forward.Request) *job {
@@ -125,22 +127,31 @@ func (q *jobQueue) removeFirstRequest(job *job) {
 	}
 }
 
-// demoteFirstSubmission moves the rest of the submission to a new bulk job, which keeps its order.
-func (q *jobQueue) demoteFirstSubmission(source *job) {
+// splitFirstSubmission moves the rest of the submission to a new job of the same priority, which keeps its order.
+func (q *jobQueue) splitFirstSubmission(source *job) *job {
 	requests, count := source.requests, 0
 	for isLast := false; !isLast; count++ {
 		isLast = isLastOfSubmission(requests, count)
 		q.removeFirstRequest(source)
 	}
-	demoted := newJob(source.origin, requests[:count])
-	demoted.priority, demoted.isDemoted = priorityBulk, true
-	q.insertJob(demoted)
+	split := newJob(source.origin, requests[:count])
+	split.priority = source.priority
+	q.registerJob(split)
+	return split
 }
 
-func (q *jobQueue) cancelSubmission(key submissionKey) {
+// demoteFirstSubmission leaves the rest of the submission to a bulk job with a new prefetch.
+func (q *jobQueue) demoteFirstSubmission(source *job) {
+	demoted := q.splitFirstSubmission(source)
+	demoted.priority, demoted.isDemoted = priorityBulk, true
+	q.waiting[priorityBulk] = append(q.waiting[priorityBulk], demoted)
+}
+
+// cancelSubmission returns the submission's wait for prefixes, or nil.
+func (q *jobQueue) cancelSubmission(key submissionKey) *prefixWait {
 	job := q.jobs[key]
 	if job == nil {
-		return
+		return nil
 	}
 	delete(q.jobs, key)
 	if job.canceled == nil {
@@ -150,6 +161,7 @@ func (q *jobQueue) cancelSubmission(key submissionKey) {
 	if job.submissionCount--; job.submissionCount == 0 {
 		job.isDiscarded.Store(true)
 	}
+	return job.wait
 }
 
 func (q *jobQueue) discardJobs() {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/base/host"
+	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
 	"hubbard.example/ledgerkv/ledger"
@@ -19,6 +20,9 @@ import (
 // both the committed store and the check of every batch that reaches it.
 type referenceStore struct {
 	smallReadCount, largeReadCount, scanCount int
+
+	// scanCounts has the calls of ScanKeys for each prefix.
+	scanCounts map[string]int
 
 	salts    []uint64
 	genesis  *ledger.Genesis
@@ -36,11 +40,12 @@ type requestKey struct {
 
 func newReferenceStore(genesis *ledger.Genesis) *referenceStore {
 	return &referenceStore{
-		genesis:  genesis,
-		base:     Base{Index: 1, LastVersion: 1},
-		entries:  map[string]transaction.Entry{},
-		outcomes: map[requestKey]transaction.Outcome{},
-		requests: map[transaction.Fingerprint]transaction.Request{},
+		genesis:    genesis,
+		scanCounts: map[string]int{},
+		base:       Base{Index: 1, LastVersion: 1},
+		entries:    map[string]transaction.Entry{},
+		outcomes:   map[requestKey]transaction.Outcome{},
+		requests:   map[transaction.Fingerprint]transaction.Request{},
 	}
 }
 
@@ -79,8 +84,9 @@ func (r *referenceStore) GetSmallEntry(key, _ []byte) (entry transaction.Entry, 
 }
 
 // ScanKeys passes three rows at most, so that random tests have incomplete loads.
-func (r *referenceStore) ScanKeys(prefix, start string, _ int) (keys []string, end string, _ error) {
+func (r *referenceStore) ScanKeys(prefix, start string, _ int) (keys []transaction.KeyVersion, end string, _ error) {
 	r.scanCount++
+	r.scanCounts[prefix]++
 	rowCount := 0
 	for _, key := range slices.Sorted(maps.Keys(r.entries)) {
 		if key < start || !strings.HasPrefix(key, prefix) {
@@ -89,7 +95,7 @@ func (r *referenceStore) ScanKeys(prefix, start string, _ int) (keys []string, e
 		if rowCount++; rowCount > 3 {
 			return keys, key, nil
 		} else if r.entries[key].HasValue() {
-			keys = append(keys, key)
+			keys = append(keys, transaction.KeyVersion{Key: key, Version: r.entries[key].ID.Version})
 		}
 	}
 	return keys, prefix + "\xff", nil
@@ -144,7 +150,20 @@ func (r *referenceStore) applyBatch(t *testing.T, batch *transaction.Batch) {
 			require.False(t, slices.Contains(r.salts, actual.Salt), "a salt is used twice")
 			record.Salt, r.salts = actual.Salt, append(r.salts, actual.Salt)
 		}
+		r.applySystemState(t, &record)
 		frames = record.AppendFrame(frames)
+	}
+	appendSnapshot := func() (isAppended bool) {
+		if isAppended = r.genesis.IsSnapshotVersion(r.base.LastVersion + 1); isAppended {
+			digest := r.computeDigest()
+			appendRecord(ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
+		}
+		return isAppended
+	}
+	if cut := findCutWrite(t, batch); cut != nil {
+		id := ledger.TransactionID{Term: batch.Term, Version: r.base.LastVersion + 1}
+		appendRecord(ledger.Record{Kind: ledger.KindTransaction, Principal: []byte(ledger.RetentionPrincipal), Writes: r.applyWrites([]transaction.Write{{Key: cut.Key, Value: cut.Value}}, id)})
+		appendSnapshot()
 	}
 	for index, decision := range batch.Decisions {
 		key := requestKey{string(decision.Client), decision.Number}
@@ -160,14 +179,49 @@ func (r *referenceStore) applyBatch(t *testing.T, batch *transaction.Batch) {
 		}
 		require.Equal(t, expected, decision.Outcome)
 		r.outcomes[key] = expected
-		if r.genesis.IsSnapshotVersion(r.base.LastVersion + 1) {
-			digest := r.computeDigest()
-			appendRecord(ledger.Record{Kind: ledger.KindSnapshot, Payload: digest[:]})
+		if appendSnapshot() {
 			require.Len(t, batch.Decisions, index+1, "a snapshot record ends its batch")
 		}
 	}
 	require.Equal(t, frames, batch.Frames)
 	require.EqualValues(t, r.base.LastVersion+1-batch.FirstVersion, batch.RecordCount)
+}
+
+func findCutWrite(t *testing.T, batch *transaction.Batch) *ledger.Write {
+	if batch.RecordCount == 0 {
+		return nil
+	}
+	frame, _, err := ledger.CutFrame(batch.Frames)
+	require.NoError(t, err)
+	var first ledger.Record
+	require.NoError(t, first.DecodeBody(frame[ledger.FrameHeaderBytes:]))
+	if string(first.Principal) != ledger.RetentionPrincipal {
+		return nil
+	}
+	return &first.Writes[0]
+}
+
+// applySystemState keeps the rules and the retention of r.base, and removes the keys that a cut covers.
+func (r *referenceStore) applySystemState(t *testing.T, record *ledger.Record) {
+	editor := retention.Editor{State: r.base.Retention}
+	for index := range record.Writes {
+		write := &record.Writes[index]
+		var hash ledger.Hash
+		if write.Expires = editor.State.IsExpiring(write, record.ID.Version); !write.Delete {
+			hash = ledger.HashEntry(write.Key, record.ID.Version, write.Value)
+		}
+		change, err := editor.ApplyWrite(record, write, hash)
+		require.NoError(t, err)
+		if change == nil {
+			continue
+		}
+		for key, entry := range r.entries {
+			if change.Cuts.IsExpired([]byte(key), entry.ID.Version) {
+				r.entries[key] = transaction.Entry{ID: entry.ID, Deleted: true}
+			}
+		}
+	}
+	r.base.Retention, r.base.Rules = editor.State, r.entries[ledger.RulesKey].Value
 }
 
 func (r *referenceStore) findFailedCondition(request *transaction.Request) int {
@@ -178,6 +232,14 @@ func (r *referenceStore) findFailedCondition(request *transaction.Request) int {
 		}
 		if !condition.IsSatisfiedBy(entry) {
 			return index
+		}
+	}
+	rules, _ := ledger.DecodeRules(r.base.Rules)
+	for index, write := range request.Writes {
+		for _, rule := range rules {
+			if prefix, matches := rule.AppendRequiredPrefix(nil, write.Key); matches && r.findEntryWithPrefix(string(prefix)).HasValue() {
+				return transaction.RuleViolated.GetConditionIndex(index)
+			}
 		}
 	}
 	return -1

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/keyrange"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -28,7 +27,6 @@ func (b *batchBuilder) appendCut() {
 
 // applyRetention follows each speculative write. hash is zero for a delete and for a deferred hash.
 func (s *speculation) applyRetention(record *ledger.Record, write *ledger.Write, hash ledger.Hash) {
-	previousCuts := s.retention.State.GetCuts()
 	change, err := s.retention.ApplyWrite(record, write, hash)
 	if err != nil {
 		// Every replica would stop at this record.
@@ -37,27 +35,6 @@ func (s *speculation) applyRetention(record *ledger.Record, write *ledger.Write,
 		return
 	}
 	s.partialDigest.SubtractHash(ledger.Hash(change.RemovedDigest))
-	for _, cut := range change.Cuts {
-		if cut.Through > previousCuts.GetCut(cut.Prefix).Through {
-			s.prefixes.applyCut(cut.Prefix, s.builder.pending)
-		}
-	}
-}
-
-// applyCut discards what the index and the loads in progress know of the keys with prefix. batch holds the cut.
-func (p *prefixState) applyCut(prefix string, batch *pendingBatch) {
-	if p.index.FindPresence([]byte(prefix)) == keyrange.Present {
-		p.index, p.segments = keyrange.Index{}, nil
-	}
-	for _, load := range p.loads {
-		load.isOutdated = load.isOutdated || ledger.OverlapsPrefix(load.prefix, prefix)
-	}
-	p.lastCut = batch
-}
-
-// hasUnappliedCut reports whether a load could still read keys that a cut has removed.
-func (s *speculation) hasUnappliedCut() bool {
-	return s.prefixes.lastCut != nil && s.prefixes.lastCut.index > s.appliedIndex
 }
 
 // hideExpiredEntries turns each expired put that request depends on into a delete at its own version.

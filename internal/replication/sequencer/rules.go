@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/keyrange"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -14,7 +13,7 @@ type ruleState struct {
 	rules []ledger.Rule
 	// isInvalid refuses every client's write, until an admin replaces the value that could not be decoded.
 	isInvalid bool
-	// prefix is a buffer for findPrefix.
+	// prefix is a buffer for buildPrefix.
 	prefix []byte
 }
 
@@ -27,20 +26,14 @@ func (r *ruleState) setRules(value []byte) {
 	}
 }
 
-// findPrefix returns a prefix that a rule requires to be absent for a write of key, and that has presence in index, or nil.
-// The result is valid until the next call.
-func (r *ruleState) findPrefix(key []byte, index *keyrange.Index, presence keyrange.Presence) []byte {
-	for ruleIndex := range r.rules {
-		var matches bool
-		if r.prefix, matches = r.rules[ruleIndex].AppendRequiredPrefix(r.prefix[:0], key); matches && index.FindPresence(r.prefix) == presence {
-			return r.prefix
-		}
-	}
-	return nil
+// buildPrefix returns the prefix that a rule requires to be absent for a write of key. It is valid until the next call.
+func (r *ruleState) buildPrefix(ruleIndex int, key []byte) (_ []byte, matches bool) {
+	r.prefix, matches = r.rules[ruleIndex].AppendRequiredPrefix(r.prefix[:0], key)
+	return r.prefix, matches
 }
 
 // findRefusedWrite returns the condition index of the first write that may only create its key and
-// would replace a value, or else of the first that a rule forbids, or -1.
+// would replace a value, or else of the first that a rule forbids, or -1. All conditions of request hold.
 func (s *speculation) findRefusedWrite(request *preparedRequest) int {
 	for index := range request.Writes {
 		if !request.CreateOnly.HasIndex(index) {
@@ -55,9 +48,9 @@ func (s *speculation) findRefusedWrite(request *preparedRequest) int {
 		}
 	}
 	for index := range request.Writes {
-		if key := request.Writes[index].Key; s.rules.isInvalid && !transaction.IsSystemKey(key) || s.rules.findPrefix(key, &s.prefixes.index, keyrange.Present) != nil {
+		if s.rules.isInvalid && !transaction.IsSystemKey(request.Writes[index].Key) {
 			return transaction.RuleViolated.GetConditionIndex(index)
 		}
 	}
-	return -1
+	return request.failedPrefixIndex
 }

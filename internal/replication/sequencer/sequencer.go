@@ -16,7 +16,7 @@
 //     only when its batch has committed.
 //  5. The sequencer records no sizes, boundaries or tree leaves. Replicas derive
 //     them from committed records, so a rollback has none to undo.
-//  6. A queued request is prefetched once, or twice if a small job finds that it needs a large value, or a prefix with many deleted keys.
+//  6. A queued request is prefetched once, or twice if a small job finds that it needs a large value.
 //  7. A speculation evaluates requests under one cluster version, since an upgrade may change
 //     the keys of the request table. It ends with its upgrade record, and the caller rolls it back.
 package sequencer
@@ -34,6 +34,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/forward"
+	"hubbard.example/ledgerkv/internal/replication/keyrange"
 	"hubbard.example/ledgerkv/internal/replication/lookup"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -108,7 +109,9 @@ type Options struct {
 	Committed CommittedState
 	// ScanKeys reads the same state, under the same rules. It returns all keys that exist from start up
 	// to end, which is above start. It does bounded work, and reads no further than prefix.
-	ScanKeys func(prefix, start string, keyLimit int) (keys []string, end string, err error)
+	ScanKeys func(prefix, start string, keyLimit int) (keys []transaction.KeyVersion, end string, err error)
+	// PrefixLimits is the zero value, which selects the defaults, except in tests.
+	PrefixLimits PrefixLimits
 	// Validator checks the findings of entry nodes. The sequencer adds its proposals to its History. The zero value suits requests without findings.
 	Validator lookup.Validator
 	Scheduler stage.Scheduler
@@ -206,6 +209,8 @@ func (s *Sequencer) Activate(base Base) {
 	s.speculation = newSpeculation(base)
 	s.speculation.salts, s.speculation.startHash, s.speculation.ages = s.salts, s.startHash, s.options.Ages
 	s.speculation.rules.setRules(base.Rules)
+	limits := cmp.Or(s.options.PrefixLimits, defaultPrefixLimits)
+	s.speculation.prefixes = prefixState{limits: limits, cache: keyrange.NewCache(limits.CacheBytes)}
 }
 
 // Enqueue accepts the requests of one message, to be executed in order. It ignores those that are still queued.
@@ -216,7 +221,9 @@ func (s *Sequencer) Enqueue(origin ledger.NodeID, requests []forward.Request) {
 // CancelSubmissions drops the unevaluated requests of submissions, without an answer.
 func (s *Sequencer) CancelSubmissions(origin ledger.NodeID, submissions []uint64) {
 	for _, submission := range submissions {
-		s.queue.cancelSubmission(submissionKey{origin, submission})
+		if wait := s.queue.cancelSubmission(submissionKey{origin, submission}); wait != nil {
+			s.speculation.resumeWait(wait)
+		}
 	}
 }
 
@@ -270,14 +277,18 @@ func (s *Sequencer) HasAppliedUpgrade(appliedVersion ledger.ClusterVersion) bool
 //
 // It returns when to call it again at the latest, or the zero time. After an
 // error the speculative state is ahead of the log, and the caller must roll back.
-func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedIndex cluster.LogIndex, mayPropose bool) (time.Time, error) {
+func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedIndex cluster.LogIndex, mayPropose bool) (nextAt time.Time, _ error) {
 	state := s.speculation
 	if state == nil {
 		return time.Time{}, nil
 	}
 	state.evictAppliedBatches(appliedIndex)
 	defer s.startPrefetches()
-	defer s.startRangeLoads()
+	defer func() {
+		if s.startRangeLoads() {
+			nextAt = now
+		}
+	}()
 
 	state.now, state.advanceCost, state.inlineCount = now, 0, 0
 	if state.isBulkPaced = false; len(state.ready[priorityBulk])+len(s.queue.waiting[priorityBulk]) > 0 {

@@ -236,15 +236,20 @@ func (l *testLeader) advanceSequencer() {
 // requireDrained expects an answer to every request without another
 // resubmission, and no speculative state afterwards.
 func (l *testLeader) requireDrained() {
-	for range 100 {
+	// Small limits take more rounds, but a stall ends the loop too.
+	for idleCount := 0; idleCount < 100; idleCount++ {
+		resultCount := len(l.results)
 		l.advanceSequencer()
 		for len(l.tasks)+len(l.events) > 0 {
 			l.runPrefetchTask()
 			l.completePrefetchTask()
 		}
-		l.applyLog()
+		if l.applyLog(); len(l.results) > resultCount {
+			idleCount = 0
+		}
 	}
 	require.Zero(l.t, l.resubmitUnanswered())
+	l.requireNoPrefixWait()
 	state := l.sequencer.speculation
 	require.Zero(l.t, state.writes.count)
 	require.Zero(l.t, state.decisions.count)
@@ -256,12 +261,16 @@ func TestSequencerMatchesSerialExecution(t *testing.T) {
 	checkRandomSchedules(t, (*testLeader).generateRequest)
 }
 
-func checkRandomSchedules(t *testing.T, generateRequest func(l *testLeader, keyCount int) transaction.Request) {
+func checkRandomSchedules(t *testing.T, generateRequest func(l *testLeader, keyCount int) transaction.Request, preparations ...func(*testLeader) (steps []func())) {
 	resultCounts := map[transaction.ResultCode]int{}
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			l := newTestLeader(t, seed, ledger.Version(5+seed))
 			keyCount := 2 + l.random.IntN(20)
+			var extraSteps []func()
+			for _, prepare := range preparations {
+				extraSteps = append(extraSteps, prepare(l)...)
+			}
 			submitRandomGroup := func() {
 				requests := make([]transaction.Request, 1+l.random.IntN(1<<l.random.IntN(6)))
 				for index := range requests {
@@ -273,6 +282,7 @@ func checkRandomSchedules(t *testing.T, generateRequest func(l *testLeader, keyC
 			steps := slices.Concat(
 				[]func(){l.changeTerm, l.rollBack, func() { l.dropNextProposal = true }},
 				slices.Repeat([]func(){submitRandomGroup, duplicateGroup, l.evictRetainedBatches}, 8),
+				extraSteps,
 			)
 			// Each seed has its own stage speeds.
 			for _, step := range []func(){l.runPrefetchTask, l.completePrefetchTask, l.commitBatch, l.applyBatch, l.reportApplied, l.advanceSequencer} {

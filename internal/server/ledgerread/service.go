@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"hubbard.example/ledgerkv/internal/server/admission"
@@ -36,11 +37,14 @@ type Service struct {
 	hub *watch.Hub
 	// timeBarriers lets concurrent reads share one call of CommitTimeBarrier.
 	timeBarriers singleflight.Group
+	// These bound the reads for refusals.
+	applyLag    applyLagMeter
+	ledgerReads *semaphore.Weighted
 }
 
 // NewService takes the limits of the watches from options.Admission.
 func NewService(options Options) *Service {
-	s := &Service{Options: options}
+	s := &Service{Options: options, ledgerReads: semaphore.NewWeighted(maxLedgerReadWeight)}
 	limits, shares := watch.DefaultLimits, s.Admission.GetLimits()
 	limits.MaxWatchers, limits.TotalBytes = shares.WatcherCount, shares.WatchBytes
 	limits.Budget = s.Admission.GetBudgets().Watches

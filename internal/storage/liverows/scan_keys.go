@@ -23,16 +23,16 @@ type keyScan struct {
 	start, end string
 	keyLimit   int
 	cuts       ledger.Cuts
-	storedKeys []string
-	// exists has the keys that the memtables write, and whether the last write is a put.
-	exists map[string]bool
+	storedKeys []transaction.KeyVersion
+	// versions has the keys that the memtables write, with the version of the last write, or 0 unless the key exists.
+	versions map[string]ledger.Version
 }
 
 // ScanKeys returns, unordered and at one version, all keys that exist from start up to end, exclusive. start has the
 // non-empty prefix. The range ends after the last UTF-8 key with prefix, or earlier: after about keyLimit keys, or after a
 // bounded number of deleted ones. end is always above start, so repeated calls pass any number of deleted keys.
-func (s *Scanner) ScanKeys(prefix, start string, keyLimit int) (keys []string, end string, err error) {
-	scan := keyScan{start: start, end: prefix + transaction.SystemKeyPrefix, keyLimit: keyLimit, exists: map[string]bool{}}
+func (s *Scanner) ScanKeys(prefix, start string, keyLimit int) (keys []transaction.KeyVersion, end string, err error) {
+	scan := keyScan{start: start, end: prefix + transaction.SystemKeyPrefix, keyLimit: keyLimit, versions: map[string]ledger.Version{}}
 	if keyLimit > memtable.ScanIndexStep {
 		// A window of this size would index whole memtables under s.mutex, which takes a new leader over 100 ms. One pass takes a few.
 		state, view := s.source.AcquireState()
@@ -50,21 +50,25 @@ func (s *Scanner) ScanKeys(prefix, start string, keyLimit int) (keys []string, e
 	if err != nil {
 		return nil, "", err
 	}
-	keys = slices.DeleteFunc(scan.storedKeys, func(key string) bool {
-		_, isWritten := scan.exists[key]
-		return isWritten || key >= scan.end
+	keys = slices.DeleteFunc(scan.storedKeys, func(stored transaction.KeyVersion) bool {
+		_, isWritten := scan.versions[stored.Key]
+		return isWritten || stored.Key >= scan.end
 	})
-	for key, exists := range scan.exists {
-		if exists && key < scan.end {
+	for key, version := range scan.versions {
+		if version != 0 && key < scan.end {
 			// A memtable's key would retain its whole buffer.
-			keys = append(keys, strings.Clone(key))
+			keys = append(keys, transaction.KeyVersion{Key: strings.Clone(key), Version: version})
 		}
 	}
 	return keys, strings.Clone(scan.end), nil
 }
 
-func (k *keyScan) isLive(key []byte, entry transaction.Entry) bool {
-	return !entry.Deleted && !k.cuts.IsExpired(key, entry.ID.Version)
+// getLiveVersion returns 0 unless entry makes key exist.
+func (k *keyScan) getLiveVersion(key []byte, entry transaction.Entry) ledger.Version {
+	if !entry.Deleted && !k.cuts.IsExpired(key, entry.ID.Version) {
+		return entry.ID.Version
+	}
+	return 0
 }
 
 func (k *keyScan) readTables(view *engine.View) error {
@@ -77,8 +81,8 @@ func (k *keyScan) readTables(view *engine.View) error {
 		if row.Value != nil {
 			if entry, err := DecodeEntry(row.Value); err != nil {
 				return errors.Join(engine.MarkDamage(err), rows.Close())
-			} else if k.isLive(row.Key[1:], entry) {
-				k.storedKeys = append(k.storedKeys, string(row.Key[1:]))
+			} else if version := k.getLiveVersion(row.Key[1:], entry); version != 0 {
+				k.storedKeys = append(k.storedKeys, transaction.KeyVersion{Key: string(row.Key[1:]), Version: version})
 			}
 		}
 		rowCount, valueBytes = rowCount+1, valueBytes+len(row.Value)
@@ -93,12 +97,12 @@ func (k *keyScan) filterMemtables(state *State) {
 		writes := state.GetWrites(index)
 		for writeIndex := range writes.GetCount() {
 			if key := writes.GetKey(writeIndex); k.start <= key && key < k.end {
-				k.exists[key] = k.isLive(memtable.AliasBytes(key), writes.GetEntry(writeIndex))
+				k.versions[key] = k.getLiveVersion(memtable.AliasBytes(key), writes.GetEntry(writeIndex))
 			}
 		}
 	}
-	if len(k.exists) > maxKeyScanRows {
-		k.end = slices.Sorted(maps.Keys(k.exists))[maxKeyScanRows]
+	if len(k.versions) > maxKeyScanRows {
+		k.end = slices.Sorted(maps.Keys(k.versions))[maxKeyScanRows]
 	}
 }
 
@@ -112,8 +116,8 @@ func (k *keyScan) seekMemtables(merged *mergeIterator) {
 		for isValid := cursor.Seek(k.start); isValid && cursor.Key() < k.end; isValid = cursor.Next() {
 			if rowCount++; keyCount >= k.keyLimit || rowCount > maxKeyScanRows {
 				k.end = cursor.Key()
-			} else if _, isDecided := k.exists[cursor.Key()]; !isDecided {
-				if k.exists[cursor.Key()] = k.isLive(memtable.AliasBytes(cursor.Key()), cursor.writes.GetEntry(cursor.Value())); k.exists[cursor.Key()] {
+			} else if _, isDecided := k.versions[cursor.Key()]; !isDecided {
+				if k.versions[cursor.Key()] = k.getLiveVersion(memtable.AliasBytes(cursor.Key()), cursor.writes.GetEntry(cursor.Value())); k.versions[cursor.Key()] != 0 {
 					keyCount++
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/liverows"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // scanSource implements liverows.Source.
@@ -44,8 +45,17 @@ func (s *Store) runScan(scan transaction.ScanRange, readPage func(transaction.Sc
 	return page, nil
 }
 
+// ScanUnchangedItems is liverows.Scanner.ScanUnchangedItems.
+func (s *Store) ScanUnchangedItems(scan transaction.ScanRange, version ledger.Version) (transaction.Page, error) {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
+	return s.runScan(scan, func(scan transaction.ScanRange) (transaction.Page, error) {
+		return s.scanner.ScanUnchangedItems(scan, version)
+	})
+}
+
 // ScanKeys is liverows.Scanner.ScanKeys.
-func (s *Store) ScanKeys(prefix, start string, keyLimit int) (keys []string, end string, err error) {
+func (s *Store) ScanKeys(prefix, start string, keyLimit int) (keys []transaction.KeyVersion, end string, err error) {
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err = s.checkUsable(); err == nil {

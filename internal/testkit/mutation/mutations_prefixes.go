@@ -8,18 +8,38 @@ func newPrefixMutation(name string, edits ...overlay.Replacement) mutation {
 
 // These mutations change how the leader decides a condition on a prefix.
 func init() {
-	const path = "replication/sequencer/prefixes.go"
+	const path, loads, window = "replication/sequencer/prefixes.go", "replication/sequencer/prefix_loads.go", "replication/keyrange/window.go"
+	newSequencerMutation := func(name, test, expectedFailure string, edit overlay.Replacement) mutation {
+		return mutation{name: name, edits: []overlay.Replacement{edit}, packagePath: "./internal/replication/sequencer", test: test, expectedFailure: expectedFailure}
+	}
 	registerMutations(
 		newSimulationMutation("prefix/ignores-speculative-writes", "TestRandomHolds", "P1: condition",
-			replaceText(path, "if p.index.ApplyWrite(key, isDelete) {", "if isDelete && p.index.ApplyWrite(key, isDelete) {")),
+			replaceText(path, "\tp.cache.ApplyWrite(key, version)\n", "\tif version == 0 {\n\t\tp.cache.ApplyWrite(key, version)\n\t}\n")),
 		newPrefixMutation("prefix/load-misses-uncommitted-writes",
-			replaceText(path, "slices.Concat(state.unapplied, state.uncommitted)", "state.unapplied")),
+			replaceText(loads, "slices.Concat(s.unapplied, s.uncommitted)", "s.unapplied")),
 		newPrefixMutation("prefix/load-misses-unapplied-writes",
-			replaceText(path, "slices.Concat(state.unapplied, state.uncommitted)", "state.uncommitted")),
+			replaceText(loads, "slices.Concat(s.unapplied, s.uncommitted)", "s.uncommitted")),
 		newPrefixMutation("prefix/load-misses-later-writes",
-			replaceText(path, "\t\tload.recordWrite(key, isDelete)\n", "\t\t_ = load\n")),
-		newPrefixMutation("prefix/load-ignores-the-fence",
-			replaceText(path, "load.fence != s.fence {", "s.speculation == nil {")),
+			replaceText(path, "tracked.window.ApplyWrite(key, version)", "_ = tracked")),
+		newSequencerMutation("prefix/page-misses-later-writes", "TestLoadInProgressSeesALaterHold/page", "Not equal",
+			replaceText(path, "page.window.ApplyWrite(key, version)", "_ = page")),
+		newSequencerMutation("prefix/released-window-is-cached", "TestLoadInProgressSeesALaterHold/canceled_prefix", "Not equal",
+			replaceText(loads, "tracked.referenceCount == 0 {", "tracked.referenceCount < 0 {")),
+		newPrefixMutation("prefix/window-passes-a-dropped-write",
+			replaceText(window, "w.end = min(end, w.limit)", "w.end = end")),
+		newPrefixMutation("prefix/window-keeps-expired-key",
+			replaceText(window, "key < w.end && isExpired(", "key < w.end && false && isExpired(")),
+		newSequencerMutation("prefix/progress-is-only-cached", "TestEachPrefixOfAWaitingRequestIsLoadedOnce", "seed=",
+			replaceText(path, "presence = tracked.window.FindPresence(cuts)", "tracked.window = nil")),
+		newSequencerMutation("prefix/checks-cost-nothing", "TestRuleChecksCountTowardTheCostOfARound", "not less than",
+			replaceText("replication/sequencer/prefix_waits.go", "if checkCount > 0 {", "if checkCount < 0 {")),
+		mutation{name: "prefix/read-ahead-evicts-freely", packagePath: "./internal/replication/keyrange", test: "TestReadAheadIsProportionalToMisses", expectedFailure: "not less than",
+			edits: []overlay.Replacement{replaceText("replication/keyrange/cache.go", "planned == nil || planned.missCount < planned.requiredMissCount ||", "planned == nil ||"),
+				replaceText("replication/keyrange/cache.go", "} else if planned.missCount < planned.requiredMissCount {", "} else if false {")}},
+		mutation{name: "refusal/shows-a-later-write", packagePath: "./internal/storage/store", test: "TestUnchangedItemsAreThoseOfTheEarlierVersion", expectedFailure: "Not equal",
+			edits: []overlay.Replacement{replaceText("storage/liverows/scan_unchanged.go", "|| isChanged ||", "|| isChanged && false ||")}},
+		mutation{name: "refusal/misses-a-flushed-write", packagePath: "./internal/storage/store", test: "TestUnchangedItemsAreThoseOfTheEarlierVersion", expectedFailure: "Not equal",
+			edits: []overlay.Replacement{replaceText("storage/liverows/scan_unchanged.go", "GetBaseVersion() > version {", "GetBaseVersion() > version+1000000 {")}},
 	)
 }
 
@@ -28,7 +48,7 @@ func init() {
 	const path = "replication/sequencer/rules.go"
 	registerMutations(
 		newSimulationMutation("rules/ignores-deletes", "TestRandomHolds", "P1: condition",
-			replaceText(path, "|| s.rules.findPrefix(", "|| !request.Writes[index].Delete && s.rules.findPrefix(")),
+			replaceText("replication/sequencer/prefixes.go", "request.Writes[index].Key); matches {", "request.Writes[index].Key); matches && !request.Writes[index].Delete {")),
 		newSimulationMutation("rules/new-leader-has-none", "TestRandomHolds", "P1: condition",
 			replaceText("replication/sequencer/sequencer.go", "setRules(base.Rules)", "setRules(nil)")),
 		newSimulationMutation("rules/reopened-store-has-none", "TestRandomHolds", "P1: condition",
@@ -36,7 +56,7 @@ func init() {
 		newSimulationMutation("rules/ignores-a-speculative-change", "TestRandomHolds", "P1: condition",
 			replaceText("replication/sequencer/evaluate.go", "s.rules.setRules(write.Value)", "_ = s.rules")),
 		newSimulationMutation("rules/takes-an-unknown-prefix-for-absent", "TestRandomHolds", "P1: condition",
-			replaceText("replication/sequencer/prefixes.go", "prefix = s.rules.findPrefix(", "_ = s.rules.findPrefix(")),
+			replaceText("replication/sequencer/prefix_waits.go", "isMissing := len(p.missing) > 0", "isMissing := len(p.missing) > 0 && attempt.requests[0].HasPrefixCondition()")),
 		newSimulationMutation("rules/create-ignores-speculative-writes", "TestRandomHolds", "P1: condition",
 			replaceText(path, "exists = latest.value.entry.HasValue()", "exists = exists && latest.value.entry.HasValue()")),
 	)
