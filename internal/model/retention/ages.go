@@ -128,13 +128,13 @@ func (a *Ages) selectSamples(now time.Time, exactVersions []ledger.Version, coun
 	return selected
 }
 
-// AdoptRecordTimes dates the buckets of a release that wrote no ledger.TimeEvidence as that release did. ledgerTime is that of state.
+// AdoptRecordTimes dates the buckets of a release that wrote no ledger.TimeEvidence as that release did. Record lastVersion has lastTime, and was written by now.
 // A policy with a backlog is left out, since it may be new: this release writes the evidence before it ends a backlog.
-func (a *Ages) AdoptRecordTimes(now time.Time, state *State, ledgerTime ledger.Timestamp) {
+func (a *Ages) AdoptRecordTimes(now time.Time, state *State, lastVersion ledger.Version, lastTime ledger.Timestamp) {
 	for _, policy := range state.GetPolicies() {
 		for _, adopted := range policy.buckets {
-			if !policy.HasBacklog && adopted.latestTime < ledgerTime {
-				a.AddSample(now, adopted.lastVersion, min(ledgerTime.Subtract(adopted.latestTime), ledger.MaxVersionAge))
+			if !policy.HasBacklog && adopted.lastVersion <= lastVersion && adopted.latestTime < lastTime {
+				a.AddSample(now, adopted.lastVersion, min(lastTime.Subtract(adopted.latestTime), ledger.MaxVersionAge))
 			}
 		}
 	}

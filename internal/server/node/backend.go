@@ -95,7 +95,7 @@ func (n *Node) GetStatus() cluster.Status {
 		Build:             cluster.OwnBuild,
 		Ready:             local.Detail == "",
 		Detail:            local.Detail,
-		Alarms:            slices.Concat(listClockAlarms(local.Clock), n.listIndexAlarms(), n.listLedgerAlarms(), n.listFileAlarms()),
+		Alarms:            slices.Concat(listClockAlarms(local.Clock), n.listIndexAlarms(), n.getRetentionStatus().Alarms, n.listLedgerAlarms(), n.listFileAlarms()),
 		Diverged:          n.health.GetState().IsDiverged,
 		DamagedChunkCount: len(n.health.ListDamagedChunks()),
 		UnusedAuthorities: n.security.ListUnusedAuthorities(members, n.config.NodeID),

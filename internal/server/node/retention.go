@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
@@ -9,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/server/prefixdelete"
 	"hubbard.example/ledgerkv/internal/server/service"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -24,10 +26,30 @@ func (n *Node) newBacklogWorker(current *instance.Instance) *prefixdelete.Backlo
 		Replica: backlogReplica{indexedReplica{n, current}, limiter}, Ages: current.Replica.GetAges(), GetTime: time.Now,
 		CreatedAt: n.config.Genesis.GetGenesisAt(ledger.GenesisID.Version).CreatedAt, Logger: n.logger,
 	}
-	if err := worker.LoadEvidence(); err != nil {
+	lastRecord, err := readLastRecord(current.Replica.GetChunks())
+	if err := errors.Join(err, worker.LoadEvidence(&lastRecord)); err != nil {
 		n.logger.Warn("could not read the time evidence, so keys under a retention policy may expire late", "error", err)
 	}
 	return worker
+}
+
+// readLastRecord returns the ID and the time of the newest record, or zero if the open chunk is empty and its predecessor pruned.
+func readLastRecord(chunks *chunkstore.Store) (record ledger.Record, _ error) {
+	version := chunks.GetLastID().Version
+	if version == 0 || version < chunks.GetFirstLocalVersion() {
+		return record, nil
+	}
+	frames, err := chunks.ReadFrames(version, 1)
+	if err == nil {
+		frames, _, err = ledger.CutFrame(frames)
+	}
+	if err == nil {
+		err = record.DecodePrefix(frames[ledger.FrameHeaderBytes:])
+	}
+	if err != nil {
+		return ledger.Record{}, err
+	}
+	return record, nil
 }
 
 // getRetentionStatus returns the zero value while no replica is open.

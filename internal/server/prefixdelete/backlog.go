@@ -79,6 +79,7 @@ type BacklogWorker struct {
 	Logger    *slog.Logger
 
 	passes   map[policyID]*pass
+	start    startRecord
 	evidence storedEvidence
 	jumps    ledgerclock.JumpDetector
 	status   atomic.Pointer[Status]

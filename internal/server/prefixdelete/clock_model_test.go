@@ -60,7 +60,7 @@ func (c *modelCluster) startProcess() {
 	getTime := func() time.Time { return time.Unix(0, 0).Add(c.trueTime.Sub(startTime)) }
 	c.worker = &BacklogWorker{Replica: c, Ages: new(retention.Ages), GetTime: getTime, CreatedAt: ledger.NewTimestamp(modelStartTime), Logger: slog.New(slog.DiscardHandler)}
 	c.worker.Ages.AddSample(getTime(), c.record.ID.Version, 0)
-	require.NoError(c.t, c.worker.LoadEvidence())
+	require.NoError(c.t, c.worker.LoadEvidence(&c.record))
 }
 
 func (c *modelCluster) getWallTime() ledger.Timestamp {

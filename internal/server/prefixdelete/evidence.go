@@ -41,15 +41,29 @@ func (e *storedEvidence) getCondition() transaction.Condition {
 	return transaction.Condition{Kind: transaction.IDEquals, Key: []byte(ledger.TimeEvidenceKey), ID: e.id}
 }
 
-// LoadEvidence must precede the replica's first round, after which the ledger's time can be that of wrong clocks.
-func (w *BacklogWorker) LoadEvidence() error {
+// startRecord is the newest record that the node had before its loop ran. Any later one can have the time of wrong clocks.
+type startRecord struct {
+	version  ledger.Version
+	time     ledger.Timestamp
+	loadedAt time.Time
+}
+
+// LoadEvidence precedes the replica's first round. lastRecord is the newest one in the chunks, or zero.
+func (w *BacklogWorker) LoadEvidence(lastRecord *ledger.Record) error {
 	defer w.publishStatus()
-	position := w.Replica.GetPosition()
-	err := w.readEvidence(position)
-	if err == nil && w.evidence.id.IsZero() {
-		w.Ages.AdoptRecordTimes(w.GetTime(), position.Retention, position.Time)
+	w.start = startRecord{lastRecord.ID.Version, lastRecord.Time, w.GetTime()}
+	return w.readEvidence(w.Replica.GetPosition())
+}
+
+// adoptRecordTimes waits for the start record, since the store opens at a flush point, and has all buckets of an earlier release only once it has replayed its log.
+func (w *BacklogWorker) adoptRecordTimes(position Position) {
+	if w.start.version == 0 || position.LastVersion < w.start.version {
+		return
 	}
-	return err
+	if w.evidence.id.IsZero() {
+		w.Ages.AdoptRecordTimes(w.start.loadedAt, position.Retention, w.start.version, w.start.time)
+	}
+	w.start = startRecord{}
 }
 
 func (w *BacklogWorker) readEvidence(position Position) error {
@@ -71,6 +85,7 @@ func (w *BacklogWorker) readEvidence(position Position) error {
 		}
 	}
 	w.evidence.readVersion = position.LastVersion
+	w.adoptRecordTimes(position)
 	return err
 }
 

@@ -70,6 +70,7 @@ func TestH35KeyThatExpiresAfterItsRead(t *testing.T) {
 			s.RunFor(20 * time.Millisecond)
 			s.leader.ReleaseStage(stage.Apply)
 			s.requireResult(test.expected, submission)
+			s.waitForCut()
 			s.CheckInvariants()
 		})
 	}
@@ -80,12 +81,13 @@ func TestH35ExpiredPutInTheSpeculativeLayer(t *testing.T) {
 	t.Parallel()
 	for name, test := range requestsOnExpiredKey {
 		t.Run(name, func(t *testing.T) {
-			s := startLookupScript(t, Config{NodeCount: 3})
+			// With peers, a leader that applies nothing for a second would hand over.
+			c := startLedCluster(t, Config{NodeCount: 1})
+			s := lookupScript{leaderScript: &leaderScript{Cluster: c, t: t, leader: c.Nodes[0]}}
 			s.leader.CommitRequests(NewRequest("", 0, PutRetention(ledger.RetentionPolicy{Prefix: expiringPrefix, Seconds: 1})))
 			s.leader.HoldStage(stage.Apply)
 			s.leader.CommitRequests(NewRequest("", 0, Put(expiringKey, "7")))
-			s.ShiftAllWallClocks(time.Minute)
-			s.waitForCut()
+			s.RunFor(beforeCut + 300*time.Millisecond)
 			submission := s.leader.SubmitRequests(NewRequest("entry", 1, test.parts...))
 			s.RunFor(20 * time.Millisecond)
 			s.leader.ReleaseStage(stage.Apply)
