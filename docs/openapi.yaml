@@ -1113,6 +1113,8 @@ paths:
       responses:
         "200":
           description: The statements that lead to this ledger, and any that leads away from it, oldest first.
+          headers:
+            Ledger-Standby-Id: {description: "On a node of a standby, the ledger that its promotion would start.", schema: {type: string}}
           content:
             application/json:
               schema: {type: object, required: [statements], properties: {statements: {type: array, items: {type: string}}}}

@@ -200,7 +200,7 @@ of the others, and all have one base.`,
 				failures = errors.Join(failures, fmt.Errorf("node %d: %.1000q", result.ID, state.Failure))
 			}
 			if state := status.Standby; state != nil && len(state.UnreachablePeerIDs) > 0 {
-				failures = errors.Join(failures, fmt.Errorf("node %d does not reach the peer ports of nodes %v, which it needs after a promotion", result.ID, state.UnreachablePeerIDs))
+				failures = errors.Join(failures, fmt.Errorf("node %d does not reach the peer ports of nodes %v, which it needs after a promotion; a node of release 0.3.0 opens its port once it is upgraded", result.ID, state.UnreachablePeerIDs))
 			}
 			fmt.Fprintf(table, "%d\t%s\t%.20s\t%s\t%s\t%s\n", result.ID, result.ClientAddress, status.Role, status.Committed, lag, base)
 		}

@@ -28,6 +28,8 @@ const (
 
 	// AnnouncementHeader holds an Announcement in a response.
 	AnnouncementHeader = "Ledger-Succession"
+	// StandbyLedgerHeader holds the ledger that a standby would start, in its response to StatementsPath.
+	StandbyLedgerHeader = "Ledger-Standby-Id"
 	// StatementsPath answers with a StatementList, without authentication.
 	StatementsPath = "/v1/succession"
 

@@ -35,6 +35,9 @@ const (
 	SupersededLedgerName = "ledger.superseded"
 )
 
+// endpointsFileName holds an endpointsFile, beside config.toml.
+const endpointsFileName = "standby-endpoints.json"
+
 type baseFile struct {
 	Version ledger.Version `json:"base_version"`
 }

@@ -39,6 +39,8 @@ const (
 	positionTimeout = 2 * time.Second
 	// archiveInterval separates two reads of the archive, which gains an increment every one or two seconds.
 	archiveInterval = time.Second
+	// After a read of the archive that fails without a record, the cluster has this multiple of its duration.
+	archiveBackoffFactor = 4
 	// A round reads at most maxRoundVersions from the cluster. A node that is further behind tries the archive first, which spares the cluster.
 	maxRoundVersions = 500_000
 	// syncInterval bounds the records that a power loss takes from the chunks.
@@ -57,6 +59,8 @@ type Options struct {
 	// Cluster reads the followed ledger. The members' addresses are added to its endpoints, with the prefix Scheme.
 	Cluster *transfer.Cluster
 	Scheme  string
+	// NodeDirectory holds config.toml, beside which the node keeps those addresses for a start with an empty data directory.
+	NodeDirectory Directory
 	// NewSibling returns the source of the records of another node of this standby.
 	NewSibling func(address string) *transfer.Cluster
 	// Archive is that of the cluster, or nil. Without one, no chunk is pruned.
@@ -87,9 +91,13 @@ type Follower struct {
 	records  *transfer.Authenticator
 	unsigned unsignedWrites
 	// claims holds the cluster's positions that the store has not reached, oldest first.
-	claims                  []positionClaim
-	archiveReadAt, syncedAt time.Time
-	failure                 error
+	claims                 []positionClaim
+	archiveDueAt, syncedAt time.Time
+	failure                error
+	// failedRoundCount counts the rounds since the last that read the cluster. Each asks another endpoint.
+	failedRoundCount int
+	// savedEndpoints is the content of endpointsFileName.
+	savedEndpoints endpointsFile
 	// lastArchivedVersion is the last record that came from the archive. Whoever can write there may have altered an unsigned one.
 	lastArchivedVersion ledger.Version
 }
@@ -146,10 +154,15 @@ func (f *Follower) runRound(ctx context.Context) error {
 		return f.failure
 	}
 	err := f.readCluster(ctx)
-	if err != nil && ctx.Err() == nil && f.failure == nil {
+	if err == nil {
+		f.failedRoundCount = 0
+	} else if ctx.Err() == nil && f.failure == nil {
 		f.options.Cluster.SelectNextNode()
-		if archiveErr := f.readArchiveIfDue(ctx); archiveErr != nil {
-			err = fmt.Errorf("%w; the archive: %w", err, archiveErr)
+		// An archive that hangs must not keep the node from a member that serves.
+		if f.failedRoundCount++; f.failedRoundCount >= len(f.options.Cluster.Endpoints) {
+			if archiveErr := f.readArchiveIfDue(ctx); archiveErr != nil {
+				err = fmt.Errorf("%w; the archive: %w", err, archiveErr)
+			}
 		}
 	}
 	if ctx.Err() == nil && f.progress.setFailure(err) {
@@ -238,11 +251,16 @@ func (f *Follower) readMember(ctx context.Context, source *transfer.Cluster, las
 }
 
 func (f *Follower) readArchiveIfDue(ctx context.Context) error {
-	if f.options.Archive == nil || time.Since(f.archiveReadAt) < archiveInterval {
+	startTime, startVersion := time.Now(), f.records.GetLastVersion()
+	if f.options.Archive == nil || startTime.Before(f.archiveDueAt) {
 		return nil
 	}
-	defer func() { f.archiveReadAt = time.Now() }()
-	return f.readArchive(ctx)
+	err := f.readArchive(ctx)
+	f.archiveDueAt = time.Now().Add(archiveInterval)
+	if err != nil && ctx.Err() == nil && f.records.GetLastVersion() <= startVersion {
+		f.archiveDueAt = f.archiveDueAt.Add(archiveBackoffFactor * time.Since(startTime))
+	}
+	return err
 }
 
 // readArchive adds every later record of the archive.
@@ -324,10 +342,45 @@ func (f *Follower) publishProgress() error {
 	return nil
 }
 
-// addMemberEndpoints keeps the configured endpoints, since the addresses in a membership record may be outdated or unreachable from here.
+// endpointsFile holds the client endpoints of the newest membership that the node has seen.
+type endpointsFile struct {
+	// LedgerID distinguishes the file of an earlier node in the same directory.
+	LedgerID  string         `json:"ledger_id"`
+	Version   ledger.Version `json:"membership_version"`
+	Endpoints []string       `json:"endpoints"`
+}
+
+// loadMemberEndpoints ignores a damaged file, since the configured endpoints may still work.
+func (f *Follower) loadMemberEndpoints() {
+	var saved endpointsFile
+	if _, err := f.options.NodeDirectory.readFile(endpointsFileName, &saved); err != nil {
+		f.options.Logger.Warn("ignoring the saved endpoints of the cluster", "error", err)
+	} else if saved.LedgerID == f.genesis.LedgerID {
+		f.savedEndpoints = saved
+		f.addEndpoints(saved.Endpoints)
+	}
+}
+
 func (f *Follower) addMemberEndpoints(members *ledger.Membership) {
+	current := endpointsFile{LedgerID: f.genesis.LedgerID, Version: members.Version}
 	for _, member := range members.Nodes {
-		if endpoint := f.options.Scheme + member.ClientAddress; member.ClientAddress != "" && !slices.Contains(f.options.Cluster.Endpoints, endpoint) {
+		if member.ClientAddress != "" {
+			current.Endpoints = append(current.Endpoints, f.options.Scheme+member.ClientAddress)
+		}
+	}
+	if f.addEndpoints(current.Endpoints); current.Version <= f.savedEndpoints.Version {
+		return
+	}
+	f.savedEndpoints = current
+	if err := f.options.NodeDirectory.writeFile(endpointsFileName, current); err != nil {
+		f.options.Logger.Warn("with an empty data directory, this node would know only the endpoints in its standby.json", "error", err)
+	}
+}
+
+// addEndpoints keeps the configured endpoints, since the addresses in a membership record may be outdated or unreachable from here.
+func (f *Follower) addEndpoints(endpoints []string) {
+	for _, endpoint := range endpoints {
+		if !slices.Contains(f.options.Cluster.Endpoints, endpoint) {
 			f.options.Cluster.Endpoints = append(f.options.Cluster.Endpoints, endpoint)
 		}
 	}

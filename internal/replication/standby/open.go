@@ -29,6 +29,7 @@ const replayPageBytes = 4 << 20
 // Open recovers the data directory, or fills an empty one from the base snapshot.
 func Open(ctx context.Context, options Options) (*Follower, error) {
 	f := &Follower{options: options, genesis: options.Store.Genesis, files: Directory(options.Store.DataDirectory)}
+	f.loadMemberEndpoints()
 	var base baseFile
 	if exists, err := f.files.readFile(baseFileName, &base); err != nil {
 		return nil, err
@@ -119,14 +120,11 @@ func (f *Follower) copyBase(ctx context.Context) (ledger.Version, error) {
 	if source == nil {
 		return 0, errors.New("the standby starts from an archived snapshot, and config.toml has no [archive] section")
 	}
-	stored, err := f.selectBase(ctx, source)
+	verifier, err := source.LoadVerifier(ctx, f.genesis)
 	if err != nil {
 		return 0, err
 	}
-	verifier, err := source.LoadVerifier(ctx, f.genesis)
-	if err == nil {
-		stored, err = source.SelectStatement(ctx, stored, verifier)
-	}
+	stored, err := f.selectBase(ctx, source, verifier)
 	if err != nil {
 		return 0, err
 	}
@@ -146,19 +144,34 @@ func (f *Follower) copyBase(ctx context.Context) (ledger.Version, error) {
 	return stored.GetVersion(), restored.Close()
 }
 
-// selectBase takes the newest snapshot if the configured one has expired. The node then has another request table than its siblings, and copies theirs after a promotion.
-func (f *Follower) selectBase(ctx context.Context, source *archive.Archive) (archive.Snapshot, error) {
+// selectBase takes the newest usable snapshot if the configured one has expired, or its signers have been replaced.
+// The node then has another request table than its siblings, and copies theirs after a promotion.
+func (f *Follower) selectBase(ctx context.Context, source *archive.Archive, verifier *ledger.Verifier) (stored archive.Snapshot, _ error) {
 	versions, err := source.ListSnapshots(ctx)
-	switch {
-	case err != nil:
-		return archive.Snapshot{}, err
-	case slices.Contains(versions, f.options.BaseVersion):
-		return source.ReadSnapshot(ctx, f.options.BaseVersion)
-	case len(versions) == 0:
-		return archive.Snapshot{}, fmt.Errorf("the archive has no snapshot of ledger %s, expected that of version %d", f.genesis.LedgerID, f.options.BaseVersion)
+	if err != nil {
+		return stored, err
 	}
-	f.options.Logger.Warn("the base snapshot has expired; using the newest", "expected_version", f.options.BaseVersion, "version", versions[len(versions)-1])
-	return source.ReadSnapshot(ctx, versions[len(versions)-1])
+	if index := slices.Index(versions, f.options.BaseVersion); index >= 0 {
+		versions = append(slices.Delete(versions, index, index+1), f.options.BaseVersion)
+	}
+	failures := fmt.Errorf("the archive has no usable snapshot of ledger %s, expected that of version %d", f.genesis.LedgerID, f.options.BaseVersion)
+	for _, version := range slices.Backward(versions) {
+		if stored, err = source.ReadSnapshot(ctx, version); err == nil {
+			stored, err = source.SelectStatement(ctx, stored, verifier)
+		}
+		if err != nil {
+			return stored, err
+		}
+		if _, err := stored.OpenStatement(verifier); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("snapshot of version %d: %w", version, err))
+			continue
+		}
+		if version != f.options.BaseVersion {
+			f.options.Logger.Warn("the base snapshot has expired, or lacks the signatures of the present voters; using the newest", "expected_version", f.options.BaseVersion, "version", version)
+		}
+		return stored, nil
+	}
+	return stored, failures
 }
 
 // copyBaseChunk starts the ledger with the chunk of the snapshot record, through that record. The earlier chunks count as pruned.

@@ -38,6 +38,9 @@ func (s *Server) writeResult(e *exchange, body any, failure *service.Error) *ser
 }
 
 func (s *Server) handleListStatements(e *exchange) *service.Error {
+	if ledgerID := s.service.GetStandbyLedgerID(); ledgerID != "" {
+		e.response.AddField(succession.StandbyLedgerHeader, ledgerID)
+	}
 	return s.writeJSON(e, s.service.ListStatements())
 }
 

@@ -192,6 +192,8 @@ func (idleLedger) WaitForVersion(_ ledger.Version, deadline time.Time) error {
 
 func (idleLedger) ConfirmCurrent(time.Time) error { return nil }
 
+func (idleLedger) IsFenced() bool { return false }
+
 func (idleLedger) ConfirmClusterVersion(context.Context, ledger.ClusterVersion) (ledger.ClusterVersion, error) {
 	return ledger.MaxClusterVersion, nil
 }

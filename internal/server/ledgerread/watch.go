@@ -33,6 +33,10 @@ func (s *Service) StartWatcher(ctx context.Context, filter watch.Filter, after *
 		return nil, fmt.Errorf("%w: the watch starts after %s, and the restore that created this ledger had no records before version %d", cluster.ErrHistoryUnavailable, after, first)
 	}
 	lastID := current.Replica.GetChunks().GetConfirmedID()
+	// A fence may have arrived meanwhile, and its final record is in no successor.
+	if err := s.Succession.GetView().CheckServing(); err != nil {
+		return nil, err
+	}
 	if after == nil {
 		after = &ledger.Cursor{TransactionID: lastID}
 	}
@@ -85,6 +89,12 @@ func (s *Service) ConfirmCurrent(deadline time.Time) error {
 		return fmt.Errorf("%w: %s", cluster.ErrUnavailable, refusal.Error())
 	}
 	return err
+}
+
+// IsFenced implements watch.Source.
+func (s *Service) IsFenced() bool {
+	view := s.Succession.GetView()
+	return view.FencedFor != "" || view.Successor != nil
 }
 
 // ListCollectors returns the gauges of the watches.

@@ -211,7 +211,7 @@ func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Followe
 }
 
 func (s *standbyNode) getFollowerOptions() standby.Options {
-	options := standby.Options{Store: s.getStoreOptions(), BaseVersion: s.settings.BaseVersion, Logger: s.logger}
+	options := standby.Options{Store: s.getStoreOptions(), NodeDirectory: s.acceptor.NodeDirectory, BaseVersion: s.settings.BaseVersion, Logger: s.logger}
 	options.Store.SystemObserver = func(items []transaction.Item, version ledger.Version) {
 		s.security.ApplySystemItems(items, version)
 		s.succession.ApplyItems(items)

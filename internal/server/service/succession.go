@@ -59,7 +59,7 @@ func (s *Service) checkStandbyTag(call *Call, request *transaction.Request) *Err
 	if s.succession == nil {
 		return nil
 	}
-	for _, ledgerID := range s.succession.GetView().StandbyLedgers {
+	for _, ledgerID := range s.succession.GetView().StandbyLedgerIDs {
 		tag := []byte(ledger.GetClientTag(ledgerID))
 		if bytes.Contains(request.ClientID, tag) || bytes.Contains(call.principal.GetNameBytes(), tag) || len(request.FirstLedger) > 0 && bytes.HasPrefix([]byte(ledgerID), request.FirstLedger) {
 			return NewError(CodeWrongLedger, "the request's client_id, first_ledger or principal names ledger %s (%s), which is a standby; use that only after its promotion", ledgerID, tag)
@@ -71,6 +71,14 @@ func (s *Service) checkStandbyTag(call *Call, request *transaction.Request) *Err
 // ListStatements answers from memory.
 func (s *Service) ListStatements() succession.StatementList {
 	return s.succession.GetView().ListStatements()
+}
+
+// GetStandbyLedgerID returns the ledger that this node's promotion would start, or "" on a member.
+func (s *Service) GetStandbyLedgerID() string {
+	if s.promotion == nil {
+		return ""
+	}
+	return s.backend.GetStatus().Standby.SuccessorID
 }
 
 // AcceptStatement tells this node of its ledger's successor. The signature authorizes the request.

@@ -8,6 +8,7 @@
 package successor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,6 +63,9 @@ type View struct {
 	SignedSuccessor succession.SignedStatement
 	// NewestKey verifies statements and proofs. It is later than Settings while the store replays.
 	NewestKey VersionedKey
+	// StandbyLedgerIDs are the ledgers that the standbys would start. polledLedgers has, by address, those that release 0.3.0 has not registered.
+	StandbyLedgerIDs []string
+	polledLedgers    map[string]string
 	// isCaughtUp is set once the store has every write that preceded the node's start. Until then,
 	// settings that name a standby set awaitsPoll, which lasts until a poll with those settings has ended.
 	isCaughtUp, awaitsPoll bool
@@ -221,9 +226,24 @@ func (t *Tracker) applySettings(view *View, item transaction.Item) {
 	}
 	view.Settings, view.SettingsVersion = settings, item.ID.Version
 	view.recordKey(settings.PublicKey, item.ID.Version)
+	view.collectStandbyLedgers("", "")
 	view.awaitsPoll = (view.awaitsPoll || !view.isCaughtUp) && len(settings.StandbyAddresses) > 0
 	if view.Announcement = ""; settings.PublicKey != "" {
 		view.Announcement = succession.Announcement{Version: item.ID.Version, PublicKey: settings.PublicKey, StandbyAddresses: settings.StandbyAddresses}.Format()
+	}
+}
+
+// collectStandbyLedgers adds the answer of one address, and forgets those that are no longer registered.
+func (v *View) collectStandbyLedgers(polledAddress, polledID string) {
+	former := v.polledLedgers
+	v.StandbyLedgerIDs, v.polledLedgers = nil, map[string]string{}
+	for _, address := range v.StandbyAddresses {
+		if v.polledLedgers[address] = former[address]; address == polledAddress {
+			v.polledLedgers[address] = polledID
+		}
+		if ledgerID := cmp.Or(v.StandbyLedgers[address], v.polledLedgers[address]); ledgerID != "" && !slices.Contains(v.StandbyLedgerIDs, ledgerID) {
+			v.StandbyLedgerIDs = append(v.StandbyLedgerIDs, ledgerID)
+		}
 	}
 }
 
@@ -295,7 +315,7 @@ func (t *Tracker) PollStandbys(ctx context.Context, httpClient *http.Client, sch
 		case len(view.StandbyAddresses) > 0:
 			var requests sync.WaitGroup
 			for _, address := range view.StandbyAddresses {
-				requests.Go(func() { t.pollStandby(ctx, httpClient, scheme+address) })
+				requests.Go(func() { t.pollStandby(ctx, httpClient, scheme, address) })
 			}
 			requests.Wait()
 			nextPoll = time.After(pollInterval)
@@ -313,7 +333,8 @@ func (t *Tracker) PollStandbys(ctx context.Context, httpClient *http.Client, sch
 	}
 }
 
-func (t *Tracker) pollStandby(ctx context.Context, httpClient *http.Client, endpoint string) {
+func (t *Tracker) pollStandby(ctx context.Context, httpClient *http.Client, scheme, address string) {
+	endpoint := scheme + address
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+succession.StatementsPath, nil)
@@ -326,6 +347,9 @@ func (t *Tracker) pollStandby(ctx context.Context, httpClient *http.Client, endp
 		return
 	}
 	defer response.Body.Close()
+	if ledgerID := response.Header.Get(succession.StandbyLedgerHeader); succession.IsLedgerID(ledgerID) && ledgerID != t.genesis.LedgerID {
+		t.updateView(func(view *View) { view.collectStandbyLedgers(address, ledgerID) })
+	}
 	var list succession.StatementList
 	if content, err := io.ReadAll(io.LimitReader(response.Body, succession.MaxListBytes)); err != nil || json.Unmarshal(content, &list) != nil {
 		return

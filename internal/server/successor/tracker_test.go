@@ -20,7 +20,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-var testGenesis = &ledger.Genesis{LedgerID: strings.Repeat("a", 32)}
+var testGenesis, polledLedgerID = &ledger.Genesis{LedgerID: strings.Repeat("a", 32)}, strings.Repeat("d", 32)
 
 func newKey(seed byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
@@ -32,7 +32,7 @@ type heldTransport chan struct{}
 func (h heldTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	select {
 	case <-h:
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{succession.StandbyLedgerHeader: {polledLedgerID}}, Body: io.NopCloser(strings.NewReader("{}"))}, nil
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
@@ -70,9 +70,11 @@ func TestNodeAsksEachReplayedStandbyBeforeItServes(t *testing.T) {
 		require.ErrorIs(t, tracker.GetView().CheckServing(), cluster.ErrUnavailable, "the poll of an earlier standby counts for a later one")
 		answerPoll()
 		require.NoError(t, tracker.GetView().CheckServing())
+		require.Equal(t, []string{polledLedgerID}, tracker.GetView().StandbyLedgerIDs)
 		tracker.MarkCaughtUp()
 		applySettings(tracker, 7, newKey(1), "third:1")
 		require.NoError(t, tracker.GetView().CheckServing(), "a new standby pauses the clients")
+		require.Empty(t, tracker.GetView().StandbyLedgerIDs)
 	})
 }
 

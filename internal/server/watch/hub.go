@@ -41,6 +41,8 @@ type Source interface {
 	WaitForVersion(version ledger.Version, deadline time.Time) error
 	// ConfirmCurrent returns nil once the ledger holds all that the cluster had committed at the call.
 	ConfirmCurrent(deadline time.Time) error
+	// IsFenced reports whether a successor may lack the last record. It is set before the ledger holds that record, and does not block.
+	IsFenced() bool
 }
 
 // Limits bounds the resources of a Hub.

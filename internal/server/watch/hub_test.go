@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ const testTimeout = time.Minute
 
 // memorySource is a ledger whose version v has term 1 + v/1000.
 type memorySource struct {
+	isFenced   atomic.Bool
 	mutex      sync.Mutex
 	frames     [][]byte
 	keys       [][]string
@@ -82,6 +84,10 @@ func (s *memorySource) WaitForVersion(version ledger.Version, deadline time.Time
 		time.Sleep(time.Millisecond)
 	}
 	return nil
+}
+
+func (s *memorySource) IsFenced() bool {
+	return s.isFenced.Load()
 }
 
 func (s *memorySource) ConfirmCurrent(time.Time) error {
@@ -162,6 +168,22 @@ func TestFirstEventIsTheStartPositionEvenIfTransactionsAreQueued(t *testing.T) {
 	events, err := w.TakeEvents()
 	require.NoError(t, err)
 	require.Regexp(t, "^id: 1.5\nevent: progress\n.*\n\nid: 1.6\n", string(bytes.Join(events, nil)))
+}
+
+func TestProgressNamesNoRecordAfterAFence(t *testing.T) {
+	hub, source := newTestHub(10, func(*Limits) {})
+	w, err := hub.AddWatcher(newFilter(""), getID(10), source.getLastVersion())
+	require.NoError(t, err)
+	defer w.Close(ErrClosed)
+	_, err = w.TakeEvents()
+	require.NoError(t, err)
+	source.isFenced.Store(true)
+	hub.mutex.Lock()
+	w.isProgressDue = true
+	hub.mutex.Unlock()
+	events, err := w.pollEvents()
+	require.NoError(t, err)
+	require.Empty(t, events, "a progress event follows the fence")
 }
 
 func TestWatchersReceiveExactlyTheirTransactions(t *testing.T) {

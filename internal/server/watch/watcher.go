@@ -84,8 +84,10 @@ func (w *Watcher) pollEvents() ([][]byte, error) {
 	events := w.queue
 	w.queue, w.takenBytes, w.takenBufferCount = nil, w.unsentBytes, len(w.buffers)
 	if w.isProgressDue {
-		w.isProgressDue = false
-		events = append(events, encodeProgress(w.position))
+		// The position may have passed a fence since the progress became due, and the watcher must be able to resume on the successor.
+		if w.isProgressDue = false; !w.hub.source.IsFenced() {
+			events = append(events, encodeProgress(w.position))
+		}
 	}
 	return events, nil
 }

@@ -26,6 +26,8 @@ func init() {
 			replaceText(trackerPath, "view.NewestKey = t.savedKey", "")),
 		newMutation("earlier-ledger-deleted", "./internal/replication/standby", "TestFirstCopyDeletesOnlyItsOwnFiles", "must be kept",
 			replaceText("replication/standby/open.go", "errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0", "len(entries) >= 0")),
+		newMutation("progress-passes-the-fence", "./internal/server/watch", "TestProgressNamesNoRecordAfterAFence", "a progress event follows the fence",
+			replaceText("server/watch/watcher.go", "!w.hub.source.IsFenced()", "true")),
 		newMutation("foreign-endpoint-is-final", "./internal/admin/promotion", "TestCommandsPassOverForeignAndOlderNodes", "one foreign endpoint fails the command",
 			replaceText("admin/promotion/standby.go", "return !foreignEndpoints[other]", "return false")),
 		newMutation("switch-completes-a-lossy-promotion", processes, "TestSwitchNeverCompletesALossyPromotion", "a command passed over a promotion",
