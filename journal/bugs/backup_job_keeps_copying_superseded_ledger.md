@@ -1,4 +1,4 @@
-# After a switch, the backup job copies the superseded ledger and reports success (open)
+# After a switch, the backup job copies the superseded ledger and reports success
 
 Case: `backup_job_keeps_copying_superseded_ledger`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `backup_job_keeps_copying_superseded_ledger`. Found by a model tester on r
 
 **Elsewhere:** the same happens when old nodes return after `--accept-loss` (not run). `restore` with the predecessor's `trust.json` does not mention the final fence that names a successor.
 
-**Fix hint:** follow the statement as the other commands do. Back up a superseded ledger only if `--endpoints` or a flag selects it, and say so.
+**Fix:** A run asks the nodes for their successor, and follows it as a client does. If its source is superseded at the end, as with `--endpoints`, the copy is kept and the run fails, naming the successor.
+
+**Test:** `tests/TestToolsFollowASwitch`.
+
+**Cost:** Two status requests per node and run.

@@ -1,4 +1,4 @@
-# Two concurrent `standby promote` runs leave no cluster that serves (open)
+# Two concurrent `standby promote` runs leave no cluster that serves
 
 Case: `concurrent_promotions_split_standby_nodes`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `concurrent_promotions_split_standby_nodes`. Found by a model tester on re
 
 **Elsewhere:** a second run's `hold` overwrites the prepared state (internal/replication/standby/promotion.go:256), after which the node refuses the decided promotion.
 
-**Fix hint:** derive the promotion from the state and the succession key, so that both runs build one. Let a node convert only with `has_majority`.
+**Fix:** Ballots order the runs in [the decision among the nodes](../decisions/393-deciding-a-promotion.md). The later run takes over or continues the earlier one's promotion, and a node converts only after a majority has accepted.
+
+**Test:** `succession/TestEveryInterleavingDecidesOnePromotion`.
+
+**Cost:** That of the decision.

@@ -1,4 +1,4 @@
-# A fence request in a paused member stops the cluster after the switch was canceled (open)
+# A fence request in a paused member stops the cluster after the switch was canceled
 
 Case: `delayed_fence_outlasts_cancellation`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `delayed_fence_outlasts_cancellation`. Found by a model tester on release 
 
 **Elsewhere:** the command sends the fence to the next node after 3 s, so the same copy remains after a switch that fails by itself. A delayed `PUT /v1/succession/settings` can likewise undo `standby remove` or `set-key`.
 
-**Fix hint:** make the fence conditional on the `fence_version` that the command has read, and let each cancellation write the key.
+**Fix:** A change of the fence or of the settings names the version that the command has read, and a cancellation writes the fence even if none is set. A member of 0.3.0 still takes the unconditional request.
+
+**Test:** `succession/TestCancellationVoidsADelayedFence`.
+
+**Cost:** One read before each change, and one record per cancellation.

@@ -1,4 +1,4 @@
-# A brief link cut during a switch stops the whole standby until an operator acts (open)
+# A brief link cut during a switch stops the whole standby until an operator acts
 
 Case: `delayed_hold_stops_standby_after_failed_switch`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `delayed_hold_stops_standby_after_failed_switch`. Found by a model tester 
 
 **Elsewhere:** by reading, a later `--accept-loss` without an archive loses everything since the hold. A late `resume` can remove a newer run's prepared state (promotion.go:148). This is the standby's counterpart of the delayed fence.
 
-**Fix hint:** let `inspect` return an epoch that each step names and `resume` ends. Release a planned hold whose fence was lifted.
+**Fix:** Each step has the ballot of [the decision among the nodes](../decisions/393-deciding-a-promotion.md), and `resume` closes it durably, so a node refuses the late `hold`. If `resume` reaches no node within its 20 s, the command says that a hold may remain.
+
+**Test:** `succession/TestEveryInterleavingDecidesOnePromotion`.
+
+**Cost:** That of the decision.

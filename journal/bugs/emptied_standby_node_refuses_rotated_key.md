@@ -1,4 +1,4 @@
-# After `standby set-key`, an emptied standby node never receives the promotion (open)
+# After `standby set-key`, an emptied standby node never receives the promotion
 
 Case: `emptied_standby_node_refuses_rotated_key`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `emptied_standby_node_refuses_rotated_key`. Found by a model tester on rel
 
 **Elsewhere:** a node that was down during `set-key` and the promotion. By reading, such a node also still accepts the replaced key.
 
-**Fix hint:** save each applied key beside `config.toml`, or let the node read the records from a promoted sibling. Print each pending node's error.
+**Fix:** The node [saves](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) the newest key beside its configuration. The command prints the refusal of a pending node that runs. A node that was down during both `set-key` and the promotion still has only the old key.
+
+**Test:** `successor/TestReplayRevivesNoReplacedKey`.
+
+**Cost:** One small file.

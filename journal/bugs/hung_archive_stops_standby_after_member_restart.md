@@ -1,4 +1,4 @@
-# While the archive hangs, one member's restart stops the standby for 15 s (open)
+# While the archive hangs, one member's restart stops the standby for 15 s
 
 Case: `hung_archive_stops_standby_after_member_restart`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `hung_archive_stops_standby_after_member_restart`. Found by a model tester
 
 **Elsewhere:** line 170 does the same in each round while a node is more than 500,000 versions behind. At 30,000 a second it would then gain almost nothing (not run).
 
-**Fix hint:** try every member first, and give the archive a short timeout without progress, or read it beside the rounds.
+**Fix:** A node reads the archive only after every endpoint has failed in turn. After a read that fails without a record, it leaves the archive alone for four times that duration, which also bounds the loss of a node that is far behind. The case's highest lag fell from 15 s to 0.7 s.
+
+**Test:** The case.
+
+**Cost:** After the loss of a silent cluster, the first read of the archive comes up to 2 s per member later. A promotion reads it regardless.

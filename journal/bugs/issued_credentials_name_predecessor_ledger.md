@@ -1,4 +1,4 @@
-# After a promotion, `principal add` and `rotate` write credentials that no node accepts (open)
+# After a promotion, `principal add` and `rotate` write credentials that no node accepts
 
 Case: `issued_credentials_name_predecessor_ledger`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `issued_credentials_name_predecessor_ledger`. Found by a model tester on r
 
 **Elsewhere:** internal/cli/operatorcmd/certificate.go:139 compares the unresolved `options.LedgerID` with the cluster directory's ledger.
 
-**Fix hint:** use `options.ResolveLedgerID()`, as internal/admin/backup/source.go:24 does.
+**Fix:** The new directory gets the ledger ID that the admin has followed, and the query of the members for a certificate compares that ID too.
+
+**Test:** `tests/TestToolsFollowASwitch`.
+
+**Cost:** None.

@@ -1,4 +1,4 @@
-# After a planned switch, an old member confirms an admin's change from its stale state (open)
+# After a planned switch, an old member confirms an admin's change from its stale state
 
 Case: `old_member_confirms_admin_change_after_switch`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `old_member_confirms_admin_change_after_switch`. Found by a model tester o
 
 **Elsewhere:** by reading, `PUT /v1/principals/{name}`, their conflict answers, the `transaction_invalid` and the suggested ID of `POST /v1/delete-prefix`, and changes of members. A cut link can replace the pause.
 
-**Fix hint:** check the fence where each linearizable read completes, also in `StartWatcher` (internal/server/ledgerread/watch.go:18).
+**Fix:** Every write route that can answer from a read checks the fence again after its handler, as do a refused credential and a new watch. Such a route may also have committed just before the fence, so its answer is 504 with an unknown outcome.
+
+**Test:** The case.
+
+**Cost:** An admin's change that commits just before a fence can be reported as unknown.

@@ -1,4 +1,4 @@
-# The command for a planned switch discards confirmed writes after a failed `--accept-loss` (open)
+# The command for a planned switch discards confirmed writes after a failed `--accept-loss`
 
 Case: `planned_switch_completes_stale_lossy_promotion`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `planned_switch_completes_stale_lossy_promotion`. Found by a model tester 
 
 **Elsewhere:** by reading, a repeated `--accept-loss` skips the check for a serving cluster too. A command that is killed at that point leaves the same file. The standby stays held meanwhile.
 
-**Fix hint:** refuse a lossy decision without `--accept-loss`. While no node has accepted it, inspect again, and let `cancel` withdraw it.
+**Fix:** The file no longer decides: [the decision among the nodes](../decisions/393-deciding-a-promotion.md) does. A promotion that no node has decided is withdrawn, or refused while a node is down that may have decided it. A command without `--accept-loss` never advances a lossy one, and a repeated `--accept-loss` checks again for a serving cluster.
+
+**Test:** `tests/TestSwitchNeverCompletesALossyPromotion` and `succession/TestEveryInterleavingDecidesOnePromotion`.
+
+**Cost:** That of the decision.

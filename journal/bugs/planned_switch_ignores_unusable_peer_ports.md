@@ -1,4 +1,4 @@
-# A planned switch ends a healthy cluster although the standby cannot form one (open)
+# A planned switch ends a healthy cluster although the standby cannot form one
 
 Case: `planned_switch_ignores_unusable_peer_ports`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `planned_switch_ignores_unusable_peer_ports`. Found by a model tester on r
 
 **Elsewhere:** not run: a peer port in use, or a wrong peer address. A promotion with `--accept-loss` would find the fault only in the disaster.
 
-**Fix hint:** let standby nodes listen on their peer ports and probe each other. Report that in `standby status`, and require a connected majority before the fence.
+**Fix:** Standby nodes listen on their peer ports, and probe each other with their peer certificates and routes. `standby status` fails for a running node that is not reached. A planned switch needs a node with links in both directions to a majority, before the fence and again before it is final. `--accept-loss` only warns, since nothing serves that it could end.
+
+**Test:** `tests/TestSwitchNeedsThePeerPorts`.
+
+**Cost:** One connection per pair of nodes every 5 s.

@@ -1,4 +1,4 @@
-# The admin of a prefix can block the promotion of the standby (open)
+# The admin of a prefix can block the promotion of the standby
 
 Case: `prefix_admin_blocks_promotion_by_admin_name`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `prefix_admin_blocks_promotion_by_admin_name`. Found by a model tester on 
 
 **Elsewhere:** by reading, a planned switch fails alike, and revoking the name makes the loss of that credential permanent.
 
-**Fix hint:** use a random name that only the standby's files hold, or reserve `admin@TAG` for admins of every key. Let the succession key's proof authorize the status request.
+**Fix:** Only an admin of every key may create a principal named `admin@` and eight hexadecimal digits. The steps before the decision need only the succession key. A random name was rejected, since it would not protect the standbys that exist. If the name was taken under 0.3.0, `standby status` fails with 401, and the standby must be created again.
+
+**Test:** `tests/TestToolsFollowASwitch`.
+
+**Cost:** None.

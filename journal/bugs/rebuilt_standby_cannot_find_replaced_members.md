@@ -1,4 +1,4 @@
-# An emptied standby node cannot find a cluster whose first members were replaced (open)
+# An emptied standby node cannot find a cluster whose first members were replaced
 
 Case: `rebuilt_standby_cannot_find_replaced_members`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `rebuilt_standby_cannot_find_replaced_members`. Found by a model tester on
 
 **Elsewhere:** a node that is down during the replacements, and a cluster whose addresses change only in `config.toml`.
 
-**Fix hint:** save the known endpoints beside `config.toml`, or ask the siblings for theirs.
+**Fix:** The node [saves](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) the endpoints of the newest membership beside its configuration. A node that was down during all the replacements still needs the new `endpoints` in its `standby.json`.
+
+**Test:** The case.
+
+**Cost:** One small file.

@@ -1,4 +1,4 @@
-# A repeated `standby promote --accept-loss` forgets a received revocation (open)
+# A repeated `standby promote --accept-loss` forgets a received revocation
 
 Case: `repeated_promotion_drops_unsigned_revocation`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `repeated_promotion_drops_unsigned_revocation`. Found by a model tester on
 
 **Elsewhere:** by reading, an interruption between `prepare` and the decision does the same. So does a restart of the standby's nodes, since the frames are only in memory.
 
-**Fix hint:** keep the received system writes beyond the applied version in a file, until the node follows past them. Report them at each `hold`.
+**Fix:** A node [saves](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) the system writes beyond its last signed record after each round, and reports them until its store has passed them. That covers a restart of the node too.
+
+**Test:** `tests/TestUnsignedRevocationOutlastsARestartOfTheStandby`.
+
+**Cost:** Two synced files per system write on a standby node.

@@ -1,4 +1,4 @@
-# A standby that is replaying the ledger can be promoted with a replaced succession key (open)
+# A standby that is replaying the ledger can be promoted with a replaced succession key
 
 Case: `replaying_standby_accepts_replaced_succession_key`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `replaying_standby_accepts_replaced_succession_key`. Found by a model test
 
 **Elsewhere:** the same function decides which statements a standby accepts. With several nodes, a majority must be replaying.
 
-**Fix hint:** store the newest key that the node has seen beside its configuration, or ask the cluster for it before the replay.
+**Fix:** Each node, also a member, [saves](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) the newest key beside its configuration, and verifies proofs and statements only with that. A node that has never seen the replacement cannot know of it.
+
+**Test:** `successor/TestReplayRevivesNoReplacedKey`.
+
+**Cost:** One small file.

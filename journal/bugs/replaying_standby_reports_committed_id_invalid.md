@@ -1,4 +1,4 @@
-# A new standby of a promoted ledger reports a committed transaction as `invalid` (open)
+# A new standby of a promoted ledger reports a committed transaction as `invalid`
 
 Case: `replaying_standby_reports_committed_id_invalid`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `replaying_standby_reports_committed_id_invalid`. Found by a model tester 
 
 **Elsewhere:** a standby of a restored ledger replays an ancestor in the same way.
 
-**Fix hint:** fail with 503 while the store's genesis is not that of the served ledger.
+**Fix:** A standby answers a status request with 503 while its store belongs to an ancestor, by the guard of its session reads.
+
+**Test:** The case.
+
+**Cost:** None.

@@ -1,4 +1,4 @@
-# An old member confirms writes before it has asked a recently registered standby (open)
+# An old member confirms writes before it has asked a recently registered standby
 
 Case: `restarted_member_serves_before_asking_standby`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `restarted_member_serves_before_asking_standby`. Found by a model tester o
 
 **Elsewhere:** by reading, a rebuilt node also opens an empty store first. If the flushed settings name only an earlier standby, the first poll goes there, and the next follows a second later (line 222).
 
-**Fix hint:** set `awaitsPoll` for each new standby address that is applied before the node has first caught up.
+**Fix:** Any settings with a standby that a node applies [before it has caught up](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) hold back its clients until a poll with those settings has ended. The hint alone would not do: a node can accept a write before it has applied them, so the leader decides nothing meanwhile either.
+
+**Test:** `successor/TestNodeAsksEachReplayedStandbyBeforeItServes` and `sequencer/TestSuspendedLeaderDecidesNoRequest`.
+
+**Cost:** One linearizable read per start, and up to one more poll of 1 s.

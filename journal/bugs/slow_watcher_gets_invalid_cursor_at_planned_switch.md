@@ -1,4 +1,4 @@
-# A slow watcher cannot resume after a planned switch that lost nothing (open)
+# A slow watcher cannot resume after a planned switch that lost nothing
 
 Case: `slow_watcher_gets_invalid_cursor_at_planned_switch`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `slow_watcher_gets_invalid_cursor_at_planned_switch`. Found by a model tes
 
 **Elsewhere:** not run: any other answer that shows the final fence's ID, such as `read_at`.
 
-**Fix hint:** never advance a watcher over a final fence, or have the successor accept that ID as its last kept one.
+**Fix:** A watcher gets no progress event while the ledger is fenced or superseded, and none starts then. The fence is known before the chunks hold its record, so no event names the final one.
+
+**Test:** `watch/TestProgressNamesNoRecordAfterAFence`.
+
+**Cost:** None.

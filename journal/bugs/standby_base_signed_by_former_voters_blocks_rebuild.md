@@ -1,4 +1,4 @@
-# A standby node cannot be rebuilt once the signers of its base were replaced (open)
+# A standby node cannot be rebuilt once the signers of its base were replaced
 
 Case: `standby_base_signed_by_former_voters_blocks_rebuild`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `standby_base_signed_by_former_voters_blocks_rebuild`. Found by a model te
 
 **Elsewhere:** a base whose files are damaged has no fallback either. `standby init` (internal/admin/promotion/create.go:120) does not check the statement of the base that it selects.
 
-**Fix hint:** record the base's state hash in `standby.json`, which keeps one base on all nodes. Otherwise take the newest valid snapshot.
+**Fix:** The node takes the newest snapshot with a valid statement, as it does for an expired base. It then has another base than its siblings, which `standby status` and the alert report. A hash of the base in `standby.json` would avoid that, and was not built. A base with damaged files still has no fallback.
+
+**Test:** The case.
+
+**Cost:** None.

@@ -1,4 +1,4 @@
-# One endpoint that answers 421 fails a planned switch, with advice to use `--accept-loss` (open)
+# One endpoint that answers 421 fails a planned switch, with advice to use `--accept-loss`
 
 Case: `standby_commands_stop_at_one_wrong_ledger`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `standby_commands_stop_at_one_wrong_ledger`. Found by a model tester on re
 
 **Elsewhere:** `standby cancel`, `init`, `remove` and `set-key` use the same function. For `cancel`, the fence would stay until the operator names other endpoints. The status 404 of one foreign endpoint is final too.
 
-**Fix hint:** after 421 or 408, try the next endpoint, and fail once all have answered so.
+**Fix:** Statuses 404 and 421 are final only once every endpoint has given one, and 408 is retried.
+
+**Test:** `promotion/TestCommandsPassOverForeignAndOlderNodes`.
+
+**Cost:** None.

@@ -1,4 +1,4 @@
-# A new standby node deletes a former member's ledger in its data directory (open)
+# A new standby node deletes a former member's ledger in its data directory
 
 Case: `standby_start_deletes_kept_ledger`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `standby_start_deletes_kept_ledger`. Found by a model tester on release 0.
 
 **Elsewhere:** the same call deletes `store/`, `snapshots/` and `deletions/`.
 
-**Fix hint:** write a marker before the first copy, and refuse or move aside state without it.
+**Fix:** A node writes the marker `standby-copy` before its first copy. Without it, the node moves any ledger, store, WAL or `ledger.superseded` into a new directory `kept-…`, and logs that. Refusing the directory was rejected, because an interrupted copy of 0.3.0 has no marker either.
+
+**Test:** `standby/TestFirstCopyDeletesOnlyItsOwnFiles`.
+
+**Cost:** The operator deletes that directory.

@@ -1,4 +1,4 @@
-# A refused request commits after a promotion if its client already had the successor's tag (open)
+# A refused request commits after a promotion if its client already had the successor's tag
 
 Case: `successor_tag_before_promotion_repeats_refused_request`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `successor_tag_before_promotion_repeats_refused_request`. Found by a model
 
 **Elsewhere:** by the code, a principal's name with the tag, and `first_ledger`.
 
-**Fix hint:** have a cluster refuse the tags of its standbys, or derive the tag at the promotion.
+**Fix:** `standby init` registers the ledger ID, and the cluster answers 421 `not_submitted` to a request whose `client_id`, `first_ledger` or principal names it. Members learn the ID of a standby that 0.3.0 registered from its answers to their polls. Deriving the tag at the promotion was rejected, because the documented tag is a function of the ledger ID, which the certificates fix.
+
+**Test:** `tests/TestToolsFollowASwitch`.
+
+**Cost:** Two searches of a short string per write and standby.

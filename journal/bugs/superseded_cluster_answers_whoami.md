@@ -1,4 +1,4 @@
-# A superseded cluster keeps answering `whoami`, so commands act on outdated rights (open)
+# A superseded cluster keeps answering `whoami`, so commands act on outdated rights
 
 Case: `superseded_cluster_answers_whoami`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `superseded_cluster_answers_whoami`. Found by a model tester on release 0.
 
 **Elsewhere:** by reading, all four clients use `whoami` as their idle probe (docs/internals/clients.md:59), so an idle client does not follow while the old nodes run. Its `read_at` is after the last kept ID, and an import counts its rows by that. A credential from the successor gets 401 instead of 421.
 
-**Fix hint:** give `whoami` an operation that needs no right, but is subject to `checkServing`.
+**Fix:** `whoami` has an operation of its own, which needs no right but is subject to the fence and to 421.
+
+**Test:** `tests/TestToolsFollowASwitch`.
+
+**Cost:** `whoami` gets 503 during a fence.
