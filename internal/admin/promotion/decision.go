@@ -200,8 +200,9 @@ func (p *promoter) decidePromotion(ctx context.Context) (*decision, error) {
 	var err error
 	switch {
 	case proposal != nil && (proposal.IsPlanned || expected == nil || !expected.IsPlanned):
-		p.Report("Continuing the promotion of an earlier run.")
-		p.participants, err = p.voters, p.checkContinuation(ctx, proposal)
+		if p.participants, err = p.voters, p.checkContinuation(ctx, proposal); err == nil {
+			p.Report("Continuing the promotion of an earlier run.")
+		}
 	case expected != nil && expected.IsPlanned:
 		err = errors.New("another run has withdrawn the switch that this one was to continue; repeat this command")
 	default:

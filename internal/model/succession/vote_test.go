@@ -60,6 +60,8 @@ type modelState struct {
 	votes [modelNodeCount]modelVote
 	// prepared is the ballot of the command whose state a node holds in its data directory, or 0.
 	prepared [modelNodeCount]uint8
+	// closed is the highest ballot whose end a node has executed.
+	closed   [modelNodeCount]uint8
 	commands [2]modelCommand
 	hasWiped bool
 	// withdrawnBallot is the highest under which a majority has completed a withdrawal.
@@ -95,7 +97,7 @@ func (s *modelState) executeStep(node int, phase modelPhase, ballot, statement u
 		vote, err = former.DecideStatement(Ballot(ballot), modelStatements[statement])
 	default:
 		if vote, err = former.CloseBallot(Ballot(ballot), phase == phaseClose); err == nil {
-			s.prepared[node] = 0
+			s.prepared[node], s.closed[node] = 0, ballot
 		}
 	}
 	if err == nil {
@@ -178,7 +180,7 @@ func (m promotionModel) listNextStates(state modelState) (states []modelState) {
 	// The nodes are alike, so one of them stands for all.
 	if next := state; !state.hasWiped && !state.votes[0].isDecided {
 		if next.hasWiped, next.prepared[0] = true, 0; m.losesVote {
-			next.votes[0] = modelVote{}
+			next.votes[0], next.closed[0] = modelVote{}, 0
 		}
 		states = append(states, next)
 	}
@@ -220,8 +222,7 @@ func (s modelState) repeatCommand(mask uint8) uint8 {
 func (m promotionModel) checkState(state modelState) error {
 	var decided uint8
 	for node, vote := range state.votes {
-		closing := state.commands[max(vote.promised, 1)-1]
-		if !vote.isDecided && closing.phase >= phaseClose && vote.isClosed && state.prepared[node] != 0 {
+		if held := state.prepared[node]; held != 0 && held <= state.closed[node] {
 			return fmt.Errorf("node %d is held after its command has ended", node)
 		} else if !vote.isDecided {
 			continue

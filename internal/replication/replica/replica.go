@@ -86,6 +86,8 @@ type Options struct {
 	Timer      stage.Timer
 	// IsFenced, unless nil, reports whether the applied entries leave succession.FenceKey in force. It must not block.
 	IsFenced func() bool
+	// IsSuspended is that of sequencer.Options.
+	IsSuspended func() bool
 	// LookupCounters may be nil.
 	LookupCounters *lookup.Counters
 	// IsStateUnconfirmed, unless nil, reports whether the store serves rows whose comparison with the voters is outstanding. It must not block.
@@ -222,6 +224,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		Propose:         r.consensus.Propose,
 		ProposeHandover: r.proposeHandover,
 		Reply:           r.queueReply,
+		IsSuspended:     options.IsSuspended,
 	})
 	return r, nil
 }

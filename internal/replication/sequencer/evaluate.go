@@ -132,7 +132,7 @@ func (s *Sequencer) answerRequest(builder *batchBuilder, origin ledger.NodeID, r
 	if !isDuplicate {
 		lastNumber := s.speculation.getLastNumber(prepared)
 		switch {
-		case s.speculation.isFenced && !succession.IsFenceChange(prepared.Writes):
+		case (s.speculation.isFenced || s.options.IsSuspended != nil && s.options.IsSuspended()) && !succession.IsFenceChange(prepared.Writes):
 			// The outcome is unknown: a delayed copy may commit after the fence is lifted or rolled back.
 			reply.Result.Code = transaction.Timeout
 			s.options.Reply(origin, reply)

@@ -30,3 +30,16 @@ func TestNoRequestIsDecidedAfterAFence(t *testing.T) {
 		require.Equal(t, map[uint64]transaction.ResultCode{1: transaction.Committed, 2: transaction.Committed, 3: transaction.Timeout}, p.replies, "a request passed the fence")
 	}
 }
+
+func TestSuspendedLeaderDecidesNoRequest(t *testing.T) {
+	p, isSuspended := newPrincipalTest(t), false
+	p.sequencer.options.IsSuspended = func() bool { return isSuspended }
+	p.enqueueWrite(1, "other", 1, []byte("queued"))
+	isSuspended = true
+	p.evaluateRequests()
+	isSuspended = false
+	p.enqueueWrite(2, "other", 1, []byte("later"))
+	p.evaluateRequests()
+	p.commitLog()
+	require.Equal(t, map[uint64]transaction.ResultCode{1: transaction.Timeout, 2: transaction.Committed}, p.replies, "a suspended leader decided a request")
+}

@@ -132,6 +132,8 @@ type Options struct {
 	ProposeHandover func(term ledger.Term, payload []byte) (cluster.LogIndex, error)
 	// Reply sends an answer to the node that forwarded the request.
 	Reply func(origin ledger.NodeID, reply forward.Reply)
+	// IsSuspended, unless nil, acts as a fence while the ledger may have a successor. It must not block.
+	IsSuspended func() bool
 }
 
 // Base is the committed state that speculation starts from.

@@ -89,6 +89,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	options := n.getReplicaOptions()
 	options.Scheduler, options.Timer = current.Runner, n.recordStep
 	options.IsFenced = func() bool { return n.succession.GetView().FencedFor != "" }
+	options.IsSuspended = func() bool { return n.succession.GetView().MayHaveSuccessor() }
 	options.LookupCounters, options.IsStateUnconfirmed = &n.commitMetrics.lookups, n.scrubs.IsStateUnconfirmed
 	options.IsMemberLost, options.Clock = guard.IsLostAndRemovable, n.ledgerClock
 	current.Replica, err = replica.Open(options, time.Now())

@@ -247,6 +247,11 @@ func (v *View) collectStandbyLedgers(polledAddress, polledID string) {
 	}
 }
 
+// MayHaveSuccessor keeps a leader from deciding the requests that other nodes, or this one, accepted before they knew as much.
+func (v *View) MayHaveSuccessor() bool {
+	return v.Successor != nil || v.awaitsPoll
+}
+
 // CheckServing returns nil if clients may read and write the ledger. An error wraps ErrSuperseded or cluster.ErrUnavailable.
 func (v *View) CheckServing() error {
 	switch {
