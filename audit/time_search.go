@@ -18,6 +18,13 @@ var ErrTimeNotCovered = errors.New("no signed record follows the requested time"
 // errSearchDone ends a read at the record that a search needs.
 var errSearchDone = errors.New("the search is complete")
 
+const (
+	// A jump of the clocks leaves a gap of at least minJumpGap between two record times.
+	minJumpGap = time.Second
+	// The leader states a jump in a ledger.TimeEvidence within about a second, which is fewer records at any rate.
+	jumpSearchRecordCount = 1 << 17
+)
+
 // timeBoundary is what signed records prove about a time.
 type timeBoundary struct {
 	// lastID and lastTime describe the last record at or before the time. They are zero if there is none.
@@ -27,13 +34,15 @@ type timeBoundary struct {
 	lastTimeBound time.Duration
 	// hasSuccessor is set if the next record is later than the time.
 	hasSuccessor bool
+	// nextTime is that record's.
+	nextTime ledger.Timestamp
 	// hasCopiedParent is set if the search read version 1, and that is not the start of the history.
 	hasCopiedParent bool
 }
 
 // FindLastVersion returns the version of the last record whose time is at most instant, or 1 if instant
 // precedes the ledger. It reads the first record of a logarithmic number of chunks, and verifies one chunk.
-// Like FindFirstVersion, it fails with ledger.ErrTimeUncertain if instant is within a wide time bound.
+// Like FindFirstVersion, it fails with ledger.ErrTimeUncertain if instant is within a wide time bound, or in the gap that a jump of the clocks has left.
 func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
 	boundary, err := s.findTimeBoundary(ctx, ledger.NewTimestamp(instant))
 	switch version := max(boundary.lastID.Version, ledger.GenesisID.Version); {
@@ -45,7 +54,7 @@ func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.
 	case version == ledger.GenesisID.Version && boundary.hasCopiedParent:
 		return 0, fmt.Errorf("%w: %s precedes the restore that created this ledger", ErrHistoryUnavailable, instant.UTC().Format(time.RFC3339Nano))
 	default:
-		return version, boundary.checkCertain(ledger.NewTimestamp(instant))
+		return version, s.checkCertain(ctx, &boundary, ledger.NewTimestamp(instant))
 	}
 }
 
@@ -53,12 +62,32 @@ func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.
 // A running node may append more such records, which ExportOptions.FromTime excludes.
 func (s Source) FindFirstVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
 	boundary, err := s.findTimeBoundary(ctx, getTimestampBefore(instant))
-	return boundary.lastID.Version + 1, cmp.Or(err, boundary.checkCertain(getTimestampBefore(instant)))
+	if err == nil {
+		err = s.checkCertain(ctx, &boundary, getTimestampBefore(instant))
+	}
+	return boundary.lastID.Version + 1, err
 }
 
-func (b *timeBoundary) checkCertain(limit ledger.Timestamp) error {
+func (s Source) checkCertain(ctx context.Context, b *timeBoundary, limit ledger.Timestamp) error {
 	last := ledger.Record{ID: b.lastID, Time: b.lastTime, TimeBound: b.lastTimeBound}
-	return last.CheckWrittenBy(limit)
+	if err := last.CheckWrittenBy(limit); err != nil || !b.hasSuccessor || b.nextTime.Subtract(b.lastTime) < minJumpGap {
+		return err
+	}
+	var evidence ledger.TimeEvidence
+	s, _ = s.deferCoverageReport()
+	// The boundary stands without these records, so a ledger that ends or is damaged among them still answers.
+	_ = s.ReadRecords(ctx, Range{From: b.lastID.Version + 1, To: b.lastID.Version + jumpSearchRecordCount}, func(record *ledger.Record) (err error) {
+		if len(record.Writes) == 1 && string(record.Writes[0].Key) == ledger.TimeEvidenceKey {
+			evidence, err = ledger.DecodeTimeEvidence(record.Writes[0].Value, record.ID.Version)
+		}
+		return err
+	})
+	for _, period := range evidence.UncertainPeriods {
+		if period.Overlaps(limit, b.nextTime) {
+			return period.NewError()
+		}
+	}
+	return ctx.Err()
 }
 
 // getTimestampBefore returns the last record time that precedes instant.
@@ -113,6 +142,7 @@ func (b *timeBoundary) addRecord(record *ledger.Record, limit ledger.Timestamp) 
 		b.hasCopiedParent = parent != nil
 	}
 	if b.hasSuccessor = record.Time > limit; b.hasSuccessor {
+		b.nextTime = record.Time
 		return errSearchDone
 	}
 	b.lastID, b.lastTime, b.lastTimeBound = record.ID, record.Time, record.TimeBound

@@ -44,6 +44,12 @@ func (p UncertainPeriod) Overlaps(first, last Timestamp) bool {
 	return p.Start <= last && (p.IsOpen || first <= p.End)
 }
 
+// NewError returns the ErrTimeUncertain of a read that overlaps the period.
+func (p UncertainPeriod) NewError() error {
+	return fmt.Errorf("%w: a majority of the voters' clocks has jumped, so the record times from %s through %s are uncertain; name a transaction ID or a version instead",
+		ErrTimeUncertain, p.Start.GetTime().Format(time.RFC3339Nano), p.End.GetTime().Format(time.RFC3339Nano))
+}
+
 // FindLastVersion returns the highest version whose stated age is at least minAge, or 0.
 func (e *TimeEvidence) FindLastVersion(minAge time.Duration) (version Version) {
 	for _, stated := range e.Ages {

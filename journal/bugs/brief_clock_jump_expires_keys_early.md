@@ -1,17 +1,13 @@
-# A brief forward jump of the clocks removes every key under retention (open)
+# A brief forward jump of the clocks removed every key under retention
 
-Case: `brief_clock_jump_expires_keys_early`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `brief_clock_jump_expires_keys_early`. Found by a model tester on release 0.3.0.
 
-**Class:** loss (live state; the history stays)
+**How it showed.** Two of three wall clocks were a day ahead for some seconds, and a policy of 6 h removed 100 keys at an age of 1 to 10 s.
 
-**Trigger:** one ordinary fault, if the nodes share a time server. Two of three wall clocks are a day ahead for some seconds, under a policy of 6 h.
+**Cause.** Age was a difference of record times, so a jump counted fully.
 
-**Promise:** docs/reference/guarantees.md: "not before its duration", under "jumps of any wall clocks"; "no other promise depends on" the times. RETAIN-1 (docs/reference/retention.md) excepts this case, so the pages contradict each other.
+**Fix.** The leader writes a cut or a delete only once monotonic clocks have measured the duration. It stores those ages in the ledger, and raises an alarm while record times contradict them. [Decision 380](../decisions/380-ages-from-monotonic-clocks.md) has the options and what failed.
 
-**Observed:** all 100 keys are removed at an age of 1 to 10 s, and the correction does not bring them back (3 of 3 runs). The control, with one wrong clock, passes. `Idempotency-Key` survived a jump of a year.
+**Test.** `simulation/TestJumpOfAllClocksRemovesNoKeyEarly`, `prefixdelete/TestKeysExpireByTheirRealAgeInRandomSchedules`, and the mutations `ages/`. The simulator checks each cut against the true time.
 
-**Cause:** internal/replication/sequencer/retention.go:16 and internal/model/retention/state.go:89 compare record times only, so a jump counts fully as age.
-
-**Elsewhere:** the backlog's deletes (internal/server/prefixdelete/backlog.go, `startPass`). `corrected_slow_clocks_expire_keys_early` has the same cause.
-
-**Fix hint:** limit the age that one batch adds, as `MaxTimeStep` does for request IDs (internal/storage/requesttable/table.go:29), or have the leader withhold cuts that its monotonic clock contradicts.
+**Cost.** Time without a running node does not count as age.

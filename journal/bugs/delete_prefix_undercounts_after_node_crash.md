@@ -1,17 +1,13 @@
-# delete-prefix reports fewer keys than it deleted after a node's crash (open)
+# delete-prefix reported fewer keys than it deleted after a node's crash
 
-Case: `delete_prefix_undercounts_after_node_crash`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `delete_prefix_undercounts_after_node_crash`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** The command printed 94,500 for 100,000 keys.
 
-**Trigger:** one ordinary fault. The follower that serves `delete-prefix` is killed and restarted during the command.
+**Cause.** The clients added the counts of the responses that they received, and called the sum exact.
 
-**Promise:** the command's help ("print how many") and CLIENT-2 (the reported outcome covers every attempt). docs/reference/retention.md states the limit for the clients' sum.
+**Fix.** Each client reports whether it repeated a request, and the command then prints `at least`. Counting the keys first would be wrong too, since others can delete or put them meanwhile, and would read the prefix twice.
 
-**Observed:** exit status 0 with "deleted 94500 keys", although all 100,000 are deleted (3 of 3 runs). The control passes, and so did one run with pauses of 1 s.
+**Test.** `tests/TestConformanceOfTheCountAfterALostResponseToDeleteByPrefix`.
 
-**Cause:** client/retention.go:113 adds only the counts of the responses that it received, and internal/cli/clientcmd/delete_prefix.go:55 prints that as exact.
-
-**Elsewhere:** by the manual, the Python, Java and TypeScript clients.
-
-**Fix hint:** count the keys as of `through` first, or print "at least" after an attempt with an unknown outcome.
+**Cost.** One more method in each client.

@@ -1,17 +1,13 @@
-# After a brief forward jump of the clocks, reads by time return the state before it (open)
+# After a brief forward jump of the clocks, reads by time returned the state before it
 
-Case: `future_record_time_hides_writes_from_reads_by_time`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `future_record_time_hides_writes_from_reads_by_time`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** A read as of a time 2 s after a commit returned the earlier value, although all clocks were right again.
 
-**Trigger:** one ordinary fault, if the nodes share a time server. Two of three wall clocks are a year ahead for one commit, and are corrected. A container passes from A to B, and is read as of a later time.
+**Cause.** The commit repeated a future time, which the read took as proof that the requested time had passed.
 
-**Promise:** TIME-3 (docs/reference/guarantees.md#record-times): a read by time is right or fails. The page admits that a future time persists. All clocks are right at the write and at the read.
+**Fix.** The read fails with `time_uncertain`. The leader stores the spoiled period, so that holds after the future time has arrived too. [Decision 381](../decisions/381-reads-by-time-after-a-jump.md) has the options and the limits.
 
-**Observed:** status 200 with "held by A", for a time at least 2 s after B's commit (3 of 3 runs). By the code, that lasts until the true time reaches the future one. The control, with one wrong clock, passes.
+**Test.** `prefixdelete/TestUncertainPeriodsCoverEveryWrongReadByTime`, `TestFutureTimeFromBeforeARestartIsUncertain`, `history/TestReadByTimeFailsNextToAnUncertainPeriod`, `audit/TestTimeInTheGapOfAClockJumpIsUncertain`.
 
-**Cause:** internal/replication/sequencer/batch.go:30 gives every later record the future time. internal/server/ledgerread/time_search.go, `waitUntilTimePassed`, takes such a time as proof that the requested time has passed.
-
-**Elsewhere:** not run: `audit get --as-of`, `audit export --to` and standby reads use the same record times.
-
-**Fix hint:** fail with `time_uncertain` if the next record's time is in the future, for which every node already has an alarm. Offer a way to end a future time.
+**Cost.** Times in the period can never be read. Transaction IDs can.

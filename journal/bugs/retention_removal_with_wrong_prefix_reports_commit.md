@@ -1,17 +1,13 @@
-# PUT /v1/retention reports a removal with a mistyped prefix as committed (open)
+# PUT /v1/retention reported a removal with a mistyped prefix as committed
 
-Case: `retention_removal_with_wrong_prefix_reports_commit`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `retention_removal_with_wrong_prefix_reports_commit`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer (keys are then removed)
+**How it showed.** A removal of `event` got 200, while the policy of `event/` went on removing keys.
 
-**Trigger:** plain use. To keep the keys under `event/`, a program sends `seconds` 0 with the prefix `event` and the current `transaction_id`.
+**Cause.** Any request that changed nothing counted as a repeat.
 
-**Promise:** RETAIN-5 (after a removal the remaining keys stay). `ledgerkv retention remove event` refuses the same mistake.
+**Fix.** A removal is a repeat only if the prefix had a policy at the request's `transaction_id`. Otherwise it gets 404. The report's hint, to refuse only with a current ID, would still accept the mistake after any other change.
 
-**Observed:** 200 with `committed` and the ID of the earlier change. The policy continues, and removes the key (3 of 3 runs). The control, with the right prefix, passes.
+**Test.** `tests/TestRemovalOfAMissingPolicySucceedsOnlyAsARepeat`.
 
-**Cause:** internal/server/service/retention.go:113 takes any request that changes nothing for a repeat, before it compares `transaction_id`.
-
-**Elsewhere:** by the code, the clients' `PutRetention`.
-
-**Fix hint:** a repeat of a committed removal has an outdated `transaction_id`. Refuse a removal without a policy if the ID is current.
+**Cost.** A repeated removal reads one earlier version.

@@ -1,17 +1,13 @@
-# After a policy is shortened, due keys stay for up to a whole duration, with a lag of 0 (open)
+# After a policy was shortened, due keys stayed for up to a whole duration
 
-Case: `shortened_retention_keeps_due_keys`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `shortened_retention_keeps_due_keys`. Found by a model tester on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed.** A key that was due at a change from 1 h to 20 s stayed for 20 s more, with a lag of 0.
 
-**Trigger:** plain use. Set a policy of 1 h. Put one key, and another 21 s later. Shorten the policy to 20 s.
+**Cause.** A bucket spans 1/64 of the duration under which it was filled, and is due only with its newest put. No replica can split it.
 
-**Promise:** RETAIN-1 (docs/reference/retention.md#retention-policies): a key expires at most 1/64 of the duration and a second late. RETAIN-10: `ledgerkv_retention_lag_seconds` shows an overdue removal.
+**Fix.** The leader deletes the due keys of such a bucket like a backlog, and the lag counts that pass. See [Decision 380](../decisions/380-ages-from-monotonic-clocks.md).
 
-**Observed:** the first key was due at the change, but stayed for 20 s more, against a limit of 1.3 s. The lag was 0 meanwhile. 3 of 3 runs failed. The control, with 20 s from the start, passes. By the same arithmetic, a change from 30 d to 6 h keeps up to 11 h of puts for up to 6 h too long, against 5.6 minutes.
+**Test.** `prefixdelete/TestKeysExpireByTheirRealAgeInRandomSchedules`, mutation `ages/only-cuts-remove-buckets`.
 
-**Cause:** internal/model/retention/editor.go:121-134 keeps the buckets when the duration changes. Each spans 1/64 of the old duration, and is due only with its newest put (state.go:85-90). `GetLag` uses the same time.
-
-**Elsewhere:** `mergeShortestBuckets` (editor.go) also widens buckets, behind a backlog or after a lengthening.
-
-**Fix hint:** state in the manual that keys from before a change can be late by 1/64 of the earlier duration, and compute the lag from a bucket's first put; or remove such keys as a backlog.
+**Cost.** Those keys cost a scan and ordinary deletes, and are up to 1/8 of the duration late instead of 1/60.

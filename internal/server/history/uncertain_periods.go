@@ -1,11 +1,6 @@
 package history
 
-import (
-	"fmt"
-	"time"
-
-	"hubbard.example/ledgerkv/ledger"
-)
+import "hubbard.example/ledgerkv/ledger"
 
 // CheckUncertainPeriods fails with ledger.ErrTimeUncertain if one of periods has a time from limit through that of nextVersion, the first record after limit.
 // A record in a period can have been written at any time since its predecessor. nextVersion is above lastVersion if the ledger has no such record.
@@ -18,8 +13,7 @@ func CheckUncertainPeriods(source Source, periods []ledger.UncertainPeriod, next
 			}
 		}
 		if period.Overlaps(limit, next.Time) {
-			return fmt.Errorf("%w: a majority of the voters' clocks has jumped, so the record times from %s through %s are uncertain; name a transaction ID or a version instead",
-				ledger.ErrTimeUncertain, period.Start.GetTime().Format(time.RFC3339Nano), period.End.GetTime().Format(time.RFC3339Nano))
+			return period.NewError()
 		}
 	}
 	return nil
