@@ -26,4 +26,10 @@ The first fix failed each listing with a vanished name, and so discarded its pro
 
 ## Cost
 
-A reader whose listing takes longer than the time between merges can fail, where it gave a short result. A directory with over about 110 increments takes several reads, between which a merge could still go unnoticed; a chain normally has fewer than 24.
+A reader whose listing takes longer than the time between merges can fail, where it gave a short result.
+
+## A merge between two system calls
+
+A directory with over about 110 increments takes several system calls, and the first fix missed a merge between two of them: the new name can precede the position of the read while the old one follows it.
+A model reviewer listed that limit. `TestCompleteListingHasAnObjectOrItsReplacement` reproduces it on a real file system, where the listing had neither name. It was not reproduced with whole processes.
+A complete listing of over 16 entries now reads the directory again and keeps all names, until one read finds it unchanged. It stops after eight more reads, since a record moves to a merged increment less often than that.

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -26,4 +27,29 @@ func TestCompleteListingReportsAListedObjectThatIsGone(t *testing.T) {
 	objects, err = bucket.ListObjects(t.Context(), "increments", "", 2)
 	require.NoError(t, err)
 	require.Equal(t, "increments/2", objects[0].Name)
+}
+
+// A merge between two system calls of one read creates a name that the read may have passed, and deletes one that it may not have reached.
+func TestCompleteListingHasAnObjectOrItsReplacement(t *testing.T) {
+	bucket := newDirectoryBucket(t.TempDir())
+	getPath := func(index int) string { return filepath.Join(bucket.path, fmt.Sprintf("%040d.increment", index)) }
+	const olderCount = 300
+	for index := range olderCount + 1 {
+		require.NoError(t, os.WriteFile(getPath(index), nil, 0o600))
+	}
+	for newest := olderCount; newest < olderCount+64; newest++ {
+		isMerged := false
+		bucket.lister.readEntries = func(directory *os.File, _ int) ([]os.DirEntry, error) {
+			entries, err := directory.ReadDir(olderCount / 2)
+			if !isMerged {
+				isMerged = true
+				require.NoError(t, os.WriteFile(getPath(newest+1), nil, 0o600))
+				require.NoError(t, os.Remove(getPath(newest)))
+			}
+			return entries, err
+		}
+		objects, err := bucket.ListObjects(WithCompleteListings(t.Context()), "", filepath.Base(getPath(olderCount-1)), 2)
+		require.NoError(t, err)
+		require.NotEmpty(t, objects, "the listing omits both increment %d and its replacement", newest)
+	}
 }

@@ -213,7 +213,7 @@ func (b *directoryBucket) GetObjectSize(_ context.Context, name string) (sizeByt
 func (b *directoryBucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
 	var visitDirectory func(directory string) error
 	visitDirectory = func(directory string) error {
-		for name, err := range b.lister.iterateNames(b.path, directory, startAfter) {
+		for name, err := range b.lister.iterateNames(b.path, directory, startAfter, RequiresCompleteListing(ctx)) {
 			if err != nil {
 				return b.confirmRemoval(directory, err)
 			}

@@ -25,6 +25,10 @@ const (
 	directoryEnd = "\xff"
 	// modificationTimeResolution exceeds the resolution of any file system's times.
 	modificationTimeResolution = 3 * time.Second
+	// A file system returns more than atomicEntryCount entries with one system call.
+	atomicEntryCount = 16
+	// maxRereadCount exceeds the number of times that one record of an archive moves to a merged increment.
+	maxRereadCount = 8
 )
 
 // listingWindow holds the first sorted names after startAfter, those of subdirectories with a final slash.
@@ -39,12 +43,14 @@ type listingWindow struct {
 // directoryLister caches the windows of directories with more than windowNameCount entries.
 type directoryLister struct {
 	windowNameCount int
+	// readEntries, unless nil, replaces os.File.ReadDir.
+	readEntries func(directory *os.File, count int) ([]os.DirEntry, error)
 
 	mutex   sync.Mutex
 	windows []listingWindow
 }
 
-func (l *directoryLister) listWindow(rootPath, directory, startAfter string) (listingWindow, error) {
+func (l *directoryLister) listWindow(rootPath, directory, startAfter string, isComplete bool) (listingWindow, error) {
 	// Entries read through an os.Root would each cost a stat.
 	file, err := os.Open(filepath.Join(rootPath, directory))
 	if err != nil {
@@ -60,6 +66,9 @@ func (l *directoryLister) listWindow(rootPath, directory, startAfter string) (li
 		return cached, nil
 	}
 	entryCount, err := l.readWindow(file, &window)
+	if err == nil && isComplete && entryCount > atomicEntryCount {
+		err = l.rereadWindow(file, &window)
+	}
 	// The end of a directory is never outdated, so a change after this read must change modifiedAt.
 	if err == nil && entryCount > l.windowNameCount && (!window.isLast || window.readAt.Sub(window.modifiedAt) > modificationTimeResolution) {
 		l.mutex.Lock()
@@ -67,6 +76,27 @@ func (l *directoryLister) listWindow(rootPath, directory, startAfter string) (li
 		l.windows = append(slices.Delete(l.windows, 0, max(len(l.windows)+1-cachedWindowCount, 0)), window)
 	}
 	return window, err
+}
+
+// rereadWindow adds the names of further reads to window, until the directory is unchanged during one.
+// A read of several system calls omits both a name that is created behind its position, and one that is deleted ahead of it.
+func (l *directoryLister) rereadWindow(file *os.File, window *listingWindow) error {
+	modifiedAt := window.modifiedAt
+	for range maxRereadCount {
+		previousNames := slices.Clone(window.names)
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return err
+		} else if _, err := l.readWindow(file, window); err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		// The time alone can be too coarse, or cached.
+		if err != nil || info.ModTime().Equal(modifiedAt) && slices.Equal(previousNames, window.names) {
+			return err
+		}
+		modifiedAt = info.ModTime()
+	}
+	return nil
 }
 
 func (l *directoryLister) findWindow(request listingWindow) (listingWindow, bool) {
@@ -87,9 +117,13 @@ func (l *directoryLister) findWindow(request listingWindow) (listingWindow, bool
 
 func (l *directoryLister) readWindow(file *os.File, window *listingWindow) (entryCount int, err error) {
 	prefix := strings.TrimPrefix(window.directory+"/", "/")
+	readEntries := l.readEntries
+	if readEntries == nil {
+		readEntries = (*os.File).ReadDir
+	}
 	for err == nil {
 		var entries []os.DirEntry
-		entries, err = file.ReadDir(listPageObjects)
+		entries, err = readEntries(file, listPageObjects)
 		entryCount += len(entries)
 		for _, entry := range entries {
 			name := prefix + entry.Name()
@@ -101,7 +135,8 @@ func (l *directoryLister) readWindow(file *os.File, window *listingWindow) (entr
 			}
 		}
 		if err != nil || len(window.names) > 2*l.windowNameCount {
-			if slices.Sort(window.names); len(window.names) > l.windowNameCount {
+			slices.Sort(window.names)
+			if window.names = slices.Compact(window.names); len(window.names) > l.windowNameCount {
 				window.names, window.isLast = slices.Delete(window.names, l.windowNameCount, len(window.names)), false
 			}
 		}
@@ -118,10 +153,10 @@ func mayFollow(name, startAfter string) bool {
 }
 
 // iterateNames yields the names of directory that mayFollow startAfter. An error is the last element.
-func (l *directoryLister) iterateNames(rootPath, directory, startAfter string) iter.Seq2[string, error] {
+func (l *directoryLister) iterateNames(rootPath, directory, startAfter string, isComplete bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for position := startAfter; ; {
-			window, err := l.listWindow(rootPath, directory, position)
+			window, err := l.listWindow(rootPath, directory, position, isComplete)
 			if err != nil {
 				yield("", err)
 				return

@@ -117,7 +117,7 @@ func runGuarded[Result any](ctx context.Context, b *guardedBucket, gate *blockin
 		err = call.streamErr
 	case ctx.Err() != nil:
 		err = requestError{context.Cause(ctx)}
-	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExists) && !errors.Is(err, ErrUnreadable):
+	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExists) && !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrNonconformingListing):
 		err = requestError{err}
 	}
 	return result, fmt.Errorf("%s %.512q: %w", action, b.description+"/"+name, err)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -22,6 +23,8 @@ const defaultEndpoint = "https://s3.amazonaws.com"
 type s3Bucket struct {
 	client         *minio.Core
 	bucket, prefix string
+	// traits is nil until a listing has succeeded.
+	traits atomic.Pointer[serverTraits]
 }
 
 // ResolveEndpoint returns the URL of the server that this process uses for the bucket, or an empty string for a directory.
@@ -131,43 +134,6 @@ func (b *s3Bucket) GetObjectSize(ctx context.Context, name string) (int64, error
 func (b *s3Bucket) requestSize(ctx context.Context, name string) (int64, error) {
 	info, err := b.client.StatObject(ctx, b.bucket, b.getKey(name), minio.StatObjectOptions{})
 	return info.Size, translateS3Error(err)
-}
-
-// probeName is requested to confirm the end of a listing. No object has it.
-const probeName = ".probe"
-
-func (b *s3Bucket) ListObjects(ctx context.Context, directory, startAfter string, limit int) (objects []Object, err error) {
-	keyPrefix := strings.TrimPrefix(b.prefix+"/", "/")
-	options := minio.ListObjectsOptions{Prefix: keyPrefix + strings.TrimPrefix(directory+"/", "/"), Recursive: true, MaxKeys: min(limit, listPageObjects)}
-	if startAfter != "" {
-		options.StartAfter = keyPrefix + startAfter
-	}
-	previousKey := options.StartAfter
-	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if info.Err != nil {
-			return nil, translateS3Error(info.Err)
-		}
-		if strings.HasSuffix(info.Key, "/") {
-			continue // Some servers and tools list a marker for each directory.
-		}
-		// Lookups depend on the order. At the root, other programs' names can sort by directory first.
-		if directory != "" && info.Key <= previousKey {
-			return nil, fmt.Errorf("the server lists %.256q after %.256q, expected ascending order and support for start-after", info.Key, previousKey)
-		}
-		previousKey = info.Key
-		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, keyPrefix), SizeBytes: info.Size, ModifiedAt: info.LastModified, Revision: info.ETag}); len(objects) == limit {
-			return objects, nil
-		}
-	}
-	// The iterator ends silently when ctx does.
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	// A server whose metadata service is down may end a listing early with status 200, but fails a GET.
-	if err := b.ReadObject(ctx, path.Join(directory, probeName), 0, 1, io.Discard); err != nil && !errors.Is(err, ErrNotFound) {
-		return nil, fmt.Errorf("confirm the end of the listing: %w", err)
-	}
-	return objects, nil
 }
 
 func (b *s3Bucket) MoveObject(context.Context, string, string) error {

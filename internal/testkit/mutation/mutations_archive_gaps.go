@@ -15,7 +15,7 @@ func init() {
 	register("audit-omits-deleted-increment", "storage/archiver", "TestAuditRepeatsAListingThatAMergeDisturbed", "the merged records are omitted",
 		replaceText("storage/archiveaudit/audit_increments.go", "objectstore.WithCompleteListings(s.ctx)", "s.ctx"))
 	register("partial-listing-is-trusted", "storage/objectstore", "TestS3PartialListingOfAFailingServerIsAnOutage", "status 500 gives <nil>",
-		replaceText("storage/objectstore/s3.go", "err != nil && !errors.Is(err, ErrNotFound) {", "err != nil && !errors.Is(err, ErrNotFound) && len(objects) == 0 {"))
+		replaceText("storage/objectstore/s3_listing.go", "if !listing.isFull() {", "if len(listing.objects) == 0 {"))
 	register("accepted-loss-blocks-uploads", "storage/archiver", lossTest, "the accepted loss stops the archive",
 		replaceText("storage/archiver/accepted_loss.go", "return isSealed &&", "return false && isSealed &&"))
 	register("required-chunk-is-skipped", "storage/archiver", lossTest, "a required chunk is skipped",
