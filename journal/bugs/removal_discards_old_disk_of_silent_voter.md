@@ -1,17 +1,13 @@
-# The removal of a silent voter discards a chunk's last copy on its old disk (open)
+# The removal of a silent voter discarded a chunk's last copy on its old disk
 
-Case: `removal_discards_old_disk_of_silent_voter`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `removal_discards_old_disk_of_silent_voter`. A model tester found it on release 0.3.0.
 
-**Class:** loss
+**How it showed.** A voter started from an old disk, reached no peer and stopped. The archived copy of a chunk on that disk was damaged, and `member remove` succeeded.
 
-**Trigger:** several faults. A voter starts from an old disk with a chunk that all nodes have pruned, reaches no peer, and stops. The archived copy is damaged. Then `member remove`, without `--disk-lost`.
+**Cause.** The check covered only the range that the member had declared with its newer disk.
 
-**Promise:** MEMBER-3 and STORE-13. docs/reference/guarantees.md (Last copy) states the limit, and docs/operations/membership.md does not.
+**Fix.** `member remove` without `--disk-lost` checks the whole ledger for a silent member. A replacement does so while a pruned chunk has an alarm ([386](../decisions/386-reads-before-a-removal.md)).
 
-**Observed:** the removal exits 0 and advises deleting the only intact file (3 of 3 runs). The control, in which the voter reaches its peers, is refused. An earlier version damaged the archive sooner: the nodes raised an alarm, and the removal still succeeded in one of two runs.
+**Test.** The case, `TestOldDiskMayHoldEveryChunkAfterAnAcceptedLoss` and its mutation.
 
-**Cause:** internal/replication/membership/held_versions.go:52 trusts the declaration of the newer disk, so internal/server/copies/removal.go:99 checks only that range.
-
-**Elsewhere:** by the code, replacements and rebuilds beside that member.
-
-**Fix hint:** require `--disk-lost` for an unreachable member while the archive has an alarm. Tell the operator to keep the data of a member that did not answer.
+**Cost and limits.** That removal reads every pruned chunk from the archive, and is refused during an outage of the archive. A replacement still trusts the declaration while no node knows of the damage.

@@ -196,7 +196,10 @@ func newMemberRemoveCommand() *cobra.Command {
 		Use:   "remove ID",
 		Short: "Remove a node permanently",
 		Long: `Remove a voter or a learner, running or not. If it leads, it first hands over.
-A running node learns of its removal and stops serving. Its ID is never reused.`,
+A running node learns of its removal and stops serving. Its ID is never reused.
+
+An unreachable node may have started from an old disk, so its removal without
+--disk-lost reads every pruned chunk from the archive.`,
 		Example: "  ledgerkv member remove 3 --cluster-dir cluster",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -51,6 +51,10 @@ type CopyCheck struct {
 	VerifyArchive func(ctx context.Context, versions chunkstore.VersionRange) error
 	// WaitForBytes, unless nil, paces the reads of all members.
 	WaitForBytes func(ctx context.Context, bytes int) error
+	// ResumesFrom, unless zero, is the start of an attempt at the same decision that ran out of time. After RereadBytes, a member
+	// omits the files that it has read since then. No older read counts, because a disk can alter a file without a trace.
+	ResumesFrom time.Time
+	RereadBytes int64
 }
 
 // memberCopies is what is known of one member. With err, it may have every version from FirstVersion on.
@@ -221,7 +225,11 @@ func (s *Survey) verifyMembers(ctx context.Context, members []*memberCopies, ver
 
 func (s *Survey) verifyMember(ctx context.Context, member *memberCopies, versions chunkstore.VersionRange) {
 	member.Verified, member.WellFormed, member.Unreadable = nil, nil, nil
+	var readBytes int64
 	for query := (HoldingQuery{Versions: versions}); member.err == nil && query.Versions.First <= versions.Last; {
+		if !s.ResumesFrom.IsZero() && readBytes >= s.RereadBytes {
+			query.MaxReadAge = time.Since(s.ResumesFrom)
+		}
 		var step chunkstore.Holding
 		if step, member.err = queryHolding(ctx, member.Holder, query); member.err != nil {
 			return
@@ -231,7 +239,7 @@ func (s *Survey) verifyMember(ctx context.Context, member *memberCopies, version
 		}
 		member.WellFormed = append(member.WellFormed, step.WellFormed...)
 		member.Unreadable = append(member.Unreadable, step.Unreadable...)
-		query.Versions.First, query.ReadBytes = step.LastExaminedVersion+1, query.ReadBytes+step.ReadBytes
+		query.Versions.First, readBytes = step.LastExaminedVersion+1, readBytes+step.ReadBytes
 		if member.err = ctx.Err(); member.err == nil && s.WaitForBytes != nil {
 			member.err = s.WaitForBytes(ctx, int(step.ReadBytes))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -15,9 +16,8 @@ import (
 const (
 	holdingPath     = "/catchup/v1/holding"
 	maxHoldingBytes = 1 << 20
-	// rereadBytes of a verification are read whatever an earlier read has found, since a disk can alter a file without a trace.
-	// Beyond them, a holder relies on its scrub for unchanged files, so that a long ledger takes no hours.
-	rereadBytes = 256 << 20
+	// maxReadAgeParameter is optional, because release 0.3.0 does not send it.
+	maxReadAgeParameter = "max_read_age_ms"
 	// holdingStallRatio extends Client.StallTimeout for a peer that reads chunks before it answers.
 	holdingStallRatio = 6
 )
@@ -34,8 +34,8 @@ type Holder interface {
 // HoldingQuery is one step of a verification. The zero value verifies nothing.
 type HoldingQuery struct {
 	Versions chunkstore.VersionRange
-	// ReadBytes is what the earlier steps have read.
-	ReadBytes int64
+	// MaxReadAge, unless 0, lets the holder omit an unchanged file that it has read within that time.
+	MaxReadAge time.Duration
 }
 
 // LocalHolder is the Holder of an open ledger.
@@ -47,7 +47,7 @@ type LocalHolder struct {
 
 // OpenHolding implements Holder.
 func (h LocalHolder) OpenHolding(_ context.Context, query HoldingQuery) (io.ReadCloser, error) {
-	holding, err := h.Chunks.VerifyHolding(query.Versions, query.ReadBytes >= rereadBytes, func(damage error) {
+	holding, err := h.Chunks.VerifyHolding(query.Versions, query.MaxReadAge, func(damage error) {
 		if h.ReportDamage != nil {
 			h.ReportDamage(damage)
 		}
@@ -69,7 +69,8 @@ func (c Client) OpenHolding(ctx context.Context, query HoldingQuery) (io.ReadClo
 	if query.Versions.Last != 0 {
 		c.StallTimeout *= holdingStallRatio
 	}
-	return c.openStream(ctx, fmt.Sprintf("%s?first=%d&last=%d&read_bytes=%d", holdingPath, query.Versions.First, query.Versions.Last, query.ReadBytes))
+	// Release 0.3.0 requires read_bytes, and reads every file if that is 0.
+	return c.openStream(ctx, fmt.Sprintf("%s?first=%d&last=%d&read_bytes=0&%s=%d", holdingPath, query.Versions.First, query.Versions.Last, maxReadAgeParameter, query.MaxReadAge.Milliseconds()))
 }
 
 // queryHolding takes a Holder or a Peer.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -30,6 +31,9 @@ type query struct {
 }
 
 func (q *query) parseNumber(name string) uint64 {
+	if name == maxReadAgeParameter && !q.Has(name) {
+		return 0
+	}
 	number, err := strconv.ParseUint(q.Get(name), 10, 63)
 	if err != nil {
 		q.err = cmp.Or(q.err, fmt.Errorf("parameter %s is %.32q, expected an unsigned integer", name, q.Get(name)))
@@ -110,8 +114,8 @@ func NewHandler(source Peer, onError func(error)) http.Handler {
 		})
 	}
 	if holder, isHolder := source.(Holder); isHolder {
-		addRoute(holdingPath, []string{"first", "last", "read_bytes"}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
-			return holder.OpenHolding(ctx, HoldingQuery{chunkstore.VersionRange{First: ledger.Version(numbers[0]), Last: ledger.Version(numbers[1])}, int64(numbers[2])})
+		addRoute(holdingPath, []string{"first", "last", maxReadAgeParameter}, func(ctx context.Context, numbers []uint64, _ string) (io.ReadCloser, error) {
+			return holder.OpenHolding(ctx, HoldingQuery{chunkstore.VersionRange{First: ledger.Version(numbers[0]), Last: ledger.Version(numbers[1])}, time.Duration(numbers[2]) * time.Millisecond})
 		})
 	}
 	if streaming, isStreaming := source.(streamingPeer); isStreaming {

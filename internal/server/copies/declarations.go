@@ -219,7 +219,7 @@ func (g *Guard) maintainDeclaration(ctx context.Context) {
 
 // FindFirstHeldVersion is the only source of what this node declares for its files. Files that cannot be listed may have any version.
 func (s *Service) FindFirstHeldVersion(chunks *chunkstore.Store) ledger.Version {
-	holding, err := chunks.VerifyHolding(chunkstore.VersionRange{}, false, nil)
+	holding, err := chunks.VerifyHolding(chunkstore.VersionRange{}, 0, nil)
 	if err != nil {
 		return s.Config.Genesis.GetFirstAvailableVersion()
 	}

@@ -55,7 +55,7 @@ func (g *Guard) surveyPeers(ctx context.Context, verified *archiver.VerifiedChun
 	}
 	check := g.newCopyCheck(peerIDs, cluster.GetMajority(len(members)), verified)
 	// After an error, OwnDetached is empty, which only makes the check stricter.
-	own, _ := g.current.Replica.GetChunks().VerifyHolding(chunkstore.VersionRange{}, false, nil)
+	own, _ := g.current.Replica.GetChunks().VerifyHolding(chunkstore.VersionRange{}, 0, nil)
 	check.OwnDetached = own.Detached
 	return check.SurveyMembers(ctx)
 }
@@ -230,7 +230,8 @@ func (c *deferredCopier) mayOmitRest(ctx context.Context, hasCopyFailed bool) bo
 	}
 	if err != nil && ctx.Err() == nil {
 		c.Logger.Warn(message, "reason", err)
-		timing.SleepContext(ctx, repair.MaxRetryDelay)
+		// The members read chunks for each check, so the checks take a fifth of the time at most.
+		timing.SleepContext(ctx, max(repair.MaxRetryDelay, min(4*time.Since(startedAt), repair.MaxOnlineRetryDelay)))
 	}
 	return err == nil
 }

@@ -11,7 +11,9 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/repair"
+	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/server/instance"
+	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/ledger"
@@ -27,6 +29,10 @@ const (
 	removalCheckPercent = 75
 	// removalResumeTimeout is how long after a failed check its repetition may use its archive reads.
 	removalResumeTimeout = 10 * time.Minute
+	// maxRemovalDuration ends the use of earlier reads however often a request is repeated.
+	maxRemovalDuration = 24 * time.Hour
+	// removalRereadBytes are read by each member at each attempt, which takes about a second.
+	removalRereadBytes = 256 << 20
 	// lostMemberCheckLifetime is how long the leader may remove a lost member after its check has passed.
 	lostMemberCheckLifetime = time.Minute
 )
@@ -38,6 +44,10 @@ func (s *Service) getAcceptedLossVersion() ledger.Version {
 		return 0
 	}
 	return s.Archiver.GetAcceptedLossVersion()
+}
+
+func (s *Service) hasLostPrunedChunk() bool {
+	return s.Archiver != nil && s.Archiver.LacksPrunedChunk()
 }
 
 // newCopyCheck returns the check for the members memberIDs, which may include this node. It skips the archived chunks in verified, which may be nil.
@@ -65,11 +75,35 @@ func (g *Guard) newMember(id ledger.NodeID, isLost func(ledger.NodeID) bool) cat
 		}}
 	}
 	member.GetFirstVersion = func() ledger.Version {
-		first := g.getFirstHeldVersion(g.current.GetStatus().Membership, id)
+		first := g.getFirstPossibleVersion(g.current.GetStatus(), id)
 		if isLost(id) {
 			return max(first, g.getAcceptedLossVersion()+1)
 		}
 		return first
+	}
+	return member
+}
+
+// getFirstPossibleVersion is getFirstHeldVersion, except before cluster version 3, when a learner copies without a declaration.
+func (s *Service) getFirstPossibleVersion(status replica.Status, id ledger.NodeID) ledger.Version {
+	members := status.Membership
+	first := s.getFirstHeldVersion(members, id)
+	if first == membership.NoHeldVersion && !members.IsRetired(id) && max(s.Config.Genesis.GetClusterVersion(), status.ClusterVersion) < ledger.ClusterVersion3 {
+		return s.Config.Genesis.GetFirstAvailableVersion()
+	}
+	return first
+}
+
+// includeOldDisks extends the range of a silent member to all that it may ever have held. It may have
+// started from an old disk since its last declaration, which no other member can know.
+func (g *Guard) includeOldDisks(member catchup.Member) catchup.Member {
+	getDeclaredVersion := member.GetFirstVersion
+	member.GetFirstVersion = func() ledger.Version {
+		declared := getDeclaredVersion()
+		if declared == membership.NoHeldVersion {
+			return declared
+		}
+		return min(declared, max(g.Config.Genesis.GetFirstAvailableVersion(), g.getAcceptedLossVersion()+1))
 	}
 	return member
 }
@@ -84,7 +118,11 @@ type removal struct {
 	isLost func(ledger.NodeID) bool
 	// isDiskLost is the operator's statement that a lost member has no chunks.
 	isDiskLost bool
-	verified   *archiver.VerifiedChunks
+	// includesOldDisks applies includeOldDisks to the leaving members, at a cost that grows with the age of the ledger.
+	includesOldDisks bool
+	verified         *archiver.VerifiedChunks
+	// resumesFrom is catchup.CopyCheck.ResumesFrom.
+	resumesFrom time.Time
 }
 
 // checkRemoval decides every removal and replacement. It fails unless each chunk that
@@ -92,11 +130,16 @@ type removal struct {
 func (g *Guard) checkRemoval(ctx context.Context, r removal) error {
 	voterIDs := slices.DeleteFunc(slices.Clone(r.members.GetVoterIDs()), func(id ledger.NodeID) bool { return slices.Contains(r.leavingIDs, id) })
 	check := g.newCopyCheck(voterIDs, membership.GetRequiredCopyCount(len(voterIDs)), r.verified)
+	check.ResumesFrom, check.RereadBytes = r.resumesFrom, removalRereadBytes
 	for _, id := range r.leavingIDs {
 		if r.isDiskLost && r.isLost(id) {
 			continue
 		}
-		if err := check.CheckRemoval(ctx, g.newMember(id, r.isLost), r.last); err != nil && r.isLost(id) {
+		leaving := g.newMember(id, r.isLost)
+		if r.includesOldDisks || g.hasLostPrunedChunk() {
+			leaving = g.includeOldDisks(leaving)
+		}
+		if err := check.CheckRemoval(ctx, leaving, r.last); err != nil && r.isLost(id) {
 			return fmt.Errorf("without node %d there would be %w; node %[1]d is unreachable and may have intact copies: "+
 				"reconnect it, or if its disk is lost, run `ledgerkv member remove %[1]d --disk-lost`", id, err)
 		} else if err != nil {
@@ -106,11 +149,11 @@ func (g *Guard) checkRemoval(ctx context.Context, r removal) error {
 	return nil
 }
 
-// interruptedRemoval holds the archive reads of a removal check that failed.
+// interruptedRemoval holds the reads of a removal check that may have run out of time.
 type interruptedRemoval struct {
-	removedID ledger.NodeID
-	expiresAt time.Time
-	verified  *archiver.VerifiedChunks
+	removedID            ledger.NodeID
+	startedAt, expiresAt time.Time
+	verified             *archiver.VerifiedChunks
 }
 
 // CheckRequestedRemoval fails if current, whose status has supplied members, has closed since.
@@ -129,10 +172,11 @@ func (g *Guard) checkRequestedRemoval(ctx context.Context, members *ledger.Membe
 	ctx, cancel := context.WithTimeout(ctx, time.Until(instance.GetDeadline(ctx))/100*removalCheckPercent)
 	defer cancel()
 	requested := removal{
-		members: members, leavingIDs: []ledger.NodeID{removedID}, last: g.current.Replica.GetChunks().GetLastSealedVersion(), isDiskLost: isDiskLost, verified: new(archiver.VerifiedChunks),
+		members: members, leavingIDs: []ledger.NodeID{removedID}, last: g.current.Replica.GetChunks().GetLastSealedVersion(), isDiskLost: isDiskLost,
+		includesOldDisks: true, verified: new(archiver.VerifiedChunks), resumesFrom: time.Now(),
 	}
-	if earlier := g.interruptedRemoval.Load(); earlier != nil && earlier.removedID == removedID && time.Now().Before(earlier.expiresAt) {
-		requested.verified = earlier.verified
+	if earlier := g.interruptedRemoval.Load(); earlier != nil && earlier.removedID == removedID && time.Now().Before(earlier.expiresAt) && time.Since(earlier.startedAt) < maxRemovalDuration {
+		requested.verified, requested.resumesFrom = earlier.verified, earlier.startedAt
 	}
 	for checkCount, startedAt := 1, time.Now(); ; checkCount++ {
 		// An operator's request needs no wait for the member's return.
@@ -144,8 +188,10 @@ func (g *Guard) checkRequestedRemoval(ctx context.Context, members *ledger.Membe
 			break
 		}
 	}
-	// A throttle fails before the deadline if its wait would exceed it, so any failure may be a timeout.
-	g.interruptedRemoval.Store(&interruptedRemoval{removedID, time.Now().Add(removalResumeTimeout), requested.verified})
+	// A throttle fails before the deadline if its wait would exceed it, so any failure but damage may be a timeout.
+	if g.interruptedRemoval.Store(nil); !archive.IsContentError(err) && !g.hasLostPrunedChunk() {
+		g.interruptedRemoval.Store(&interruptedRemoval{removedID, requested.resumesFrom, time.Now().Add(removalResumeTimeout), requested.verified})
+	}
 	if g.current != g.Replicas.Load() {
 		return errReopening
 	} else if ctx.Err() != nil {

@@ -38,6 +38,8 @@ const (
 	alarmSnapshotState
 	// alarmSnapshotRequired is an archive that lacks its first records, and has no usable snapshot after them.
 	alarmSnapshotRequired
+	// alarmListing is a bucket whose listings need a correction that slows down with its age. Nothing is pruned.
+	alarmListing
 )
 
 // lacksRecordsLocked reports whether an alarm shows that the archive cannot supply every record.

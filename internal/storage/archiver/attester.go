@@ -39,6 +39,7 @@ func (a *attester) attestNextChunk(ctx context.Context) (hasMore bool, err error
 	defer func() {
 		if hasMore || err != nil && !errors.Is(err, errNotCurrent) {
 			a.waitingSince = time.Time{}
+			a.endWait(ctx, &a.progress.AttestationWait)
 		}
 		if !hasMore {
 			a.preparedAt = time.Time{}
@@ -95,7 +96,7 @@ func (a *attester) shouldReadBack(ctx context.Context, next ledger.ChunkName) bo
 		return false
 	}
 	if a.waitingSince.IsZero() {
-		a.waitingSince = time.Now()
+		a.waitingSince = a.resumeWait(&a.progress.AttestationWait, next.FirstVersion-1)
 	}
 	a.hasTakenOver = a.hasTakenOver && a.getRank() > 0 && !a.hasFirstMemberCaughtUp(ctx, next)
 	return a.hasTakenOver || a.findUploadedChunk(next) != nil || time.Since(a.waitingSince) >= a.getStandbyDelay(a.getRank())

@@ -21,6 +21,11 @@ func (a *Archiver) IsImpaired() bool {
 	return a.lacksRecordsLocked() || !a.unreachableSince.IsZero()
 }
 
+// LacksPrunedChunk reports whether an alarm shows that a chunk which this node has pruned is missing or damaged.
+func (a *Archiver) LacksPrunedChunk() bool {
+	return len(a.listAlarms(alarmPruned)) > 0
+}
+
 // HasInspected reports whether the first inspection of the archive has ended. VerifyVersions fails until then.
 func (a *Archiver) HasInspected() bool {
 	return a.hasInspected.Load()
@@ -30,7 +35,7 @@ func (a *Archiver) HasInspected() bool {
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
 // It skips the unchanged objects in earlier, which may be nil, and adds those that it reads.
 func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
-	isTrusted := a.HasInspected() && !a.IsImpaired()
+	isTrusted := a.HasInspected() && !a.IsImpaired() && !a.hasRefusedBucket()
 	if !isTrusted {
 		return errNotTrusted
 	}

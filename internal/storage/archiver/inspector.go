@@ -98,6 +98,9 @@ func (i *inspector) inspectObjects(ctx context.Context, end *archiveEnd) error {
 			return err
 		}
 	}
+	if err := i.checkListings(ctx); err != nil {
+		return err
+	}
 	if err := i.checkDamageReports(ctx); err != nil {
 		return err
 	}

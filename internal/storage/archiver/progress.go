@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +46,36 @@ type progress struct {
 	HasDamagedSnapshot bool `json:"has_damaged_snapshot,omitempty"`
 	// Endpoint is the server of Location. It is empty for a directory, and in the file of an earlier release.
 	Endpoint string `json:"endpoint,omitempty"`
+	// These let a wait for another member's work continue after a restart.
+	UploadWait      takeoverWait `json:"upload_wait,omitzero"`
+	AttestationWait takeoverWait `json:"attestation_wait,omitzero"`
+	SnapshotWait    takeoverWait `json:"snapshot_wait,omitzero"`
+}
+
+// takeoverWait says since when the work that follows Version has been left to the members before this one.
+type takeoverWait struct {
+	Version ledger.Version `json:"version"`
+	// StartedAt is in Unix milliseconds.
+	StartedAt int64 `json:"started_at"`
+}
+
+// resumeWait returns the start of the wait for the work after version, which an earlier process may have begun. wait is a field of a.progress.
+func (a *Archiver) resumeWait(wait *takeoverWait, version ledger.Version) time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := time.Now()
+	if startedAt := timing.ConvertToMonotonic(time.UnixMilli(wait.StartedAt), now); wait.StartedAt != 0 && wait.Version == version && !startedAt.IsZero() {
+		return startedAt
+	}
+	*wait = takeoverWait{Version: version, StartedAt: now.UnixMilli()}
+	return now
+}
+
+// endWait keeps wait if ctx has ended, because the cause is then a shutdown and not the archive.
+func (a *Archiver) endWait(ctx context.Context, wait *takeoverWait) {
+	if ctx.Err() == nil {
+		a.updateProgress(func(*progress) { *wait = takeoverWait{} })
+	}
 }
 
 // scrubProgress is the position of the scrubber's pass.

@@ -26,6 +26,8 @@ type pruner struct {
 	getLastPrunableVersion func() ledger.Version
 	// detachedDueAt is when the detached chunks are examined next.
 	detachedDueAt time.Time
+	// hasCheckedListings is set once checkListings has examined an archive with a description.
+	hasCheckedListings bool
 }
 
 func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() ledger.Version) *pruner {
@@ -35,6 +37,9 @@ func newPruner(ctx context.Context, s *session, getLastPrunableVersion func() le
 func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 	if !p.isKnownWhole() || p.isCopyingChunks() {
 		return false, nil
+	}
+	if isAccepted, err := p.isBucketAccepted(ctx); !isAccepted {
+		return false, err
 	}
 	if time.Now().After(p.detachedDueAt) {
 		if err := p.removeDetachedChunks(ctx); err != nil {
@@ -76,6 +81,18 @@ func (p *pruner) pruneChunks(ctx context.Context) (hasMore bool, err error) {
 		return false, checkErr
 	}
 	return true, errors.Join(err, p.Chunks.Prune(next, lostNames...))
+}
+
+// isBucketAccepted does not wait for the next inspection, since the first one may precede the archive's description.
+func (p *pruner) isBucketAccepted(ctx context.Context) (bool, error) {
+	if !p.hasCheckedListings {
+		hasDescription := p.getProgress().IsInitialized
+		if err := p.checkListings(ctx); err != nil {
+			return false, err
+		}
+		p.hasCheckedListings = hasDescription
+	}
+	return !p.hasRefusedBucket(), nil
 }
 
 func (p *pruner) isLost(name ledger.ChunkName) bool {

@@ -83,12 +83,13 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 	}
 	previous, err := s.readNewestSnapshot(ctx)
 	if err != nil {
-		s.waitingSince = time.Time{}
+		s.endSnapshotWait(ctx)
 		return false, err
 	}
 	if !s.needsReplacement(previous) {
 		if s.deleteDamagedSnapshots(ctx, previous); !s.isSnapshotDue(signedVersion) {
-			s.waitingSince, s.checkDueAt = time.Time{}, time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
+			s.endSnapshotWait(ctx)
+			s.checkDueAt = time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
 			return false, nil
 		}
 	}
@@ -100,6 +101,11 @@ func (s *snapshotter) archiveSnapshotIfDue(ctx context.Context) (hasMore bool, e
 		s.checkDueAt = time.Now().Add(min(s.getDelay(takeoverPolls), s.options.SnapshotInterval))
 	}
 	return isUploader && s.GetStatus().SnapshotVersion > previous.GetVersion(), err
+}
+
+func (s *snapshotter) endSnapshotWait(ctx context.Context) {
+	s.waitingSince = time.Time{}
+	s.endWait(ctx, &s.progress.SnapshotWait)
 }
 
 func (s *snapshotter) isSnapshotDue(signedVersion ledger.Version) bool {
@@ -215,11 +221,11 @@ func (s *snapshotter) isUploader(ctx context.Context, previous archive.Snapshot)
 		}
 	}
 	if s.claimSeenAt = seenAt; isClaimed {
-		s.waitingSince = time.Time{}
+		s.endSnapshotWait(ctx)
 		return false, nil
 	}
 	if s.waitingSince.IsZero() {
-		s.waitingSince = time.Now()
+		s.waitingSince = s.resumeWait(&s.progress.SnapshotWait, previous.GetVersion())
 	}
 	rank := s.getRank()
 	if previous.NodeID == ownID {
@@ -318,7 +324,8 @@ func (s *snapshotter) uploadStagedSnapshot(ctx context.Context, previous, staged
 	s.observeSnapshot(staged)
 	s.updateProgress(func(p *progress) { p.SnapshotVersion = staged.GetVersion() })
 	s.clearSnapshotAlarms(staged.GetVersion())
-	s.waitingSince, s.expiryDueAt = time.Time{}, time.Now()
+	s.endSnapshotWait(ctx)
+	s.expiryDueAt = time.Now()
 	return s.updateAlarm(alarmKey{kind: alarmSnapshotFile}, nil)
 }
 

@@ -119,7 +119,7 @@ func (u *uploader) startUploads(ctx context.Context) (err error) {
 // isOverdue covers an uploader that stores increments, so that the archive does not stall, but no chunks.
 func (u *uploader) isOverdue(next ledger.ChunkName) bool {
 	if next != u.waitingChunk {
-		u.waitingChunk, u.waitingSince = next, time.Now()
+		u.waitingChunk, u.waitingSince = next, u.resumeWait(&u.progress.UploadWait, next.FirstVersion-1)
 	}
 	return time.Since(u.waitingSince) >= u.getStandbyDelay(u.getRank())
 }

@@ -8,10 +8,14 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/ledger"
 )
+
+// archivedSuffix ends the name of a quarantined file whose chunk was read from the archive.
+const archivedSuffix = ".archived"
 
 // damagedFilePattern captures the name of a quarantined chunk, and the offset in it at which a cut-off suffix starts.
 var damagedFilePattern = regexp.MustCompile(`^(.+\.(?:open|chunk))(?:\.from-(\d{1,10})|\.unreadable-\d+)?(\.damaged)?$`)
@@ -56,11 +60,14 @@ func (s *Store) DetachOldDamagedFiles() error {
 }
 
 // linkDamagedFiles links the quarantined files of the chunks from version first and before version end.
-// An inaccessible file supplies no record, so it causes no error.
+// It omits a file without an intact record, such as a torn write. An inaccessible file supplies no record, so it causes no error.
 func (s *Store) linkDamagedFiles(first, end ledger.Version) error {
 	files, _ := s.listDamagedFiles(quarantineSuffix)
 	for _, file := range files {
 		if file.FirstVersion < first || file.FirstVersion >= end {
+			continue
+		}
+		if versions, err := s.findIntactVersions(quarantineSuffix, file); err == nil && len(versions) == 0 {
 			continue
 		}
 		path, err := s.createSiblingPath(detachedSuffix, file.fileName+quarantineSuffix)
@@ -83,8 +90,10 @@ func (s *Store) ListDetachedDamagedFiles() ([]DamagedFile, error) {
 	return s.listDamagedFiles(detachedSuffix)
 }
 
-// RemoveDetachedDamagedFile deletes a file of ListDetachedDamagedFiles.
+// RemoveDetachedDamagedFile deletes a file of ListDetachedDamagedFiles. Its original stays as evidence, under a name that no later start links.
 func (s *Store) RemoveDetachedDamagedFile(file DamagedFile) error {
+	original := s.fs.PathJoin(s.directory+quarantineSuffix, strings.TrimSuffix(file.fileName, quarantineSuffix))
+	_ = s.fs.Rename(original, original+archivedSuffix) // A failure costs one read of the archived chunk at the next start.
 	return s.fs.Remove(s.fs.PathJoin(s.directory+detachedSuffix, file.fileName))
 }
 
@@ -93,10 +102,11 @@ type damagedFileKey struct {
 	stamp fileStamp
 }
 
-// findIntactVersions reads a file of ListDetachedDamagedFiles once while it is unchanged.
-func (s *Store) findIntactVersions(file DamagedFile) ([]VersionRange, error) {
-	path := s.fs.PathJoin(s.directory+detachedSuffix, file.fileName)
+// findIntactVersions reads a file of listDamagedFiles, or its link, once while it is unchanged.
+func (s *Store) findIntactVersions(directorySuffix string, file DamagedFile) ([]VersionRange, error) {
+	path := s.fs.PathJoin(s.directory+directorySuffix, file.fileName)
 	key := damagedFileKey{file, s.readPathStamp(path)}
+	key.file.fileName = strings.TrimSuffix(file.fileName, quarantineSuffix)
 	if versions, isCached := s.intactVersions.Load(key); isCached {
 		return versions.([]VersionRange), nil
 	}
@@ -140,7 +150,7 @@ func (s *Store) addDamagedFiles(holding *Holding) error {
 		if file.FirstVersion >= holding.FirstVersion {
 			continue
 		}
-		versions, err := s.findIntactVersions(file)
+		versions, err := s.findIntactVersions(detachedSuffix, file)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			holding.PossiblyDetached = append(holding.PossiblyDetached, VersionRange{First: file.FirstVersion, Last: holding.FirstVersion - 1})
 		}

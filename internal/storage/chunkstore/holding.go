@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -60,8 +61,18 @@ func (s *Store) readPathStamp(path string) fileStamp {
 	return fileStamp{info.Size(), info.ModTime().UnixNano()}
 }
 
+// readStamp describes the start of a read of a file.
+type readStamp struct {
+	fileStamp
+	startedAt time.Time
+}
+
+func (s *Store) newReadStamp(name ledger.ChunkName) readStamp {
+	return readStamp{s.readFileStamp(name), time.Now()}
+}
+
 // recordVerification takes the stamp from before a verification, and returns result.
-func (s *Store) recordVerification(name ledger.ChunkName, stamp fileStamp, result error) error {
+func (s *Store) recordVerification(name ledger.ChunkName, stamp readStamp, result error) error {
 	if result == nil {
 		s.verifiedStamps.Store(name, stamp)
 	} else if isDamage(result) {
@@ -70,10 +81,10 @@ func (s *Store) recordVerification(name ledger.ChunkName, stamp fileStamp, resul
 	return result
 }
 
-// VerifyHolding authenticates the local chunks from the start of versions, up to a bounded amount of work. With
-// usesEarlierReads, it does not read a file that is unchanged since this process last did so, as the scrub does.
+// VerifyHolding authenticates the local chunks from the start of versions, up to a bounded amount of work.
+// It does not read an unchanged file again that this process has read within maxReadAge, which may be 0.
 // It passes each damaged chunk to reportDamage.
-func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, reportDamage func(error)) (Holding, error) {
+func (s *Store) VerifyHolding(versions VersionRange, maxReadAge time.Duration, reportDamage func(error)) (Holding, error) {
 	holding := Holding{IsDeferred: s.IsIncomplete(), FirstVersion: s.GetFirstLocalVersion(), LastVersion: s.GetLastID().Version, LastExaminedVersion: versions.Last}
 	detached, err := s.ListDetachedChunks()
 	if err != nil {
@@ -100,7 +111,7 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 		var err error
 		if isSealed {
 			held.Last, holding.ChunkEndVersion = name.LastVersion, name.LastVersion
-			err = s.verifyHeldChunk(name, usesEarlierReads, &holding.ReadBytes)
+			err = s.verifyHeldChunk(name, maxReadAge, &holding.ReadBytes)
 		}
 		switch first := s.GetFirstLocalVersion(); {
 		case next < first:
@@ -124,8 +135,9 @@ func (s *Store) VerifyHolding(versions VersionRange, usesEarlierReads bool, repo
 	return holding, nil
 }
 
-func (s *Store) verifyHeldChunk(name ledger.ChunkName, usesEarlierReads bool, readBytes *int64) error {
-	if stamp, isKnown := s.verifiedStamps.Load(name); usesEarlierReads && isKnown && stamp == s.readFileStamp(name) {
+func (s *Store) verifyHeldChunk(name ledger.ChunkName, maxReadAge time.Duration, readBytes *int64) error {
+	value, _ := s.verifiedStamps.Load(name)
+	if stamp, isKnown := value.(readStamp); isKnown && time.Since(stamp.startedAt) < maxReadAge && stamp.fileStamp == s.readFileStamp(name) {
 		return nil
 	}
 	return s.VerifyChunk(name.FirstVersion, func(bytes int) error {

@@ -230,7 +230,7 @@ func TestDetachedOpenChunkIsListedThroughItsLastRecord(t *testing.T) {
 	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, int(last))), store.Sync(), store.Prune(first), store.DeferChunksBefore(&start, true)))
 	requireLastVersion := func(expected ledger.Version) {
 		for range 2 { // The second call uses the cached result.
-			holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+			holding, err := store.VerifyHolding(VersionRange{}, 0, nil)
 			require.NoError(t, err)
 			require.Equal(t, []VersionRange{{First: first, Last: expected}}, holding.Detached, "versions of the detached open chunk")
 		}
@@ -253,7 +253,7 @@ func TestRecordsAfterDamageInADetachedOpenChunkAreListed(t *testing.T) {
 	store := f.openStore(t, vfs.NewMem())
 	require.NoError(t, errors.Join(store.AppendFrames(f.joinFrames(0, int(last))), store.Sync(), store.Prune(name.FirstVersion), store.DeferChunksBefore(&start, true)))
 	getHolding := func() Holding {
-		holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+		holding, err := store.VerifyHolding(VersionRange{}, 0, nil)
 		require.NoError(t, err)
 		return holding
 	}
@@ -317,7 +317,7 @@ func TestRecordsOfAQuarantinedOpenChunkAreListedAfterADeferral(t *testing.T) {
 			store := f.openStore(t, fileSystem)
 			require.Less(t, store.GetLastID().Version, last)
 			require.NoError(t, store.DeferChunksBefore(&start, true))
-			holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+			holding, err := store.VerifyHolding(VersionRange{}, 0, nil)
 			require.NoError(t, err)
 			require.True(t, len(holding.Detached) > 0 && holding.Detached[len(holding.Detached)-1].Last == last, "versions of the quarantined file are %v, expected through %d", holding.Detached, last)
 			require.Empty(t, holding.PossiblyDetached)
@@ -339,7 +339,7 @@ func TestFileQuarantinedByAnEarlierReleaseIsListedIfItPrecedesTheLocalChunks(t *
 	// Each start repeats the call.
 	for range 2 {
 		require.NoError(t, store.DetachOldDamagedFiles())
-		holding, err := store.VerifyHolding(VersionRange{}, false, nil)
+		holding, err := store.VerifyHolding(VersionRange{}, 0, nil)
 		require.NoError(t, err)
 		require.Equal(t, []VersionRange{{First: prunedName.FirstVersion, Last: prunedName.LastVersion}}, holding.Detached, "versions of the old quarantined file")
 		linkedFiles, err := store.ListDetachedDamagedFiles()

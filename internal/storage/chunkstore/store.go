@@ -52,7 +52,7 @@ type Store struct {
 	firstLocalVersion atomic.Uint64
 	// isIncomplete is set while chunks are deferred.
 	isIncomplete atomic.Bool
-	// verifiedStamps holds the fileStamp that each local sealed chunk had when this Store last authenticated it.
+	// verifiedStamps holds the readStamp that each local sealed chunk had when this Store last authenticated it.
 	verifiedStamps sync.Map
 	// detachedExtents caches the results of findDetachedExtent by detachedFileKey.
 	detachedExtents sync.Map

@@ -29,7 +29,7 @@ func (s *Store) CopyVerifiedChunk(first ledger.Version, output io.Writer, thrott
 		return err
 	}
 	defer closeReadOnly(file)
-	stamp := s.readFileStamp(name)
+	stamp := s.newReadStamp(name)
 	builder, _, err := s.replayStream(name, throttledReader{source: io.TeeReader(file, output), throttle: throttle})
 	if err == nil {
 		err = s.authenticateChunk(builder, func(offset int64, cause error) error { return wrapChunkError(name, offset, cause) })

@@ -21,7 +21,7 @@ func (s *Store) ResumeChunkVerification(version ledger.Version, throttle func(by
 	if !view.name.IsSealed() {
 		return fmt.Errorf("sealed chunk with version %d is %w", version, ErrNotFound)
 	}
-	stamp := s.readFileStamp(view.name)
+	stamp := s.newReadStamp(view.name)
 	stored, err := view.readStoredIndex()
 	if err != nil {
 		return err

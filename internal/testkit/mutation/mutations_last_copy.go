@@ -28,7 +28,7 @@ func init() {
 		replaceText("server/copies/deferred.go", ", !copier.declareNextChunk(ctx):", ":"),
 		replaceText("server/copies/service.go", ", g.maintainDeclaration}", "}"))
 	register("silent-member-holds-everything", processes, "TestArchiveReadsBesideADeadVoterDoNotGrowWithTheLedger/9000", "bytes read from the archive",
-		replaceText("server/copies/removal.go", "first := g.getFirstHeldVersion(g.current.GetStatus().Membership, id)", "first := ledger.Version(1)"))
+		replaceText("server/copies/removal.go", "first := g.getFirstPossibleVersion(g.current.GetStatus(), id)", "first := ledger.Version(1)"))
 	register("remove-a-learner-unchecked", processes, "TestRemovalOfAStoppedLearnerKeepsItsLastCopy", "the holder of the last copy is removed",
 		replaceText("server/copies/removal.go", "!isMember || slices.Equal", "!isMember || !members.IsVoter(removedID) || slices.Equal"))
 	register("declaration-omits-detached-files", "./internal/server/copies", "TestDeclarationCoversDetachedFiles", "first held version",
@@ -56,7 +56,7 @@ func init() {
 	register("check-only-the-last-replaced-node", "./internal/replication/membership", "TestReplacedIDsIncludeThoseOfAnUnfinishedReplacement", "removed without a check",
 		replaceText("replication/membership/change.go", "!slices.Contains(replacedIDs, node.ReplacedID)", "len(replacedIDs) == 0"))
 	register("count-an-unread-chunk", catchup, "TestOnlyAuthenticatedBytesCountAsACopy/altered", "too few copies",
-		replaceText("storage/chunkstore/holding.go", "usesEarlierReads && isKnown && stamp == s.readFileStamp(name)", "isKnown || stamp == nil"))
+		replaceText("storage/chunkstore/holding.go", "isKnown && time.Since(stamp.startedAt) < maxReadAge && stamp.fileStamp == s.readFileStamp(name)", "isKnown || stamp.sizeBytes < 0"))
 	register("prune-by-losing-a-marker", catchup, "TestLossOfTheIncompleteMarkerPrunesNothing", "count as pruned",
 		replaceText("storage/chunkstore/deferred.go", "s.writeStart(start, true)", "s.writeStart(start, false)"))
 	register("take-a-slow-link-for-a-stall", catchup, "TestSlowResponseIsNoStall", "peer sent nothing",
