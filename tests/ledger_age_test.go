@@ -35,6 +35,8 @@ const (
 
 	// Ten times the age may multiply a cost by maxGrowthFactor; the logarithm of the number of chunks grows by 1.4.
 	maxGrowthFactor = 2
+	// maxListedChunkBytes bounds the entry of one chunk in a listing.
+	maxListedChunkBytes = 200
 )
 
 // agingLedger is a cluster whose archive counts requests.
@@ -59,6 +61,10 @@ func TestCostOfOperationsGrowsLogarithmicallyWithAge(t *testing.T) {
 		young, old := young[name], old[name]
 		t.Logf("%-26s listings %4d %5d, of %5d %5d KiB; other requests %4d %5d, of %5d %5d KiB", name,
 			young.ListCount, old.ListCount, young.ListBytes>>10, old.ListBytes>>10, young.OtherCount, old.OtherCount, young.OtherBytes>>10, old.OtherBytes>>10)
+		if name == "restore" {
+			// Only a listing of all chunks shows that none is lost.
+			old.ListBytes -= oldChunkCount * maxListedChunkBytes
+		}
 		assert.LessOrEqual(t, old.ListCount, maxGrowthFactor*young.ListCount+margin.ListCount, "the listings of %s grow with the age", name)
 		assert.LessOrEqual(t, old.ListBytes, maxGrowthFactor*young.ListBytes+margin.ListBytes, "the listed bytes of %s grow with the age", name)
 		assert.LessOrEqual(t, old.OtherCount, maxGrowthFactor*young.OtherCount+margin.OtherCount, "the requests of %s grow with the age", name)

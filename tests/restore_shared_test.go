@@ -4,6 +4,7 @@ package tests
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,7 +40,9 @@ func TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem(t *testing.T) {
 	}
 	chunks := findPaths(t, location, "*", "ledger", "*.chunk")
 	lost, _ := ledger.ParseChunkName(filepath.Base(chunks[20]))
-	removeFile(t, chunks[20])
+	original, err := os.ReadFile(chunks[20])
+	require.NoError(t, err)
+	damageFile(t, damageInvert, chunks[20], "", 0.5)
 
 	fromBackup := runJSONCommand[restore.Result](ctx, t, listArguments(backupLocation)...)
 	require.Equal(t, lost.FirstVersion-1, fromBackup.Parent.SharedVersion, "the backup has the lost chunk")
@@ -56,6 +59,9 @@ func TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem(t *testing.T) {
 	waitUntil(ctx, t, "the new node reports the lost chunk", func() bool { return getStatus(ctx, t, child.Nodes[0]).Archive.AlarmCount > 0 })
 	require.NoError(t, child.Stop(ctx))
 
-	removeFile(t, chunks[len(chunks)-200])
-	require.Contains(t, runFailingCommand(ctx, t, 1, listArguments(location)...), "--accept-missing-history")
+	removeFile(t, chunks[20])
+	require.Contains(t, runFailingCommand(ctx, t, 1, listArguments(location)...), "--accept-missing-history", "an old chunk is missing")
+	require.NoError(t, os.WriteFile(chunks[20], original, 0o600))
+	damageFile(t, damageInvert, chunks[len(chunks)-200], "", 0.5)
+	require.Contains(t, runFailingCommand(ctx, t, 1, listArguments(location)...), "--accept-missing-history", "a recent chunk is altered")
 }

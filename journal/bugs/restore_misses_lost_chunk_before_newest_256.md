@@ -1,17 +1,13 @@
-# A restore into its own archive succeeds although an old chunk is missing (open)
+# A restore into its own archive succeeded although an old chunk was missing
 
-Case: `restore_misses_lost_chunk_before_newest_256`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_misses_lost_chunk_before_newest_256`. A model tester found it on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed.** The restore exited 0 with the same warning as for an intact archive, and the history of a key got 503.
 
-**Trigger:** several faults. An archive of over 300 chunks loses one of its first 20, and the cluster is lost. `restore ARCHIVE --archive ARCHIVE` follows.
+**Cause.** Of the chunks before the newest 256, only the first was looked for.
 
-**Promise:** docs/operations/backup.md#earlier-records: a lost chunk fails the command. BACKUP-8 and KNOWN_ISSUES.md state this limit, without a script.
+**Fix.** They are listed, and a gap makes the command check all of them, which ends in the usual refusal ([388](../decisions/388-checking-shared-chunks.md)).
 
-**Observed:** exit status 0, with a general warning of unchecked versions that names no lost chunk. The history of a key in that chunk gets 503 (3 of 3 runs). The control, which loses the 100th newest chunk, fails the restore and passes. A loss of the very first chunk is detected too.
+**Test.** The case, `TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem` and the mutation `archive-proof/old-shared-chunks-are-not-listed`.
 
-**Cause:** internal/admin/restore/history_copy.go:23, `checkedChunkCount`, and `findFirstChecked`.
-
-**Elsewhere:** none found.
-
-**Fix hint:** a listing finds gaps without reading any object; the nodes' inspection lists 900 chunks at a time.
+**Cost and limits.** One request for each 1,000 chunks. If the archive is the only source, an old chunk that is altered is still left to the scrub, with the warning.

@@ -1,17 +1,13 @@
-# A restore from an intact backup relies on an altered archived chunk (open)
+# A restore from an intact backup relied on an altered archived chunk
 
-Case: `restore_shares_altered_archived_chunk`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restore_shares_altered_archived_chunk`. A model tester found it on release 0.3.0.
 
-**Class:** other broken promise (a loss once the old backup is deleted)
+**How it showed.** The restore exited 0 without a warning. The history of a key got 503, and the first backup of the new cluster failed.
 
-**Trigger:** several faults. One byte of an archived chunk changes, and the cluster is lost. `restore BACKUP --archive ARCHIVE` follows, as the manual advises for a long history.
+**Cause.** A shared chunk was read only if a ledger directory had it too. Otherwise only its size was compared.
 
-**Promise:** BACKUP-7 and BACKUP-8 (docs/operations/backup.md#earlier-records), which limit the check only "if the shared archive is the only source". Only journal/bugs/recover_shares_truncated_archived_chunk.md admits it.
+**Fix.** Each checked chunk is read and compared with its attestation, whatever the sources are. From the first that differs, the chunks are copied from another source ([388](../decisions/388-checking-shared-chunks.md)).
 
-**Observed:** the restore exits 0 without a warning, although the backup has the intact chunk. The key's history gets 503 on all three nodes, and the new cluster's first backup fails (3 of 3 runs). The control passes.
+**Test.** The case, `TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem` and the mutation `archive-proof/shared-chunks-are-not-read`.
 
-**Cause:** internal/admin/restore/history_copy.go, `findSharedEnd`, sets `firstLocal` only from ledger directories. internal/storage/archive/shared_attestations.go:23 therefore checks only the size of a chunk that a backup also has.
-
-**Elsewhere:** by the code, `--history LOCATION`, which the warning about unchecked chunks recommends.
-
-**Fix hint:** read each shared chunk that another source could replace, or warn that the bytes are unchecked.
+**Cost and limits.** A restore from a backup into the parent's archive reads that whole archive. One from the archive itself reads 256 chunks.

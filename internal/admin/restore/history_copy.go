@@ -128,7 +128,7 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent, 
 	if err != nil {
 		return 0, err
 	}
-	// As in pruning, a node's copy is given up only for archived bytes that were read.
+	// A node's files can replace a damaged chunk, so none of them is left unchecked.
 	firstLocal := ledger.Version(math.MaxUint64)
 	for _, source := range c.sources[:c.directoryCount] {
 		listed, err := source.listFrom(0)
@@ -142,7 +142,8 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent, 
 		if err != nil {
 			return 0, err
 		}
-		return stored.FindVerifiableEnd(ctx, verifier, first, firstLocal, last)
+		// As in pruning, only archived bytes that were read are relied on.
+		return stored.FindVerifiableEnd(ctx, verifier, first, first, last)
 	}
 	first, err := c.findFirstChecked(ctx, stored, link, min(localFirst, firstLocal))
 	if err != nil {
@@ -156,7 +157,7 @@ func (c *historyCopier) findSharedEnd(ctx context.Context, link *ledger.Parent, 
 	return checkFrom(parent.GetFirstAvailableVersion())
 }
 
-// findFirstChecked returns the start of the first shared chunk that must be checked, or 0 for all of them.
+// findFirstChecked returns the start of the first shared chunk that must be read, or 0 for all of them. The earlier ones are listed.
 //
 // No other source could replace a damaged older one, so a check could repair only the loss of all attestations of an intact chunk.
 // The new nodes find it in their inspection and scrub, as the old ones would have, and authenticate each chunk that they read.
@@ -168,11 +169,28 @@ func (c *historyCopier) findFirstChecked(ctx context.Context, stored *archive.Ar
 	if chain, err := stored.ReadHandovers(ctx); err != nil || len(chain) > len(link.Chain) {
 		return 0, archive.IgnoreDamage(err)
 	}
-	// An archive that lacks its first chunk was never the whole history.
-	if oldest, err := stored.FindNextChunk(ctx, 0); err != nil || oldest.FirstVersion != link.Genesis.GetFirstAvailableVersion() {
+	first, err := stored.FindEarlierStart(ctx, limit, checkedChunkCount)
+	if err != nil {
 		return 0, err
 	}
-	return stored.FindEarlierStart(ctx, limit, checkedChunkCount)
+	if isWhole, err := hasConsecutiveChunks(ctx, stored, link.Genesis.GetFirstAvailableVersion(), first); err != nil || !isWhole {
+		return 0, err
+	}
+	return first, nil
+}
+
+// hasConsecutiveChunks reports whether the listed chunks hold each version from next and before end once. It reads no object.
+func hasConsecutiveChunks(ctx context.Context, stored *archive.Archive, next, end ledger.Version) (bool, error) {
+	err := archive.RetryRequest(ctx, func() error {
+		for chunk, err := range stored.IterateChunks(ctx, next) {
+			if err != nil || next >= end || chunk.Name.FirstVersion != next {
+				return err
+			}
+			next = chunk.Name.LastVersion + 1
+		}
+		return nil
+	})
+	return next >= end, err
 }
 
 // shareEarlierChunks records in link that the chunks before next stay in sharedSource, if the last

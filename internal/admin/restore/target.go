@@ -174,7 +174,7 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 			result.Parent.FirstVersion, loss)
 	}
 	if result.UncheckedVersion = min(history.uncheckedVersion, result.Parent.SharedVersion); result.UncheckedVersion != 0 {
-		parent.AddWarning("the state is verified, but the archived chunks through version %d are not. If one is lost, the new nodes raise an alarm, the records through it get 503, and each full backup fails. "+
+		parent.AddWarning("the state is verified, but the archived chunks through version %d are not read. If one is altered, the new nodes raise an alarm, the records through it get 503, and each full backup fails. "+
 			"Only another restore corrects that, so if you doubt the archive, check every chunk now: repeat the command with --accept-missing-history, or with --history LOCATION of a backup", result.UncheckedVersion)
 	}
 	if result.Parent.KeepsClientIDs, result.Warnings = t.KeepClientIDs, parent.Warnings; t.DryRun {
