@@ -55,7 +55,7 @@ func (s Source) Export(ctx context.Context, options ExportOptions, output io.Wri
 		return fmt.Errorf("export format is %q, expected %q or %q", options.Format, FormatJSONLines, FormatCSV)
 	}
 	prefix, excludedTime := []byte(options.Prefix), getTimestampBefore(options.FromTime)
-	selector := recordSelector{versions: options.Range, matches: func(record *ledger.Record) bool {
+	selector := recordSelector{versions: options.Range, needsWholeRange: true, matches: func(record *ledger.Record) bool {
 		return record.Kind == ledger.KindTransaction && (options.FromTime.IsZero() || record.Time > excludedTime) &&
 			slices.ContainsFunc(record.Writes, func(write ledger.Write) bool { return bytes.HasPrefix(write.Key, prefix) })
 	}}

@@ -17,12 +17,13 @@ type MembershipRecord struct {
 
 // ReadMemberships calls visit with each signed membership record in versions, in order. For a range that is longer
 // than the distance between two of s.Snapshots, it takes the earlier records from the newest snapshot, whose signature proves that none is omitted.
+// It fails if versions goes beyond the source.
 func (s Source) ReadMemberships(ctx context.Context, versions Range, visit func(MembershipRecord) error) error {
 	base, err := s.findBaseSnapshot(ctx, lastPossibleVersion)
 	if err != nil {
 		return err
 	} else if base == nil || !base.sparesRecords(versions) {
-		_, err := readRecordsOfKind(ctx, s, ledger.KindMembership, recordSelector{versions: versions}, parseMembershipRecord, visit)
+		_, err := readRecordsOfKind(ctx, s, ledger.KindMembership, recordSelector{versions: versions, needsWholeRange: true}, parseMembershipRecord, visit)
 		return err
 	}
 	s, reportCoverage := s.deferCoverageReport()
@@ -46,6 +47,9 @@ func (s Source) ReadMemberships(ctx context.Context, versions Range, visit func(
 		return err
 	} else if coverage.lastVersion < base.ID.Version {
 		return fmt.Errorf("ledger ends at version %d, before the snapshot of version %d", coverage.lastVersion, base.ID.Version)
+	}
+	if err := coverage.checkRange(versions, s.getSignatureOptions().IncludeUnsigned); err != nil {
+		return err
 	}
 	earlier, err := base.readMemberships(coverage)
 	if err != nil {

@@ -62,6 +62,16 @@ func (c *Coverage) addEarlierRead(earlier Coverage) {
 	}
 }
 
+// checkRange fails unless c has every selected record of versions. A range without an end may start just after the last record.
+func (c *Coverage) checkRange(versions Range, includesUnsigned bool) error {
+	if versions.To > c.lastVersion || versions.From > c.lastVersion+1 {
+		return fmt.Errorf("ledger ends at version %d, before version %d, so the copy may lack records of the range", c.lastVersion, max(versions.From, versions.To))
+	} else if versions.To != 0 && c.UnsignedCount > 0 && !includesUnsigned {
+		return fmt.Errorf("%w: no checkpoint follows versions %d to %d", ErrUnsigned, c.UnsignedVersions.From, c.UnsignedVersions.To)
+	}
+	return nil
+}
+
 func (o SignatureOptions) checksNoSignature() bool {
 	return o.IncludeUnsigned && o.Genesis == nil && o.Checkpoint == nil
 }
@@ -119,6 +129,11 @@ func (s Source) readSignedBatches(ctx context.Context, selector recordSelector, 
 	coverage.lastVersion, coverage.SignedVersion = min(coverage.lastVersion, examinedVersion), min(coverage.SignedVersion, examinedVersion)
 	if coverage.SignedVersion == 0 && coverage.UnsignedCount > 0 && !options.IncludeUnsigned {
 		return Coverage{}, fmt.Errorf("%w: no checkpoint follows versions %d to %d", ErrUnsigned, coverage.UnsignedVersions.From, coverage.UnsignedVersions.To)
+	}
+	if selector.needsWholeRange {
+		if err := coverage.checkRange(selector.versions, options.IncludeUnsigned); err != nil {
+			return Coverage{}, err
+		}
 	}
 	if options.ReportCoverage != nil {
 		options.ReportCoverage(coverage)

@@ -14,9 +14,9 @@ type Snapshot struct {
 }
 
 // ReadSnapshots calls visit with each signed snapshot record in versions, in order. The
-// digests are the recorded ones; Verify and Replay recompute them.
+// digests are the recorded ones; Verify and Replay recompute them. It fails if versions goes beyond the source.
 func (s Source) ReadSnapshots(ctx context.Context, versions Range, visit func(Snapshot) error) error {
-	_, err := readRecordsOfKind(ctx, s, ledger.KindSnapshot, recordSelector{versions: versions}, func(record *ledger.Record) (Snapshot, error) {
+	_, err := readRecordsOfKind(ctx, s, ledger.KindSnapshot, recordSelector{versions: versions, needsWholeRange: true}, func(record *ledger.Record) (Snapshot, error) {
 		digest, err := parseStateDigest(record)
 		return Snapshot{ID: record.ID, StateDigest: digest}, err
 	}, visit)

@@ -22,6 +22,8 @@ type recordSelector struct {
 	matches  func(*ledger.Record) bool
 	// needsSignedEnd is set if the absence of a match is a result, which needs a signature of versions.To.
 	needsSignedEnd bool
+	// needsWholeRange fails a read whose versions go beyond the source, or whose versions.To follows omitted records.
+	needsWholeRange bool
 	// start, unless its version is 0, is the root that the ledger must have directly before versions.
 	start ledger.Checkpoint
 	// needsEndRoot requests the fields end and keptCheckpoint of the Coverage.

@@ -4,7 +4,6 @@ package tests
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +33,7 @@ func TestAuditCompareFailsIfAVoterHasNotAttested(t *testing.T) {
 	require.Contains(t, runCommand(c.ctx, t, append(arguments, "--allow-missing-attestations")...), "voter 3 has not attested")
 }
 
-func TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter(t *testing.T) {
+func TestAuditCompareExcusesAStoppedVoterOnlyOnceItIsRemoved(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 3, ChunkSizeBytes: 4 << 10, Archive: config.ArchiveOptions{Location: t.TempDir()}})
@@ -54,9 +53,8 @@ func TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter(t *testing.T) {
 	require.NoError(t, err)
 	bucket, err := nodeConfig.OpenArchive()
 	require.NoError(t, err)
-	countGaps := func(removalInterval time.Duration) (missingCount, removedCount int) {
+	countGaps := func() (missingCount, removedCount int) {
 		source := archiveaudit.NewSource(ctx, archive.NewWithAncestors(bucket, genesis), "")
-		source.RemovalInterval = removalInterval
 		report, err := source.CompareAttestations(genesis, 0)
 		require.NoError(t, err)
 		for _, gap := range report.Missing {
@@ -68,18 +66,14 @@ func TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter(t *testing.T) {
 	}
 	killNodes(t, cluster.Nodes[2])
 	archiveChunks()
-	missingCount, removedCount := countGaps(time.Hour)
+	missingCount, removedCount := countGaps()
 	require.Equal(t, []int{1, 0}, []int{missingCount, removedCount}, "a voter that was never removed is excused")
 
-	const downtime = time.Second
-	time.Sleep(2 * downtime)
 	waitUntil(ctx, t, "node 3 is removed", func() bool {
 		_, err := writer.RemoveMemberWithLostDisk(ctx, 3)
 		return err == nil
 	})
 	archiveChunks()
-	missingCount, removedCount = countGaps(time.Hour)
+	missingCount, removedCount = countGaps()
 	require.Equal(t, []int{0, 1}, []int{missingCount, removedCount})
-	missingCount, removedCount = countGaps(downtime)
-	require.Equal(t, []int{1, 0}, []int{missingCount, removedCount}, "a voter that was down for longer than the interval is excused")
 }

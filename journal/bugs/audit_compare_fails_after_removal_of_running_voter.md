@@ -8,4 +8,6 @@
 A voter that had been down for a week is still reported, as [184](../decisions/184-every-voter-must-attest.md) requires. One that died in that last minute is not, and the output names the copies that were not compared.
 The alternative, that a voter attests before it stops, was not built: the node may not have its last records or their checkpoint, and the operator may end it at once.
 
-**Test.** The case of this name, and `TestAuditCompareExcusesOnlyTheLastChunksOfARemovedVoter`.
+**Test.** The case of this name, and `TestAuditCompareExcusesAStoppedVoterOnlyOnceItIsRemoved`.
+
+[Decision 387](../decisions/387-what-an-audit-covers.md) later removed the limit of one minute.

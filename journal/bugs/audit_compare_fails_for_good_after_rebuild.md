@@ -1,17 +1,13 @@
-# After one disk replacement, audit compare --archive fails on a healthy cluster (open)
+# After one disk replacement, `audit compare --archive` failed on a healthy cluster
 
-Case: `audit_compare_fails_for_good_after_rebuild`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `audit_compare_fails_for_good_after_rebuild`. A model tester found it on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed.** Every comparison exited 1 with "the voters [3] have not attested every chunk". The same followed the replacement of a node that had been dead for over a minute.
 
-**Trigger:** one ordinary fault. A node loses its disk, and the others seal and prune chunks before it rebuilds.
+**Cause.** The command required attestations that the node could never make. The remedy, `--allow-missing-attestations`, also excused a stopped voter.
 
-**Promise:** BRIEF-S3 (auditors require every replica's files to match). AUDIT-16 and docs/operations/archive.md#auditing state the behaviour.
+**Fix.** If another voter has attested each of its chunks, a gap is listed without a failure when the node has attested a later chunk, or is no longer a voter ([387](../decisions/387-what-an-audit-covers.md)).
 
-**Observed:** `ledgerkv status` exits 0, and the rebuilt node attests new chunks. Every comparison for 30 s exits 1 with "the voters [3] have not attested every chunk" (3 of 3 runs). By the manual, the node never attests them. The control passes, and so does a rebuild from the peers' WAL.
+**Test.** The case, `TestComparisonMatchesAModelOfTheRange` and `TestAuditCompareExcusesAStoppedVoterOnlyOnceItIsRemoved`.
 
-**Cause:** internal/cli/auditcmd/compare.go:171 requires attestations of chunks that a rebuilt node never had. The remedy `--allow-missing-attestations` also excuses a voter that has stopped.
-
-**Elsewhere:** by the manual, a dead node that is replaced after more than a minute.
-
-**Fix hint:** a later attested chunk's header commits to all earlier records, so excuse a gap that the same voter's later attestation follows. Or have the rebuilt node attest the archived chunks that it authenticates.
+**Cost and limits.** The loss of one voter's attestation of an old chunk is listed as `implied`, and no longer fails the command.

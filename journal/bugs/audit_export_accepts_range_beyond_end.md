@@ -1,17 +1,13 @@
-# audit export --to VERSION succeeds on a copy that ends earlier (open)
+# `audit export --to VERSION` succeeded on a copy that ended earlier
 
-Case: `audit_export_accepts_range_beyond_end`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `audit_export_accepts_range_beyond_end`. A model tester found it on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** It printed 100 of 200 puts and exited 0. So did `members` and `snapshots`, and an export whose whole range followed the end.
 
-**Trigger:** plain use. An auditor exports an outdated copy with `--to` and a version beyond its end.
+**Cause.** The reader ended at the last record without comparing it with the range.
 
-**Promise:** AUDIT-3 (commands report omissions) and AUDIT-12. docs/operations/audit.md makes the same request fail with a time, because "the copy may lack transactions".
+**Fix.** The three commands, and their functions in package `audit`, fail if the copy ends before `--to` or before the predecessor of `--from`, or if a selected record through `--to` is unsigned ([387](../decisions/387-what-an-audit-covers.md)).
 
-**Observed:** exit status 0 with 100 of 200 puts. Standard error has only the usual "signed by a majority through version 103" (3 of 3 runs). `members` and `snapshots` exit 0 too, while `verify`, `replay` and `get` exit 1. The control passes.
+**Test.** The case, `TestReadsOfARangeBeyondTheEndFail` and its mutation.
 
-**Cause:** audit/records.go:28: "versions.To may exceed the last version".
-
-**Elsewhere:** an export whose whole range follows the end prints nothing and exits 0 (seen once).
-
-**Fix hint:** fail if `--to` exceeds the last version, as `replay` does.
+**Cost and limits.** A script that passed a large `--to` for "the end" must omit it. `ReadRecords` keeps its documented behaviour.

@@ -1,17 +1,13 @@
-# An audit reports a damaged archive if its snapshot expires while it reads (open)
+# An audit reported a damaged archive if its snapshot expired while it read
 
-Case: `audit_reports_expired_snapshot_as_damage`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `audit_reports_expired_snapshot_as_damage`. A model tester found it on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** `audit replay --from` failed with "archive is damaged" on a healthy cluster.
 
-**Trigger:** plain use. `audit replay --archive --from` reads a snapshot of a running cluster, whose nodes meanwhile delete it under `keep_snapshots`. The script pauses the command in place of a long read.
+**Cause.** Each missing file of a snapshot was a failed check.
 
-**Promise:** AUDIT-13 and ARCHIVE-8 (docs/operations/audit.md#signed-snapshots). A failed check should mean lost or altered objects.
+**Fix.** The nodes delete a description before its files. If the description is gone or replaced, `replay`, `get` and `members` now fail with "the audit is incomplete", and say that the snapshot expired.
 
-**Observed:** exit status 1 with "archive is damaged: read ... object does not exist", while the cluster has no alarm (3 of 3 runs). Without any pause, 2 of 28 replays also reported damage, with a snapshot every second. The control, in which no snapshot expires, passes.
+**Test.** The case, `TestSnapshotThatExpiresDuringAnAuditIsNoDamage` and its mutation.
 
-**Cause:** internal/storage/archiveaudit/snapshots.go:66 makes each missing file a failed check, without looking whether the snapshot still exists.
-
-**Elsewhere:** by the code, `audit get` and `audit members`. With the defaults it needs the oldest kept snapshot, or an interim one, and a long read.
-
-**Fix hint:** if the snapshot's description is gone too, start again from another one, or say that it expired.
+**Cost and limits.** The command does not start again by itself: it may have printed keys, and the snapshots before an expired one are gone too.

@@ -1,17 +1,13 @@
-# After finalizing, 0.2.0 cannot restore the archive even to its own versions (open)
+# After finalizing, 0.2.0 could not restore the archive even to its own versions
 
-Case: `previous_release_cannot_restore_archive_after_finalizing`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `previous_release_cannot_restore_archive_after_finalizing`. A model tester found it on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed.** Its `restore --to` failed with "unknown record kind", also for a version several chunks before the finalize step.
 
-**Trigger:** plain use. A cluster with an archive is upgraded and finalized. To go back, the operator runs `restore --to` of 0.2.0 with a version from before the upgrade.
+**Cause.** Release 0.2.0 decodes every record of a location. New code cannot change that, and cannot keep the later records out of the archive either, because a chunk's bytes and name follow from the ledger.
 
-**Promise:** UPGRADE-10 protects only backup locations. docs/operations/upgrading.md#go-back says that the archive "has no such protection".
+**Fix.** `audit extract --before-upgrade` writes a backup of the records before the finalize step, which 0.2.0 restores. `upgrade finalize` and `fleet finalize` name that command for a cluster with an archive, also in a dry run. A notice alone would have passed the case, and left no way back.
 
-**Observed:** `upgrade finalize` does not mention the archive. The restore exits 1 with "corrupt ledger data: ... unknown record kind" (3 of 3 runs). The control, without the finalize step, passes.
+**Test.** The case, and `TestPreviousReleaseRestoresAnExtractOfAFinalizedArchive` with the binary of 0.2.0.
 
-**Cause:** the nodes add records of cluster version 3 to the same location, and 0.2.0 decodes the records after `--to` too. The only guard is in internal/admin/backup/destination.go:70.
-
-**Elsewhere:** none found.
-
-**Fix hint:** have `upgrade finalize` warn unless a backup from before it exists, or let `audit extract` write a source that 0.2.0 can restore.
+**Cost and limits.** The command reads the archive twice, and the restore replays from version 1. It refuses a ledger that was restored without its whole history, whose snapshots from before the step may have expired.

@@ -87,6 +87,9 @@ type FinalizeResult struct {
 	ClusterVersion ledger.ClusterVersion `json:"cluster_version"`
 	Error          string                `json:"error,omitempty"`
 
+	// HasArchive is set if a node that answered has an archive.
+	HasArchive bool `json:"-"`
+
 	ledgerID string
 }
 
@@ -133,6 +136,7 @@ func (r *ClusterReport) DescribeUnusedAuthorities() (sentences []string) {
 func FinalizeCluster(ctx context.Context, connection *client.Client, endpoints []string, options FinalizeOptions) FinalizeResult {
 	report := QueryCluster(ctx, connection, endpoints, QueryOptions{Timeout: options.Timeout, MaxLag: DefaultMaxLag})
 	result := FinalizeResult{Name: report.Name, ClusterVersion: report.ClusterVersion, ledgerID: report.LedgerID}
+	result.HasArchive = slices.ContainsFunc(report.Nodes, func(node NodeReport) bool { return node.Status != nil && node.Status.Archive != nil })
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	switch err := report.checkFinalization(options); {

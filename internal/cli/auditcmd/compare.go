@@ -22,9 +22,6 @@ import (
 // attestationTimeout exceeds the time in which a running cluster attests an uploaded chunk.
 const attestationTimeout = 10 * time.Second
 
-// removalInterval covers the time that a running voter takes to attest a sealed chunk.
-const removalInterval = time.Minute
-
 type auditCompareFlags struct {
 	archive    *archiveFlags
 	trustPath  string
@@ -57,8 +54,9 @@ func newAuditCompareCommand() *cobra.Command {
 		Long: `Check that replicas hold the same bytes, or name the first differing version.
 
 With --archive and --trust, any number of directories is compared with the archive,
-and each archived chunk with the signed attestation of every voter. The command
-names each range that a voter has not attested, and then exits with status 1.`,
+and each archived chunk with the signed attestation of every voter. The exit status
+is 1 if the archive lacks a selected version, or if a present voter has attested
+neither a chunk nor a later one.`,
 		Example: `  ledgerkv audit compare node-1/ledger node-2/ledger node-3/ledger
   ledgerkv audit compare --archive s3://ledgers/rotterdam --trust trust.json`,
 		Args: func(command *cobra.Command, directories []string) error {
@@ -129,10 +127,13 @@ func (f *auditCompareFlags) compareReplicas(ctx context.Context, directories []s
 			return report, err
 		}
 	}
-	archived.AttestationTimeout, archived.RemovalInterval, archived.LastComparedVersion = attestationTimeout, removalInterval, f.versions.To
+	archived.AttestationTimeout, archived.LastComparedVersion = attestationTimeout, f.versions.To
 	// A backup has no attestation, and is compared with directories only.
 	if report.Attestations, err = archived.CompareAttestations(genesis, f.versions.From); err == nil && len(report.Attestations.Replicas)+len(report.Attestations.Missing)+len(directories) == 0 {
 		err = fmt.Errorf("nothing was compared: %s has no attestation from version %d on", archived.GetLocation(), max(f.versions.From, 1))
+	}
+	if err == nil && f.versions.To != 0 {
+		err = f.selection.checkRangeIsReached(ctx, archived)
 	}
 	return report, err
 }
@@ -169,7 +170,7 @@ func (r compareReport) checkAllVotersAttested() error {
 		nodeIDs = append(nodeIDs, missing.NodeID)
 	}
 	return fmt.Errorf("the audit is incomplete: the voters %v have not attested every chunk, so their replicas are not compared; "+
-		"start them or, for a node that was rebuilt or lost, use --from or --allow-missing-attestations", slices.Compact(nodeIDs))
+		"start, replace or remove them, or use --from or --allow-missing-attestations", slices.Compact(nodeIDs))
 }
 
 func (r compareReport) printText(stdout io.Writer) {
@@ -195,7 +196,10 @@ func (r compareReport) printText(stdout io.Writer) {
 			fmt.Fprintf(stdout, "node %d attests %d chunks between versions %d and %d\n", attested.NodeID, attested.ChunkCount, attested.FirstVersion, attested.LastVersion)
 		}
 		for _, removed := range r.Attestations.Removed {
-			fmt.Fprintf(stdout, "node %d was removed just after the %d chunks from version %d to %d were sealed; its copies of those are not compared\n", removed.NodeID, removed.ChunkCount, removed.FirstVersion, removed.LastVersion)
+			fmt.Fprintf(stdout, "node %d was removed before it attested the %d chunks from version %d to %d; its copies of those are not compared\n", removed.NodeID, removed.ChunkCount, removed.FirstVersion, removed.LastVersion)
+		}
+		for _, implied := range r.Attestations.Implied {
+			fmt.Fprintf(stdout, "node %d attests the records of the %d chunks from version %d to %d only through a later chunk, as after a rebuild\n", implied.NodeID, implied.ChunkCount, implied.FirstVersion, implied.LastVersion)
 		}
 		for _, missing := range r.Attestations.Missing {
 			fmt.Fprintf(stdout, "voter %d has not attested the %d chunks from version %d to %d\n", missing.NodeID, missing.ChunkCount, missing.FirstVersion, missing.LastVersion)

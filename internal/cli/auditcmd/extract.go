@@ -1,7 +1,6 @@
 package auditcmd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,6 +15,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/cli/cmdline"
+	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -27,6 +26,7 @@ func newAuditExtractCommand() *cobra.Command {
 	var flags *archiveFlags
 	var versions audit.Range
 	var selection *rangeFlags
+	var isBeforeUpgrade bool
 	command := &cobra.Command{
 		Use:   "extract OUTPUT_DIR --archive LOCATION",
 		Short: "Copy an archive or a backup into an ordinary ledger directory",
@@ -51,6 +51,13 @@ node's files. The command checks no signature: verify the directory afterwards.`
 			if err != nil {
 				return err
 			}
+			if isBeforeUpgrade {
+				last, err := extractBackupBeforeUpgrade(command.Context(), source, directory)
+				if err == nil {
+					_, err = fmt.Fprintf(command.OutOrStdout(), "wrote a backup of the versions through %d to %s; restore it with the previous release\n", last, directory)
+				}
+				return explainAuditError(err)
+			}
 			if err := selection.resolveChunkRange(command.Context(), audit.Source{Archive: source}, audit.SignatureOptions{}); err != nil {
 				return explainAuditError(err)
 			}
@@ -58,15 +65,20 @@ node's files. The command checks no signature: verify the directory afterwards.`
 			if err != nil {
 				return err
 			}
-			if names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool {
-				return name.IsSealed() && name.LastVersion < versions.From || versions.To != 0 && name.FirstVersion > versions.To
-			}); len(names) == 0 {
+			if names = archiveaudit.SelectChunks(names, versions); len(names) == 0 {
 				return fmt.Errorf("%s has no chunk with the selected versions", source.GetLocation())
 			}
-			if err := checkChunksAreConsecutive(names, versions); err != nil {
+			if err := archiveaudit.CheckChunksAreConsecutive(names, versions); err != nil {
 				return fmt.Errorf("%s: %w", source.GetLocation(), err)
 			}
-			if err := extractChunks(command.Context(), source, names, directory); err != nil {
+			if !names[len(names)-1].IsSealed() {
+				if err := selection.checkRangeIsReached(command.Context(), source); err != nil {
+					return explainAuditError(err)
+				}
+			}
+			if err := createDirectoryAtomically(directory, func(temporaryDirectory string) error {
+				return extractChunks(command.Context(), source, names, temporaryDirectory)
+			}); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "extracted %s through %s to %s\n", names[0], names[len(names)-1], directory)
@@ -75,51 +87,41 @@ node's files. The command checks no signature: verify the directory afterwards.`
 	}
 	flags = addArchiveFlags(command)
 	selection = addRangeFlags(command, &versions)
+	command.Flags().BoolVar(&isBeforeUpgrade, "before-upgrade", false, "write a backup of the records before the last upgrade finalize, which the previous release can restore")
+	command.MarkFlagsMutuallyExclusive("before-upgrade", "from")
+	command.MarkFlagsMutuallyExclusive("before-upgrade", "to")
 	command.Flag("archive").Usage = "`LOCATION` of the archive or the backup"
 	command.Flag("ledger-id").Usage = "`ID` of the ledger in the archive (default: the only one)"
 	command.Flag("to").Usage = strings.Replace(command.Flag("to").Usage, "signed ", "", 1)
 	return command
 }
 
-// checkChunksAreConsecutive fails at a gap or an overlap, and if a given end of versions is in no chunk.
-func checkChunksAreConsecutive(names []ledger.ChunkName, versions audit.Range) error {
-	next := min(cmp.Or(versions.From, names[0].FirstVersion), names[0].FirstVersion)
-	for _, name := range names {
-		if name.FirstVersion > next {
-			return fmt.Errorf("no chunk holds versions %d to %d; select the versions on one side with --from or --to", next, name.FirstVersion-1)
-		} else if name.FirstVersion < next {
-			return fmt.Errorf("chunk %s overlaps the chunk that ends at version %d", name, next-1)
-		}
-		next = name.LastVersion + 1
-	}
-	if names[len(names)-1].IsSealed() && versions.To >= next {
-		return fmt.Errorf("no chunk holds versions %d to %d; lower --to", next, versions.To)
-	}
-	return nil
-}
-
-// extractChunks renames a temporary directory, because a partial one would pass for a shorter ledger.
-func extractChunks(ctx context.Context, source audit.Archive, names []ledger.ChunkName, directory string) error {
+// createDirectoryAtomically renames a temporary directory, because a partial one would pass for a shorter ledger.
+func createDirectoryAtomically(directory string, writeContent func(temporaryDirectory string) error) error {
 	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), filepath.Base(directory)+".*.tmp")
 	if err != nil {
 		return err
 	}
+	if err = writeContent(temporaryDirectory); err == nil {
+		err = os.Rename(temporaryDirectory, directory)
+	}
+	return errors.Join(err, os.RemoveAll(temporaryDirectory))
+}
+
+func extractChunks(ctx context.Context, source audit.Archive, names []ledger.ChunkName, directory string) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(extractionConcurrency)
 	for _, name := range names {
 		group.Go(func() error {
 			if groupContext.Err() != nil {
 				return groupContext.Err()
-			} else if err := extractChunk(source, name, temporaryDirectory); err != nil {
+			} else if err := extractChunk(source, name, directory); err != nil {
 				return fmt.Errorf("extract chunk %s: %w", name, err)
 			}
 			return nil
 		})
 	}
-	if err = group.Wait(); err == nil {
-		err = os.Rename(temporaryDirectory, directory)
-	}
-	return errors.Join(err, os.RemoveAll(temporaryDirectory))
+	return group.Wait()
 }
 
 func extractChunk(source audit.Archive, name ledger.ChunkName, directory string) error {

@@ -9,6 +9,7 @@ import (
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/cli/cmdline"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // rangeFlags are --from and --to of an audit command. Each takes a version or a time.
@@ -46,6 +47,22 @@ func (f *rangeFlags) resolveChunkRange(ctx context.Context, source audit.Source,
 	err := f.resolveTimes(ctx, source)
 	if err == nil && f.versions.To != 0 && f.versions.To < f.versions.From {
 		err = fmt.Errorf("the range has no record: --from is version %d, and --to version %d", f.versions.From, f.versions.To)
+	}
+	return err
+}
+
+// checkRangeIsReached fails if archived ends before a selected version. The name of an open chunk does not show its end.
+func (f *rangeFlags) checkRangeIsReached(ctx context.Context, archived audit.Archive) error {
+	last, isReached := max(f.versions.From, f.versions.To), false
+	if last == 0 {
+		return nil
+	}
+	err := audit.Source{Archive: archived}.ReadUnverifiedRecords(ctx, audit.Range{From: last, To: last}, func(*ledger.Record) error {
+		isReached = true
+		return nil
+	})
+	if err == nil && !isReached {
+		err = fmt.Errorf("%s ends before version %d", archived.GetLocation(), last)
 	}
 	return err
 }

@@ -2,6 +2,8 @@ package operatorcmd
 
 import (
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -112,7 +114,7 @@ client-ca.crt. It needs the admin right, and may be repeated.`,
 			return err
 		}
 		return flags.runOnCluster(command, func(connection *client.Client, printer *cmdline.ResultPrinter) error {
-			return printFinalizeResults(printer, fleet.FinalizeCluster(command.Context(), connection, *flags.Endpoints, *options))
+			return printFinalizeResults(printer, command.ErrOrStderr(), fleet.FinalizeCluster(command.Context(), connection, *flags.Endpoints, *options))
 		})
 	}
 	return command
@@ -143,13 +145,13 @@ command may be repeated.`,
 			return cmdline.UsageError{Err: err}
 		}
 		printer := cmdline.NewResultPrinter(command.OutOrStdout(), *asJSON)
-		return printer.FinishOutput(printFinalizeResults(printer, fleet.FinalizeFleet(command.Context(), clusters, *options)...))
+		return printer.FinishOutput(printFinalizeResults(printer, command.ErrOrStderr(), fleet.FinalizeFleet(command.Context(), clusters, *options)...))
 	}
 	return command
 }
 
 // printFinalizeResults returns an error if a cluster failed.
-func printFinalizeResults(printer *cmdline.ResultPrinter, results ...fleet.FinalizeResult) error {
+func printFinalizeResults(printer *cmdline.ResultPrinter, stderr io.Writer, results ...fleet.FinalizeResult) error {
 	rows, failedCount := [][]string{{"CLUSTER", "OUTCOME", "CLUSTER VERSION", "ERROR"}}, 0
 	for _, result := range results {
 		rows = append(rows, []string{result.Name, string(result.Outcome), formatKnownVersion(result.ClusterVersion), result.Error})
@@ -162,6 +164,11 @@ func printFinalizeResults(printer *cmdline.ResultPrinter, results ...fleet.Final
 	}
 	if !printer.JSON {
 		printer.PrintAlignedRows(rows)
+	}
+	if slices.ContainsFunc(results, func(result fleet.FinalizeResult) bool {
+		return result.HasArchive && (result.Outcome == fleet.OutcomeReady || result.Outcome == fleet.OutcomeFinalized)
+	}) {
+		fmt.Fprintln(stderr, "After the finalize step, the previous release cannot restore the archive itself. To go back, give it the output of `ledgerkv audit extract --before-upgrade`.")
 	}
 	if failedCount > 0 {
 		return fmt.Errorf("the finalize step failed in %d of %d clusters", failedCount, len(results))

@@ -32,8 +32,10 @@ type AttestationReport struct {
 	Replicas        []AttestedRange `json:"replicas"`
 	// Missing holds each run of chunks that a node has not attested, although it was a voter at their ends.
 	Missing []AttestedRange `json:"missing"`
-	// Removed holds, instead of Missing, each such run that was sealed within RemovalInterval before that node's removal.
+	// Removed and Implied hold, instead of Missing, the runs whose chunks other voters have attested. The node of one in Removed is
+	// no longer a voter. That of one in Implied has attested a later chunk, whose header has the root of all earlier records.
 	Removed []AttestedRange `json:"removed"`
+	Implied []AttestedRange `json:"implied"`
 }
 
 // CompareAttestations checks the signature of every attestation from version
@@ -44,7 +46,7 @@ func (s *Source) CompareAttestations(genesis *ledger.Genesis, from ledger.Versio
 	if err != nil {
 		return nil, err
 	}
-	comparison := attestationComparison{Source: s, verifier: verifier, ranges: map[ledger.NodeID]*AttestedRange{}, attesterIDs: map[ledger.Version][]ledger.NodeID{}}
+	comparison := s.newComparison(verifier)
 	if err := comparison.compareFrom(from); err != nil {
 		return nil, err
 	}
@@ -55,21 +57,30 @@ func (s *Source) CompareAttestations(genesis *ledger.Genesis, from ledger.Versio
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 	}
-	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool {
-		return !name.IsSealed() || name.LastVersion < from || name.FirstVersion > cmp.Or(s.LastComparedVersion, name.FirstVersion)
-	})
-	missing, err := comparison.waitForVoters(genesis, names)
-	if err != nil {
-		return nil, err
+	// A backup has no attestation, and may omit its first chunks.
+	isArchive := len(comparison.ranges) > 0
+	if !isArchive {
+		if isArchive, err = s.archive.IsWrittenByNodes(s.ctx); err != nil {
+			return nil, err
+		}
 	}
-	report := &AttestationReport{ChunkCount: len(names), Replicas: []AttestedRange{}, Missing: []AttestedRange{}, Removed: []AttestedRange{}}
+	versions := audit.Range{From: max(from, genesis.GetFirstAvailableVersion()), To: s.LastComparedVersion}
+	if names = SelectChunks(names, versions); isArchive && (len(names) > 0 || versions.To != 0) {
+		if err := CheckChunksAreConsecutive(names, versions); err != nil {
+			return nil, &audit.CheckError{Location: audit.Location{File: s.GetLocation()}, Err: err}
+		}
+	}
+	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() })
+	var missing []AttestedRange
+	if isArchive {
+		if missing, err = comparison.waitForVoters(genesis, names); err != nil {
+			return nil, err
+		}
+	}
+	report := &AttestationReport{ChunkCount: len(names), Replicas: []AttestedRange{}, Missing: []AttestedRange{}, Removed: []AttestedRange{}, Implied: []AttestedRange{}}
 	for _, gap := range missing {
-		if isRemoved, err := comparison.precedesRemoval(gap, names); err != nil {
-			return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
-		} else if isRemoved {
-			report.Removed = append(report.Removed, gap)
-		} else {
-			report.Missing = append(report.Missing, gap)
+		if err := comparison.addGap(report, gap, names); err != nil {
+			return nil, err
 		}
 	}
 	for _, name := range names {
@@ -92,6 +103,10 @@ type attestationComparison struct {
 	attesterIDs map[ledger.Version][]ledger.NodeID
 	ranges      map[ledger.NodeID]*AttestedRange
 	failure     *audit.CheckError
+}
+
+func (s *Source) newComparison(verifier *ledger.Verifier) *attestationComparison {
+	return &attestationComparison{Source: s, verifier: verifier, ranges: map[ledger.NodeID]*AttestedRange{}, attesterIDs: map[ledger.Version][]ledger.NodeID{}}
 }
 
 // compareFrom checks the attestations from version from on that no earlier call has checked.

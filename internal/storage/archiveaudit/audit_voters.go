@@ -2,13 +2,14 @@ package archiveaudit
 
 import (
 	"cmp"
-	"math"
+	"fmt"
 	"slices"
+	"sort"
 	"time"
 
+	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archive"
-	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -20,13 +21,7 @@ const (
 
 // waitForVoters returns the ranges of chunks that voters have not attested. A running
 // cluster attests a chunk after uploading it, so the newest chunks get AttestationTimeout.
-// A backup has no attestation, and none is expected of it.
 func (c *attestationComparison) waitForVoters(genesis *ledger.Genesis, chunks []ledger.ChunkName) ([]AttestedRange, error) {
-	if len(c.ranges) == 0 {
-		if isArchive, err := c.archive.IsWrittenByNodes(c.ctx); err != nil || !isArchive {
-			return []AttestedRange{}, err
-		}
-	}
 	deadline := time.Now().Add(c.AttestationTimeout)
 	for {
 		missing := c.findMissingRanges(genesis, chunks)
@@ -41,29 +36,42 @@ func (c *attestationComparison) waitForVoters(genesis *ledger.Genesis, chunks []
 	}
 }
 
-// precedesRemoval reports whether the node of gap lost its vote within RemovalInterval after the first chunk of gap was sealed.
-// A node attests a chunk after its upload, and stops at its removal, so even a healthy one leaves such a gap. One that had been down for longer leaves an older gap.
-func (c *attestationComparison) precedesRemoval(gap AttestedRange, chunks []ledger.ChunkName) (bool, error) {
-	first := chunks[slices.IndexFunc(chunks, func(name ledger.ChunkName) bool { return name.FirstVersion == gap.FirstVersion })]
-	for _, handover := range c.verifier.GetChain(math.MaxUint64) {
-		var change ledger.Record
-		if err := change.DecodeBody(handover.Record); err != nil {
-			return false, err
+// addGap appends gap to Missing, unless other voters have attested its chunks and its node can never do so.
+func (c *attestationComparison) addGap(report *AttestationReport, gap AttestedRange, chunks []ledger.ChunkName) error {
+	category := &report.Missing
+	first := sort.Search(len(chunks), func(index int) bool { return chunks[index].FirstVersion >= gap.FirstVersion })
+	hasUnattestedChunk := slices.ContainsFunc(chunks[first:first+gap.ChunkCount], func(name ledger.ChunkName) bool { return len(c.attesterIDs[name.LastVersion]) == 0 })
+	switch {
+	case hasUnattestedChunk:
+	case !c.verifier.GetMembership().IsVoter(gap.NodeID):
+		category = &report.Removed
+	default:
+		if isImplied, err := c.hasLaterAttestation(gap); err != nil {
+			return err
+		} else if isImplied {
+			category = &report.Implied
 		}
-		if change.ID.Version < gap.LastVersion || c.verifier.GetSigningMembership(change.ID.Version+1).IsVoter(gap.NodeID) {
-			continue
-		}
-		// Only another node's attestation authenticates the time in the chunk.
-		if len(c.attesterIDs[first.LastVersion]) == 0 {
-			return false, nil
-		}
-		content, err := c.OpenChunk(first)
+	}
+	*category = append(*category, gap)
+	return nil
+}
+
+// hasLaterAttestation reports whether the node of gap has attested the archived bytes of a later chunk, also one after the compared range.
+func (c *attestationComparison) hasLaterAttestation(gap AttestedRange) (bool, error) {
+	if attested := c.ranges[gap.NodeID]; attested != nil && attested.LastVersion > gap.LastVersion {
+		return true, nil
+	}
+	for object, err := range c.archive.IterateAttestations(c.ctx, gap.LastVersion+1) {
 		if err != nil {
-			return false, err
+			return false, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 		}
-		var last ledger.Record
-		err = transfer.VisitObjectFrames(content, first.LastVersion, first.LastVersion, func(frame []byte) error { return last.DecodeBody(frame[ledger.FrameHeaderBytes:]) })
-		return change.Time.Subtract(last.Time) <= c.RemovalInterval, err
+		if key, isValid := c.archive.ParseAttestationName(object.Name); isValid && key.NodeID == gap.NodeID {
+			later := c.newComparison(c.verifier)
+			if err := later.compareChunk(c.ctx, []archive.AttestationKey{key}); err != nil {
+				return false, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+			}
+			return later.failure == nil, nil
+		}
 	}
 	return false, nil
 }

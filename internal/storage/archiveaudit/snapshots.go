@@ -3,6 +3,7 @@ package archiveaudit
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"hubbard.example/ledgerkv/audit"
 	"hubbard.example/ledgerkv/internal/storage/archive"
@@ -64,6 +65,9 @@ func (s *Source) readRows(stored archive.Snapshot, genesis *ledger.Genesis, expe
 	case visitErr != nil:
 		return nil, visitErr
 	case errors.Is(err, archive.ErrDamaged):
+		if err := s.checkSnapshotIsKept(stored); err != nil {
+			return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+		}
 		return nil, &audit.CheckError{Location: audit.Location{File: s.location + "/" + s.archive.GetSnapshotName(stored.GetVersion()), Version: stored.GetVersion()}, Err: err}
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
@@ -76,4 +80,13 @@ func (s *Source) readRows(stored archive.Snapshot, genesis *ledger.Genesis, expe
 		summary.MembershipRecords = append(summary.MembershipRecords, position.PendingMembership)
 	}
 	return summary, nil
+}
+
+// checkSnapshotIsKept fails if the description of stored is gone or replaced. Its files are deleted only afterwards, so a missing one is then no damage.
+func (s *Source) checkSnapshotIsKept(stored archive.Snapshot) error {
+	present, err := s.archive.ReadSnapshot(s.ctx, stored.GetVersion())
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && !slices.Equal(present.Files, stored.Files) {
+		return errors.New("the snapshot expired while it was read; repeat the command, or raise keep_snapshots")
+	}
+	return archive.IgnoreDamage(err)
 }

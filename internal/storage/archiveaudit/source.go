@@ -34,8 +34,6 @@ type Source struct {
 	RejectsForeignFiles bool
 	// AttestationTimeout is how long CompareAttestations waits for the voters to attest the newest chunks.
 	AttestationTimeout time.Duration
-	// RemovalInterval is the ledger time before a voter's removal in which it need not have attested the chunks that were sealed.
-	RemovalInterval time.Duration
 	// LastComparedVersion, unless 0, is in the last chunk that CompareAttestations examines.
 	LastComparedVersion ledger.Version
 	// Genesis, unless nil, replaces the archive's copy of trust.json.
@@ -207,4 +205,9 @@ func (s *Source) findOpenChunk(name ledger.ChunkName) (archive.StoredChunk, erro
 		break
 	}
 	return archive.StoredChunk{}, fmt.Errorf("%w: no chunk, tail or increment starts at version %d", objectstore.ErrNotFound, name.FirstVersion)
+}
+
+// ReadGenesis returns the archive's unauthenticated copy of trust.json.
+func (s *Source) ReadGenesis() (*ledger.Genesis, error) {
+	return s.archive.ReadGenesis(s.ctx)
 }

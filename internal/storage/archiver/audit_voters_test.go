@@ -29,7 +29,8 @@ func TestComparisonNamesEachRangeThatAVoterHasNotAttested(t *testing.T) {
 	source := archiveaudit.NewSource(t.Context(), archived, c.directory)
 	report, err := source.CompareAttestations(c.genesis, 0)
 	require.NoError(t, err)
-	require.Equal(t, []archiveaudit.AttestedRange{newRange(2, 1, 2), newRange(2, 4, 4), newRange(3, 0, len(sealed)-1)}, report.Missing)
+	require.Equal(t, []archiveaudit.AttestedRange{newRange(3, 0, len(sealed)-1)}, report.Missing)
+	require.Equal(t, []archiveaudit.AttestedRange{newRange(2, 1, 2), newRange(2, 4, 4)}, report.Implied)
 
 	// The comparison waits for node 3, which attests only after it has begun.
 	source.AttestationTimeout = time.Minute

@@ -28,7 +28,7 @@ func init() {
 		"./tests", restoredLedgerTest, "reported as restorable")
 	register("flush-point-for-any-caller", "server/service/backup.go", "if selection != archive.SelectNewest", `if selection != "" && selection != archive.SelectNewest`,
 		"./tests", restoredLedgerTest, "cannot use this plan")
-	register("extract-across-gap", "cli/auditcmd/extract.go", "checkChunksAreConsecutive(names, versions); err != nil", "checkChunksAreConsecutive(names, versions); false",
+	register("extract-across-gap", "cli/auditcmd/extract.go", "CheckChunksAreConsecutive(names, versions); err != nil", "CheckChunksAreConsecutive(names, versions); false",
 		"./tests", "TestExtractRefusesAGap", "Not equal")
 	register("lost-chunk-not-deferred", "replication/catchup/run.go", "r.mustDefer = true", "",
 		catchupPackage, "TestReceiverWithAnArchiveDefersAChunkThatNoPeerHas", "no peer can supply")
