@@ -12,8 +12,9 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func (l *testLedger) appendPolicy(prefix string) {
-	settings := ledger.RetentionSettings{Policies: []ledger.RetentionPolicy{{Prefix: prefix, Seconds: 1}}}
+// appendPolicy sets one second on "e/".
+func (l *testLedger) appendPolicy() {
+	settings := ledger.RetentionSettings{Policies: []ledger.RetentionPolicy{{Prefix: "e/", Seconds: 1}}}
 	l.appendTransaction(ledger.Write{Key: []byte(ledger.RetentionKey), Value: settings.Encode()})
 }
 
@@ -41,7 +42,7 @@ func keepChange(*ledger.CutChange) {}
 func TestReplayInStepsFollowsTheCuts(t *testing.T) {
 	for seed := range uint64(3) {
 		l, random := generateLedger(t, 1, 1), rand.New(rand.NewPCG(seed, 0))
-		l.appendPolicy("e/")
+		l.appendPolicy()
 		var state []byte
 		for through := l.getLastVersion(); l.getLastVersion() < 200; {
 			for range 1 + random.IntN(8) {
@@ -78,7 +79,7 @@ func (h *listingHook) ListSnapshots() ([]ledger.Version, error) {
 func TestFindValueReadsThePutAndTheCutsAtOneVersion(t *testing.T) {
 	for _, includesUnsigned := range []bool{false, true} {
 		l := newTestLedger(t, 1, 1<<20, 1000)
-		l.appendPolicy("e/")
+		l.appendPolicy()
 		l.appendTransaction(newExpiringPut("e/1"), newExpiringPut("e/2"))
 		firstPut := l.getLastVersion()
 		l.appendCheckpoint(firstPut)
@@ -140,7 +141,7 @@ func TestReplayFindsAWrongCut(t *testing.T) {
 		},
 	} {
 		l := newTestLedger(t, 1, 1<<20, 1000)
-		l.appendPolicy("e/")
+		l.appendPolicy()
 		l.appendTransaction(newExpiringPut("e/1/a"))
 		appendRecords(l, l.getLastVersion())
 		l.appendCheckpoint(l.getLastVersion())

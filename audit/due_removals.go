@@ -56,11 +56,12 @@ func summarizeDeletes(record *ledger.Record) (deletes *retentionDeletes) {
 		if bytes.HasPrefix(write.Key, []byte(ledger.SystemKeyPrefix)) {
 			continue
 		}
-		if deletes == nil {
+		switch {
+		case deletes == nil:
 			deletes = &retentionDeletes{firstKey: write.Key, lastKey: write.Key}
-		} else if bytes.Compare(write.Key, deletes.firstKey) < 0 {
+		case bytes.Compare(write.Key, deletes.firstKey) < 0:
 			deletes.firstKey = write.Key
-		} else if bytes.Compare(write.Key, deletes.lastKey) > 0 {
+		case bytes.Compare(write.Key, deletes.lastKey) > 0:
 			deletes.lastKey = write.Key
 		}
 		if deletes.hasPut = deletes.hasPut || !write.Delete; write.Replaces {

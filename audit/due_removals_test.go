@@ -50,7 +50,7 @@ func TestReplayChecksEachRemovalFromEveryBase(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, snapshots := newTestLedger(t, 1, 1<<20, 1000), modelSnapshots{}
-			l.appendPolicy("e/")
+			l.appendPolicy()
 			l.timeOffset += 60_000_000
 			l.appendTransaction(newExpiringPut("e/1"))
 			put := l.getLastVersion()
@@ -80,7 +80,7 @@ func TestReplayChecksEachRemovalFromEveryBase(t *testing.T) {
 
 func TestSavedStateKeepsTheFlagExpires(t *testing.T) {
 	l := newTestLedger(t, 1, 1<<20, 1000)
-	l.appendPolicy("e/")
+	l.appendPolicy()
 	l.appendTransaction(ledger.Write{Key: []byte("e/1"), Value: []byte("value")})
 	put := l.getLastVersion()
 	l.appendCheckpoint(put)
@@ -95,7 +95,7 @@ func TestSavedStateKeepsTheFlagExpires(t *testing.T) {
 
 func TestReplayWithoutEarlierChunksUsesSavedTimesOrReportsTheRemovals(t *testing.T) {
 	l, snapshots := newTestLedger(t, 1, 4096, 1000), modelSnapshots{}
-	l.appendPolicy("e/")
+	l.appendPolicy()
 	l.appendTransaction(newExpiringPut("e/1"))
 	put := l.getLastVersion()
 	for index := range 100 {

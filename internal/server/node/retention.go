@@ -70,7 +70,7 @@ func (r backlogReplica) GetPosition() prefixdelete.Position {
 	position, status := r.indexedReplica.GetPosition(), r.current.GetStatus()
 	return prefixdelete.Position{
 		Retention: position.Expiry.Retention, LastVersion: position.LastID.Version, Time: position.Time, Clock: status.Clock,
-		MayWrite: status.LeaderID == r.node.config.NodeID && position.ClusterVersion >= ledger.ClusterVersion3 && r.node.succession.GetView().FencedFor == "",
+		MayWrite: status.LeaderID == r.node.config.NodeID && position.ClusterVersion >= ledger.ClusterVersion3 && r.node.succession.GetView().CheckServing() == nil,
 	}
 }
 

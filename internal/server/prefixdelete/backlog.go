@@ -50,7 +50,7 @@ type Position struct {
 	// Time is that of the last batch.
 	Time  ledger.Timestamp
 	Clock ledgerclock.Status
-	// MayWrite is set on the leader of a ledger that has cluster version 3 and no fence.
+	// MayWrite is set on the leader of a ledger that has cluster version 3, and neither a fence nor a successor.
 	MayWrite bool
 }
 

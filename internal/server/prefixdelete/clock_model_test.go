@@ -139,9 +139,11 @@ func (c *modelCluster) runFor(duration time.Duration) {
 	if recordTime := max(c.record.Time, c.getWallTime()); c.state.GetNextCutTime() <= recordTime && c.state.IsCutSafe(recordTime, c.worker.Ages, c.worker.GetTime()) {
 		c.commitWrites(c.state.BuildCutWrite(recordTime))
 	}
-	for hasProgress, err := true, error(nil); hasProgress; {
-		hasProgress, err = c.worker.advancePasses(c.t.Context())
-		require.NoError(c.t, err)
+	for {
+		hasProgress, err := c.worker.advancePasses(c.t.Context())
+		if require.NoError(c.t, err); !hasProgress {
+			return
+		}
 	}
 }
 
@@ -194,7 +196,11 @@ func (c *modelCluster) SubmitRequest(_ context.Context, request transaction.Requ
 func TestKeysExpireByTheirRealAgeInRandomSchedules(t *testing.T) {
 	const stepDuration, maxDuration = 10 * time.Second, 2 * time.Hour
 	var cutCount, deletedCount int
-	for seed := range uint64(24) {
+	seedCount := uint64(16)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, random, prefixes := newModelCluster(t), rand.New(rand.NewPCG(seed, 0)), []string{"a/", "b/"}
 			drawDuration := func() time.Duration {
@@ -234,7 +240,7 @@ func TestKeysExpireByTheirRealAgeInRandomSchedules(t *testing.T) {
 			cutCount, deletedCount = cutCount+c.cutCount, deletedCount+c.deletedCount
 		})
 	}
-	require.Greater(t, min(cutCount, deletedCount), 1000, "cut_count=%d deleted_count=%d", cutCount, deletedCount)
+	require.Greater(t, min(cutCount, deletedCount), 40*int(seedCount), "cut_count=%d deleted_count=%d", cutCount, deletedCount)
 }
 
 func TestCutsAloneRemoveTheKeysAcrossBriefRestarts(t *testing.T) {

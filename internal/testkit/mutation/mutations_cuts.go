@@ -18,7 +18,6 @@ func init() {
 		{"bucket-lacks-deferred-hash", "TestCutRemovesALargeValue", "does not follow", sequencer + "large_hash.go", "s.retention.AddHash(deferred.key, deferred.version, deferred.getHash())", ""},
 		{"new-leader-has-no-policy", "TestRandomRetention", "expires=false", "replication/replica/sequencing.go", " Retention: r.applied.Expiry.Retention,", ""},
 		{"bucket-keeps-replaced-put", "TestRandomRetention", "P3: it has removed_count", model + "editor.go", "replaced.digest.SubtractHash(write.ReplacedHash)", ""},
-		{"key-expires-early", "TestRandomRetention", "P1: it removes key", model + "state.go", "p.buckets[index].latestTime, p.GetDuration())", "p.buckets[index].firstTime, p.GetDuration())"},
 		{"get-returns-expired-put", "TestRandomRetention", "P2: read at", "storage/store/read.go", "state.Expiry.hideExpiredEntry(key, entry).HasValue()", "entry.HasValue()"},
 	} {
 		registerMutations(newSimulationMutation("cuts/"+defect.name, defect.test, defect.expectedFailure, replaceText(defect.file, defect.oldText, defect.newText)))
@@ -78,6 +77,15 @@ func init() {
 			packagePath: "./internal/server/prefixdelete", test: defect.test, expectedFailure: defect.expectedFailure,
 		})
 	}
+}
+
+// The ages of a leader would withhold this cut, so only the rule of the replicas shows the defect.
+func init() {
+	registerMutations(mutation{
+		name:        "cuts/key-expires-early",
+		edits:       []overlay.Replacement{replaceText("model/retention/state.go", "p.buckets[index].latestTime, p.GetDuration())", "p.buckets[index].firstTime, p.GetDuration())")},
+		packagePath: "./internal/model/retention", test: "TestKeysExpireWithinOneBucketOfTheirDuration", expectedFailure: "is not greater than or equal to",
+	})
 }
 
 // This mutation lets an audit read a put and the cuts at different versions.
