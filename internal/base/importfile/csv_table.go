@@ -11,8 +11,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-var totalLabels = []string{"total", "totals", "subtotal", "grand total", "total result", "sum"}
-
 // csvTable converts the rows below one header.
 type csvTable struct {
 	mapping
@@ -21,6 +19,7 @@ type csvTable struct {
 	object  []byte
 	// headerLine is 0 if the header is Options.Columns.
 	headerLine int
+	totals     totalsDetector
 }
 
 func newCSVTable(line int, header []string, options Options) (*csvTable, error) {
@@ -79,7 +78,13 @@ func hasAllNames(cells, names []string) bool {
 	})
 }
 
-func (t *csvTable) takeLastRow() (Row, error) { return Row{}, nil }
+func (t *csvTable) takeLastRow() (Row, error) {
+	if last := &t.totals; last.summedColumn >= 0 && last.line != 0 && !slices.Contains(t.options.AcceptedKeys, last.key) {
+		return Row{}, fmt.Errorf("line %d: column %d holds the sum of the cells above it, which suggests a row of totals; remove the row or, if it is data, add --accept-key %.64q",
+			last.line, last.summedColumn+1, last.key)
+	}
+	return Row{}, nil
+}
 
 func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	cells, err := fitCells(cells, t.columns)
@@ -93,6 +98,7 @@ func (t *csvTable) addCells(line int, cells []string) (Row, error) {
 	}
 	row, err := t.convertCells(cells)
 	row.Line = line
+	t.totals.addRow(line, t.key, cells)
 	if t.options.RowAsJSON {
 		row.Value = t.encodeObject(cells)
 	}
