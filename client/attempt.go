@@ -215,6 +215,7 @@ type failureBody struct {
 		LastRequestNumber   jsonRequestNumber `json:"last_request_number"`
 		TransactionID       TransactionID     `json:"transaction_id"`
 		Statement           string            `json:"statement"`
+		RetryAfterMs        int64             `json:"retry_after_ms"`
 	} `json:"error"`
 	Outcome Outcome       `json:"outcome"`
 	ReadAt  TransactionID `json:"read_at"`
@@ -237,6 +238,9 @@ func (b *failureBody) convertToError() *Error {
 	}
 	if b.Outcome == OutcomeRefused && (failure.Code == ErrInvalidRequest || failure.Code == ErrTooLarge) && failure.part != partContent {
 		failure.Outcome = OutcomeNotSubmitted
+	}
+	if b.Error.RetryAfterMs > 0 {
+		failure.causes = []error{errRateLimited}
 	}
 	if failure.part == partHTTP {
 		failure.Code, failure.Message = ErrUnavailable, "the request was truncated or altered in transit: "+failure.Message

@@ -13,7 +13,8 @@ type Outcome string
 const (
 	// OutcomeRefused is final: the request never commits.
 	OutcomeRefused Outcome = "refused"
-	// OutcomeNotSubmitted means that no attempt of this call entered a log.
+	// OutcomeNotSubmitted means that no attempt entered a log. If the caller supplied the request ID, an earlier call
+	// may have committed it, so the outcome is OutcomeUnknown instead, except for ErrRequestConflict and an invalid ID.
 	OutcomeNotSubmitted Outcome = "not_submitted"
 	// OutcomeUnknown means that the request may have committed, or may yet.
 	// Commit the same transaction under Error.RequestID to resolve it.
@@ -182,6 +183,15 @@ func (c Code) isRetryable() bool {
 	default:
 		return false
 	}
+}
+
+// includeEarlierCalls takes a result of attributeToWrite for a request ID that the caller supplied, which an earlier call may have committed.
+// A conflict stays as it is, since it proves that no call has executed this content.
+func (e *Error) includeEarlierCalls() *Error {
+	if e.Outcome == OutcomeNotSubmitted && e.Code != ErrRequestConflict {
+		e.Outcome = OutcomeUnknown
+	}
+	return e
 }
 
 // attributeToWrite returns a copy of e that describes a whole write call.

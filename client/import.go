@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"sync"
-	"time"
 
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -31,8 +29,8 @@ type ImportOptions struct {
 	OnProgress func(ImportResult)
 	// OnRefusal, unless nil, receives each row that counts as refused.
 	OnRefusal func(line int, failure *Error)
-	// OnUnknownOutcome, unless nil, receives each row with a request ID of its own that counts as unknown.
-	// Unlike the other unknown rows, it may never have been executed.
+	// OnUnknownOutcome, unless nil, receives each unknown row that a node has searched for in vain, and each
+	// with a request ID of its own. Unlike the other unknown rows, the latter may never have been executed.
 	OnUnknownOutcome func(line int, failure *Error)
 }
 
@@ -43,14 +41,14 @@ type ImportResult struct {
 	RowCount int    `json:"row_count"`
 	// CommittedCount rows committed during this call.
 	CommittedCount int `json:"committed_count"`
-	// SkippedCount rows were committed by an earlier call.
+	// SkippedCount rows were committed by an earlier call. A node has named the transaction of each.
 	SkippedCount int `json:"skipped_count"`
-	// UnknownCount rows have a condition, an addition or a request ID of their own, and the
-	// cluster no longer retains whether they committed. No later call executes them.
+	// UnknownCount rows have an outcome that the cluster no longer retains. They have a request
+	// ID of their own, or no node found their transaction in the ledger. No later call executes them.
 	UnknownCount int `json:"unknown_count"`
 	// PrincipalChangeCount exported changes of principals and other system keys are not imported, and are not part of RowCount.
 	PrincipalChangeCount int `json:"principal_change_count"`
-	// RefusedCount rows never commit: a condition or an addition failed, or their own request ID is in use.
+	// RefusedCount rows never commit: a condition, an addition, a rule or the right create refused them, or their own request ID is in use.
 	RefusedCount int `json:"refused_count"`
 }
 
@@ -130,8 +128,13 @@ type importRun struct {
 	isAccepted bool
 	// committedBefore tells the rows of an earlier call from those of this one.
 	committedBefore TransactionID
-	// pending holds the rows that await their results.
+	// pending holds the rows of the current batch that await their results.
 	pending []pendingRow
+	// lastID is the latest transaction of a counted row.
+	lastID TransactionID
+	// expired holds the rows of the import's own numbers that count as unknown, until the ledger is searched for them.
+	expired []pendingRow
+	search  importSearch
 	failure error
 }
 
@@ -141,52 +144,86 @@ func (r *importRun) reportProgress() {
 	}
 }
 
-// executeRows sends one batch at a time. A stream stops at the first row that has
-// no recorded outcome, and so does this loop: the executed rows are always a prefix
-// of the file, and an expired request number proves that its row was executed.
+// executeRows sends one batch at a time. A stream stops at the first row that has no
+// recorded outcome, and so does this loop: the executed rows are always a prefix of the file.
 func (r *importRun) executeRows(ctx context.Context, c *Client, spool *importSpool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	firstLedger := ""
 	if r.isAccepted = r.options.AfterRestore; r.isAccepted {
 		if failure := c.requireLedgerID(ctx); failure != nil {
 			return failure
 		}
-		firstLedger = c.getLedgerID()
 	}
+	// A successor may lack finished rows, which a later row would supersede. So no row follows a succession by itself.
+	ledgerID := c.getLedgerID()
 	stream := &Stream{client: c, class: classBulk, handleResult: func(result Result, err error) {
 		if r.failure == nil {
 			r.failure = r.countResult(result, err)
+			r.countFoundRows()
 		}
 		if r.failure != nil {
 			cancel()
 		}
 	}}
-	var batch []streamEntry
 	for r.failure == nil && r.result.GetFinishedCount() < r.result.RowCount {
-		if len(batch) == 0 {
+		pinned := pinLedger(ctx, ledgerID)
+		if len(r.pending) == 0 {
 			r.reportProgress()
-			if batch, r.pending, err = spool.readBatch(firstLedger); err != nil {
+			if r.pending, err = spool.readBatch(); err != nil {
 				return err
 			}
-			batch = r.skipExecutedRows(ctx, c, batch)
+			r.findExecutedRows(pinned, c)
+			r.countFoundRows()
 			continue
 		}
-		count := r.countOrderedRows(ctx, c, batch)
-		if _, result := stream.executeBatch(ctx, batch[:count]); result.failure != nil && r.failure == nil {
+		batch := r.listUnsentEntries(ledgerID)
+		_, result := stream.executeBatch(pinned, batch[:r.countOrderedRows(pinned, c, batch)])
+		r.countExpiredRows(pinned, c)
+		switch successorID := c.getLedgerID(); {
+		case result.failure == nil || r.failure != nil:
+		case successorID != ledgerID && r.followSuccessor(pinLedger(ctx, successorID), c):
+			ledgerID = successorID
+		default:
 			result.failure.Outcome = ""
 			r.failure = fmt.Errorf("line %d: %w", r.pending[0].line, result.failure)
 		}
-		batch = batch[count:]
 	}
 	r.reportProgress()
 	return r.failure
 }
 
+// listUnsentEntries returns the entries of the pending rows that were not found in the ledger.
+func (r *importRun) listUnsentEntries(ledgerID string) []streamEntry {
+	entries := make([]streamEntry, 0, len(r.pending))
+	for _, row := range r.pending {
+		if r.options.AfterRestore && row.entry.isOrdered {
+			row.entry.firstLedger = ledgerID
+		}
+		if row.committedID.IsZero() {
+			entries = append(entries, row.entry)
+		}
+	}
+	return entries
+}
+
+// followSuccessor reports whether the ledger of ctx, a successor, has every transaction that this call has counted or found.
+func (r *importRun) followSuccessor(ctx context.Context, c *Client) bool {
+	r.executedNumber, r.hasExecutedNumber, r.isAccepted = 0, false, r.options.AfterRestore
+	for _, id := range []TransactionID{r.lastID, r.search.lastID} {
+		if id.IsZero() {
+			continue
+		}
+		if status, err := c.GetTransactionStatus(ctx, id); err != nil || status != StatusCommitted {
+			return false
+		}
+	}
+	return true
+}
+
 // countOrderedRows ends a request before a row with its own ID that could overtake a row which a restored ledger does not accept.
 func (r *importRun) countOrderedRows(ctx context.Context, c *Client, batch []streamEntry) int {
 	for index := 1; index < len(batch) && !r.isAccepted; index++ {
-		if previous := &batch[index-1]; previous.isOrdered && !batch[index].isOrdered && previous.requestID.Number > r.findExecutedNumber(ctx, c, c.getDeadline(ctx)) {
+		if previous := &batch[index-1]; previous.isOrdered && !batch[index].isOrdered && previous.requestID.Number > r.findExecutedNumber(ctx, c) {
 			return index
 		}
 	}
@@ -195,58 +232,65 @@ func (r *importRun) countOrderedRows(ctx context.Context, c *Client, batch []str
 
 // findExecutedNumber asks once for the import's highest executed request number, with a request whose predecessor never exists.
 // A failure gives 0, which costs only round trips.
-func (r *importRun) findExecutedNumber(ctx context.Context, c *Client, deadline time.Time) uint64 {
-	if !r.hasExecutedNumber {
-		body := RequestID{ClientID: r.result.ClientID, Number: math.MaxInt64}.appendJSONPrefix(nil)
-		body = (&Transaction{Writes: []Write{{Key: r.writableKey}}}).appendContentJSON(fmt.Appendf(body, `"after":%d,`, int64(math.MaxInt64-1)), appendValue)
-		query := request{target: transactionsPath, contentType: contentTypeJSON, body: body, class: classWrite, deadline: deadline, needsSessions: true}
-		if failure := c.executeTransactions(ctx, query, true).failure; failure != nil && failure.Code == ErrOutOfOrder {
-			// A session read must include the rows that are skipped, of which the last may have committed only now.
-			ctx, cancel := context.WithDeadline(ctx, deadline)
-			defer cancel()
-			if own, err := c.fetchOwnPrincipal(ctx); err == nil {
-				c.AdvanceSessionToken(own.ReadAt)
-				r.executedNumber = failure.lastRequestNumber
-			}
-		}
-		r.hasExecutedNumber = true
+func (r *importRun) findExecutedNumber(ctx context.Context, c *Client) uint64 {
+	if r.hasExecutedNumber {
+		return r.executedNumber
 	}
+	body := RequestID{ClientID: r.result.ClientID, Number: math.MaxInt64}.appendJSONPrefix(nil)
+	body = (&Transaction{Writes: []Write{{Key: r.writableKey}}}).appendContentJSON(fmt.Appendf(body, `"after":%d,`, int64(math.MaxInt64-1)), appendValue)
+	query := request{target: transactionsPath, contentType: contentTypeJSON, body: body, class: classWrite, needsSessions: true}
+	if failure := c.executeImportQuery(ctx, query).failure; failure != nil && failure.Code == ErrOutOfOrder {
+		r.executedNumber = failure.lastRequestNumber
+	}
+	r.hasExecutedNumber = true
 	return r.executedNumber
 }
 
-// skipExecutedRows counts the leading rows without traits that an earlier call executed, and returns the rest of batch.
-// A context's deadline is not renewed, so on a slow link every call would otherwise end while it sends those rows again.
-func (r *importRun) skipExecutedRows(ctx context.Context, c *Client, batch []streamEntry) []streamEntry {
-	deadline, hasDeadline := ctx.Deadline()
-	count := slices.IndexFunc(r.pending, func(row pendingRow) bool { return row.traits != 0 })
-	if count < 0 {
-		count = len(batch)
+// findExecutedRows searches the ledger for the pending rows that an earlier call executed. Sending them
+// again would cost a slow link or a rate limit as much as the first time, so no call might pass them.
+func (r *importRun) findExecutedRows(ctx context.Context, c *Client) {
+	sizeBytes := 0
+	for index := range r.pending {
+		sizeBytes += r.pending[index].entry.estimateLineBytes()
 	}
-	if !hasDeadline || r.result.CommittedCount > 0 || countEntryBytes(batch[:count]) <= minLinkLimitBytes {
-		return batch
+	if r.result.CommittedCount == 0 && sizeBytes > minLinkLimitBytes {
+		r.search.findRows(ctx, c, r.pending, r.findExecutedNumber(ctx, c))
 	}
-	// The query leaves most of the time to the rows.
-	executedNumber := r.findExecutedNumber(ctx, c, time.Now().Add(time.Until(deadline)/4))
-	for count > 0 && batch[count-1].requestID.Number > executedNumber {
-		count--
+}
+
+// countFoundRows counts the leading pending rows that were found in the ledger.
+func (r *importRun) countFoundRows() {
+	for len(r.pending) > 0 && !r.pending[0].committedID.IsZero() {
+		_ = r.countResult(Result{TransactionID: r.pending[0].committedID}, nil) // A commit is no error.
 	}
-	r.result.SkippedCount += count
-	r.pending = r.pending[count:]
-	return batch[count:]
+}
+
+// countExpiredRows counts those of expired as committed that the ledger holds, and reports the others.
+func (r *importRun) countExpiredRows(ctx context.Context, c *Client) {
+	r.search.findRows(ctx, c, r.expired, math.MaxUint64)
+	for _, row := range r.expired {
+		if !row.committedID.IsZero() {
+			r.result.UnknownCount--
+			r.result.SkippedCount++
+		} else if row.entry.requestID.Number <= r.search.lastNumber && r.options.OnUnknownOutcome != nil {
+			failure := newError(ErrRequestExpired, "the ledger has no transaction of this row, so an earlier run was refused, or a restore lacked its record")
+			r.options.OnUnknownOutcome(row.line, failure.attributeToWrite(row.entry.requestID, true))
+		}
+	}
+	r.expired = nil
 }
 
 // countResult returns an error if the row was not executed and could still be. The node
 // executes the rest of the batch after every other result, so the import must continue too.
 func (r *importRun) countResult(result Result, err error) error {
 	row := r.pending[0]
-	hasOwnID := row.traits&traitOwnRequestID != 0
+	hasOwnID := !row.entry.isOrdered
 	failure, _ := errors.AsType[*Error](err)
 	switch {
 	case err == nil && result.TransactionID.IsAfter(r.committedBefore):
 		r.result.CommittedCount++
 		r.isAccepted = r.isAccepted || !hasOwnID
-	// An expired number of the import proves that the row was executed, and nothing can refuse a row without traits.
-	case err == nil, failure.Code == ErrRequestExpired && row.traits == 0:
+	case err == nil:
 		r.result.SkippedCount++
 	case failure.Outcome == OutcomeRefused, hasOwnID && failure.Code == ErrRequestConflict:
 		r.result.RefusedCount++
@@ -258,9 +302,14 @@ func (r *importRun) countResult(result Result, err error) error {
 		r.result.UnknownCount++
 		if hasOwnID && r.options.OnUnknownOutcome != nil {
 			r.options.OnUnknownOutcome(row.line, failure)
+		} else if !hasOwnID && failure.Code == ErrRequestExpired {
+			r.expired = append(r.expired, row)
 		}
 	default:
 		return fmt.Errorf("line %d: %w", row.line, err)
+	}
+	if result.TransactionID.IsAfter(r.lastID) {
+		r.lastID = result.TransactionID
 	}
 	r.pending = r.pending[1:]
 	return nil

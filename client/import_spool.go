@@ -53,12 +53,12 @@ func (s *importSpool) closeFile() error {
 	return s.file.Close()
 }
 
-// appendRow stores a row as its length, line, traits, request ID and JSON content.
+// appendRow stores a row as its length, line, first key, request ID and JSON content.
 func (s *importSpool) appendRow(row *ImportRow) error {
 	const lengthBytes = 4
 	id := row.Transaction.RequestID
 	record := codec.AppendUvarint(append(s.scratch[:0], make([]byte, lengthBytes)...), row.Line)
-	record = codec.AppendUvarint(record, getRowTraits(&row.Transaction))
+	record = codec.AppendBytes(record, row.Transaction.Writes[0].Key)
 	hashedOffset := len(record)
 	record = codec.AppendUvarint(codec.AppendBytes(record, id.ClientID), id.Number)
 	contentOffset := len(record)
@@ -83,59 +83,40 @@ func (s *importSpool) finishWriting() (clientID string, err error) {
 	return s.clientID, wrapSpoolError(errors.Join(err, seekErr))
 }
 
-// rowTraits is a set of properties that decide how a row is sent and counted.
-type rowTraits uint8
-
-const (
-	traitCondition rowTraits = 1 << iota
-	traitAddition
-	traitOwnRequestID
-)
-
-func getRowTraits(row *Transaction) (traits rowTraits) {
-	if len(row.Conditions) > 0 {
-		traits |= traitCondition
-	}
-	if row.hasAddition() {
-		traits |= traitAddition
-	}
-	if row.RequestID.Number != 0 {
-		traits |= traitOwnRequestID
-	}
-	return traits
-}
-
-// pendingRow describes a row that was read from the spool.
+// pendingRow is a row that was read from the spool.
 type pendingRow struct {
-	line   int
-	traits rowTraits
+	line int
+	// key is that of the first write.
+	key string
+	// entry is ordered unless the row has a request ID of its own.
+	entry streamEntry
+	// committedID is zero unless the row was found in the ledger.
+	committedID TransactionID
 }
 
-// readBatch returns the next rows. A row without a request ID gets the next number, and firstLedger.
-func (s *importSpool) readBatch(firstLedger string) (batch []streamEntry, rows []pendingRow, err error) {
-	capacity := min(s.pendingCount, maxBatchTransactions)
-	batch, rows = make([]streamEntry, 0, capacity), make([]pendingRow, 0, capacity)
-	for batchBytes := 0; s.pendingCount > 0 && len(batch) < maxBatchTransactions && batchBytes < maxBatchBytes; s.pendingCount-- {
+// readBatch returns the next rows. A row without a request ID gets the next number.
+func (s *importSpool) readBatch() ([]pendingRow, error) {
+	rows := make([]pendingRow, 0, min(s.pendingCount, maxBatchTransactions))
+	for batchBytes := 0; s.pendingCount > 0 && len(rows) < maxBatchTransactions && batchBytes < maxBatchBytes; s.pendingCount-- {
 		var recordBytes uint32
 		if err := binary.Read(s.buffer, binary.LittleEndian, &recordBytes); err != nil {
-			return nil, nil, wrapSpoolError(err)
+			return nil, wrapSpoolError(err)
 		}
 		record := s.scratch[:recordBytes] // appendRow grew it to the largest record.
 		if _, err := io.ReadFull(s.buffer, record); err != nil {
-			return nil, nil, wrapSpoolError(err)
+			return nil, wrapSpoolError(err)
 		}
 		decoder := codec.NewDecoder(record)
-		row := pendingRow{line: int(decoder.ReadUvarint()), traits: rowTraits(decoder.ReadUvarint())}
-		entry := streamEntry{requestID: RequestID{ClientID: string(decoder.ReadBytes()), Number: decoder.ReadUvarint()}}
-		if entry.requestID.Number == 0 {
+		row := pendingRow{line: int(decoder.ReadUvarint()), key: string(decoder.ReadBytes())}
+		if row.entry.requestID = (RequestID{ClientID: string(decoder.ReadBytes()), Number: decoder.ReadUvarint()}); row.entry.requestID.Number == 0 {
 			s.lastNumber++
-			entry = streamEntry{requestID: RequestID{ClientID: s.clientID, Number: s.lastNumber}, isOrdered: true, firstLedger: firstLedger}
+			row.entry = streamEntry{requestID: RequestID{ClientID: s.clientID, Number: s.lastNumber}, isOrdered: true}
 		}
-		entry.content = bytes.Clone(decoder.ReadRemainder())
-		batch, rows = append(batch, entry), append(rows, row)
-		batchBytes += entry.estimateLineBytes()
+		row.entry.content = bytes.Clone(decoder.ReadRemainder())
+		rows = append(rows, row)
+		batchBytes += row.entry.estimateLineBytes()
 	}
-	return batch, rows, nil
+	return rows, nil
 }
 
 func wrapSpoolError(err error) error {

@@ -1,13 +1,13 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,11 +27,12 @@ func TestImportClientIDIsStable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "import.1afd4bf514ba914ec4dca5e3", clientID)
 
-	batch, pending, err := spool.readBatch("")
+	rowBatch, err := spool.readBatch()
 	require.NoError(t, err)
-	require.Equal(t, []pendingRow{{1, traitCondition}, {1, traitCondition}, {2, traitCondition | traitOwnRequestID}}, pending)
-	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, batch[1].requestID)
-	require.Equal(t, RequestID{ClientID: "gate", Number: 7}, batch[2].requestID)
+	require.Len(t, rowBatch, 3)
+	require.Equal(t, []int{1, 1, 2}, []int{rowBatch[0].line, rowBatch[1].line, rowBatch[2].line})
+	require.Equal(t, RequestID{ClientID: clientID, Number: 2}, rowBatch[1].entry.requestID)
+	require.Equal(t, RequestID{ClientID: "gate", Number: 7}, rowBatch[2].entry.requestID)
 }
 
 func TestImportSendsNothingIfARowIsInvalid(t *testing.T) {
@@ -77,40 +78,40 @@ func TestImportSkipsExportedPrincipalChanges(t *testing.T) {
 	require.Equal(t, []ImportRow{{Line: 2, Transaction: Transaction{Writes: []Write{{Key: "system_key", Value: []byte("1")}}}}}, rows)
 }
 
-func TestImportUnderADeadlineOmitsExecutedRows(t *testing.T) {
+func TestImportOmitsOnlyTheRowsThatANodeHasFound(t *testing.T) {
 	const rowCount = 10
 	for _, row := range []struct {
-		executedCount, conditionNumber, expectedSentCount int
-	}{{0, 0, 10}, {1, 0, 9}, {6, 0, 4}, {10, 0, 0}, {6, 4, 7}, {6, 1, 10}} {
+		executedCount, missingNumber, expectedSentCount int
+	}{{0, 0, 10}, {1, 0, 9}, {6, 0, 4}, {10, 0, 0}, {6, 4, 5}, {6, 1, 5}} {
 		var sentCount atomic.Int64
 		var node *mockNode
 		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == whoamiPath {
-				fmt.Fprintf(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.%d"}`, 4+len(node.getRequests()))
-				return
-			}
-			if request.URL.Path == transactionsPath {
-				respondWith(http.StatusConflict, fmt.Sprintf(`{"error":{"code":"out_of_order","last_request_number":"%d"}}`, row.executedCount))(writer, request)
-				return
-			}
 			requests := node.getRequests()
-			sentCount.Store(int64(strings.Count(requests[len(requests)-1], "\n")))
-			fmt.Fprint(writer, strings.Repeat(`{"status":"committed","transaction_id":"2.8"}`+"\n", int(sentCount.Load())))
+			switch body := requests[len(requests)-1]; request.URL.Path {
+			case whoamiPath:
+				fmt.Fprint(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.50"}`)
+			case transactionsPath:
+				respondWith(http.StatusConflict, fmt.Sprintf(`{"error":{"code":"out_of_order","last_request_number":"%d"}}`, row.executedCount))(writer, request)
+			case importSearchPath:
+				// Each response has one row only.
+				if number := regexp.MustCompile(`"request_number":(\d+)`).FindStringSubmatch(body)[1]; number == strconv.Itoa(row.missingNumber) {
+					fmt.Fprint(writer, `{"rows":[{}]}`)
+				} else {
+					fmt.Fprintf(writer, `{"rows":[{"transaction_id":"2.%s"}]}`, number)
+				}
+			default:
+				sentCount.Store(int64(strings.Count(body, "\n")))
+				fmt.Fprint(writer, strings.Repeat(`{"status":"committed","transaction_id":"2.80"}`+"\n", int(sentCount.Load())))
+			}
 		})
 		var input strings.Builder
 		for number := 1; number <= rowCount; number++ {
-			conditions := ""
-			if number == row.conditionNumber {
-				conditions = `"conditions":[{"key":"a","transaction_id":"2.3"}],`
-			}
-			fmt.Fprintf(&input, `{%s"writes":[{"key":"%d","value":"%s"}]}`, conditions, number, strings.Repeat("v", minLinkLimitBytes))
+			fmt.Fprintf(&input, `{"key":"%d","value":"%s"}`, number, strings.Repeat("v", minLinkLimitBytes))
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		c := newMockClient(t, Options{}, node)
-		result, err := c.Import(ctx, strings.NewReader(input.String()), ImportOptions{})
-		cancel()
+		result, err := c.Import(t.Context(), strings.NewReader(input.String()), ImportOptions{})
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, int(c.GetSessionToken().Version), 7, "session token, which must follow the third request")
+		require.GreaterOrEqual(t, int(c.GetSessionToken().Version), rowCount, "session token, which must include the skipped rows")
 		require.Equal(t, []int{row.expectedSentCount, row.expectedSentCount, rowCount - row.expectedSentCount},
 			[]int{int(sentCount.Load()), result.CommittedCount, result.SkippedCount}, "sent, committed and skipped rows of %+v", row)
 	}

@@ -78,7 +78,7 @@ func (o *Outbox) sendBatch(ctx context.Context, records []outboxRecord, pending 
 		entries = append(entries, entry)
 	}
 	// An earlier process got no result, and its link limit is lost. A context's deadline may leave no time to find that limit again.
-	if _, hasDeadline := ctx.Deadline(); hasDeadline && pending[0].Sequence <= o.inheritedSequence && countEntryBytes(entries) > minLinkLimitBytes {
+	if hasDeadline(ctx) && pending[0].Sequence <= o.inheritedSequence && countEntryBytes(entries) > minLinkLimitBytes {
 		o.client.link.recordTimeout()
 	}
 	decidedCount := 0
@@ -121,8 +121,13 @@ func (c *Client) commitInOrder(ctx context.Context, entries []streamEntry, handl
 		_, result := stream.executeBatch(ctx, entries)
 		return result.failure
 	}
-	r := request{target: transactionsPath, contentType: contentTypeJSON, body: joinLines(entries), class: class, deadline: c.getDeadline(ctx), needsSessions: true}
-	switch body, failure := c.decodeWriteResult(c.executeChange(ctx, r), entries[0].requestID, StatusCommitted); {
+	r := request{target: transactionsPath, contentType: contentTypeJSON, body: joinLines(entries, true), class: class, deadline: c.getDeadline(ctx), needsSessions: true}
+	result := c.executeChange(ctx, r)
+	if result.failure != nil && entries[0].isOrderRefused(result.failure.Code) && !errors.Is(result.failure, errOldNode) {
+		r.body = joinLines(entries, false)
+		result = c.executeChange(ctx, r)
+	}
+	switch body, failure := c.decodeWriteResult(result, entries[0].requestID, StatusCommitted); {
 	case failure == nil:
 		handleResult(body.convertToResult(entries[0].requestID), nil)
 	case isFinalOutcome(failure):

@@ -26,6 +26,9 @@ const (
 // errNoStreamResult is the cause of each failure from decodeStreamFailure.
 var errNoStreamResult = errors.New("the response has no final result for the first transaction")
 
+// errRateLimited is the cause of an ErrOverloaded that the principal's rate limit gave.
+var errRateLimited = errors.New("the principal is over its rate limit")
+
 // Stream executes transactions in order, without waiting for each one.
 //
 // Transactions queue while one batch is in flight, and form the next batch.
@@ -68,6 +71,14 @@ func newStreamEntry(id RequestID, transaction *Transaction) streamEntry {
 	return streamEntry{requestID: id, content: append(transaction.appendContentJSON(make([]byte, 0, transaction.estimateJSONBytes()), appendValue), '\n')}
 }
 
+// attributeFailure returns failure as the error of the entry.
+func (e *streamEntry) attributeFailure(failure *Error, maybeSubmitted bool) *Error {
+	if failure = failure.attributeToWrite(e.requestID, maybeSubmitted); !e.isOrdered {
+		return failure.includeEarlierCalls()
+	}
+	return failure
+}
+
 // estimateLineBytes is an upper bound, unless the client ID needs escapes.
 func (e *streamEntry) estimateLineBytes() int {
 	const syntaxBytes = 128
@@ -85,7 +96,7 @@ func countEntryBytes(entries []streamEntry) (sizeBytes int) {
 // the stream's goroutine, in order, exactly once for each successful Send, and
 // must not call Send or Close. A refused transaction does not end the stream.
 // The stream fails when ctx ends or, if ctx has no deadline, when a batch gets
-// no result for Options.Timeout.
+// no result for Options.Timeout. It waits longer for the principal's rate limit.
 func (c *Client) NewStream(ctx context.Context, handleResult func(Result, error)) *Stream {
 	s := &Stream{client: c, handleResult: handleResult, session: generateSession(c.options.ClientID, &c.clock), class: classBulk, done: make(chan struct{})}
 	s.changed.L = &s.mutex
@@ -104,13 +115,11 @@ func (s *Stream) Send(transaction Transaction) error {
 	for s.failure == nil && !s.closed && !s.hasCapacityLocked(transaction.estimateJSONBytes()) {
 		s.changed.Wait()
 	}
-	switch {
-	case s.failure != nil:
-		return s.failure.attributeToWrite(transaction.RequestID, false)
-	case s.closed:
-		return newError(ErrClosed, "the stream is closed").attributeToWrite(transaction.RequestID, false)
-	}
 	needsID := transaction.RequestID.Number == 0
+	if s.failure != nil || s.closed {
+		unsent := streamEntry{requestID: transaction.RequestID, isOrdered: needsID}
+		return unsent.attributeFailure(cmp.Or(s.failure, newError(ErrClosed, "the stream is closed")), false)
+	}
 	if needsID {
 		s.lastNumber++
 		transaction.RequestID = s.session.getRequestID(s.lastNumber)
@@ -189,21 +198,25 @@ func (s *Stream) takeBatch() []streamEntry {
 
 func (s *Stream) reportFailure(entries []streamEntry, maybeSubmitted bool) {
 	for _, entry := range entries {
-		s.handleResult(newResult(TransactionID{}, entry.requestID), s.failure.attributeToWrite(entry.requestID, maybeSubmitted))
+		s.handleResult(newResult(TransactionID{}, entry.requestID), entry.attributeFailure(s.failure, maybeSubmitted))
 	}
 }
 
 // executeBatch reports the batch's results. On failure it returns the entries without one.
 func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]streamEntry, callResult) {
 	deadline := s.client.getDeadline(ctx)
-	maybeSubmitted, hasRenewedDeadline := false, false
+	maybeSubmitted, hasRenewedDeadline, statesOrder := false, false, true
 	for retryCount := 0; ; retryCount++ {
 		sent := s.selectFittingPrefix(batch)
-		r := request{target: streamPath, contentType: "application/x-ndjson", body: joinLines(sent), class: s.class, deadline: deadline, needsSessions: true}
+		r := request{target: streamPath, contentType: "application/x-ndjson", body: joinLines(sent, statesOrder), class: s.class, deadline: deadline, needsSessions: true}
 		r.isDivisible = len(sent) > 1
 		result := s.client.executeTransactions(ctx, r, slices.ContainsFunc(sent, func(entry streamEntry) bool { return entry.requestID.Session == "" }))
 		if result.failure != nil {
 			maybeSubmitted = maybeSubmitted || result.maybeSubmitted
+			if isAwaitingRateLimit(ctx, result.failure) {
+				deadline = s.client.getDeadline(ctx)
+				continue
+			}
 			s.client.link.recordCallFailure(len(r.body), result.failure, result.maybeSubmitted && !result.isLinkSufficient)
 			isUnanswered := result.failure.Code == ErrUnavailable && errors.Is(result.failure, errNoResponse)
 			// The first part of a batch that the link cannot carry may need a whole timeout itself.
@@ -221,7 +234,7 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			result.maybeSubmitted = maybeSubmitted
 			return batch, result
 		}
-		reportedCount, lineFailure := s.reportResults(sent, result.body, maybeSubmitted || result.attemptCount > 1)
+		reportedCount, lineFailure := s.reportResults(sent, result.body, maybeSubmitted || result.attemptCount > 1, statesOrder)
 		if batch = batch[reportedCount:]; len(batch) == 0 {
 			return nil, callResult{}
 		}
@@ -229,6 +242,10 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 			retryCount, deadline, hasRenewedDeadline = 0, s.client.getDeadline(ctx), false
 		}
 		if lineFailure == nil {
+			continue
+		}
+		if statesOrder && batch[0].isOrderRefused(lineFailure.Code) {
+			maybeSubmitted, statesOrder = maybeSubmitted || result.attemptCount > 1, false
 			continue
 		}
 		maybeSubmitted = true
@@ -243,6 +260,18 @@ func (s *Stream) executeBatch(ctx context.Context, batch []streamEntry) ([]strea
 	}
 }
 
+// isAwaitingRateLimit reports whether a call reached Options.Timeout while its principal was over its rate limit. A node admits
+// a batch whole, so paying for it can take longer than any timeout. That wait ends by itself, and only ctx bounds it.
+func isAwaitingRateLimit(ctx context.Context, failure *Error) bool {
+	return !hasDeadline(ctx) && ctx.Err() == nil && failure.Code == ErrTimeout && errors.Is(failure, errRateLimited)
+}
+
+// isOrderRefused reports whether code can be the answer to the field after. Until an upgrade is finalized, a
+// node refuses that field, and the entry is sent without it. The lines of one request still execute in order.
+func (e *streamEntry) isOrderRefused(code Code) bool {
+	return e.isOrdered && code == ErrUpgradeRequired
+}
+
 // selectFittingPrefix returns the entries within requestLimitBytes and the limit of the link, and at least one.
 func (s *Stream) selectFittingPrefix(batch []streamEntry) []streamEntry {
 	sizeBytes := batch[0].estimateLineBytes()
@@ -254,9 +283,9 @@ func (s *Stream) selectFittingPrefix(batch []streamEntry) []streamEntry {
 	return batch
 }
 
-// joinLines makes each ordered entry name the preceding line, if that has the same client ID. Any earlier entry has its result.
+// joinLines, with statesOrder, makes each ordered entry name the preceding line, if that has the same client ID. Any earlier entry has its result.
 // The numbers are strings, which release 0.2.0 rejects, so no line overtakes another there.
-func joinLines(batch []streamEntry) []byte {
+func joinLines(batch []streamEntry, statesOrder bool) []byte {
 	appendNumber := func(body []byte, name string, number uint64) []byte {
 		return append(strconv.AppendUint(append(append(body, name...), `:"`...), number, 10), `",`...)
 	}
@@ -264,7 +293,7 @@ func joinLines(batch []streamEntry) []byte {
 	var previous RequestID
 	for _, entry := range batch {
 		body = appendNumber(entry.requestID.appendClientJSON(body), `"request_number"`, entry.requestID.Number)
-		if entry.isOrdered {
+		if entry.isOrdered && statesOrder {
 			if previous.ClientID != entry.requestID.ClientID || previous.Number >= entry.requestID.Number {
 				previous.Number = 0
 			}
@@ -302,14 +331,14 @@ func decodeStreamFailure(body []byte) *Error {
 	} else if failure == nil || !failure.Code.isRetryable() {
 		return nil
 	}
-	failure.Outcome, failure.causes = "", []error{errNoStreamResult}
+	failure.Outcome, failure.causes = "", append(failure.causes, errNoStreamResult)
 	return failure
 }
 
 // reportResults reports the leading final results in body. Unless they cover
 // the batch, it also returns why the next entry has none.
 // resent states that another copy of the batch may be in a log.
-func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (reportedCount int, failure *Error) {
+func (s *Stream) reportResults(batch []streamEntry, body []byte, resent, statesOrder bool) (reportedCount int, failure *Error) {
 	for index, entry := range batch {
 		var line []byte
 		var isComplete bool
@@ -327,10 +356,10 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent bool) (r
 			return index, failure
 		}
 		switch code := decoded.Error.Code; {
-		case isResendable(code) || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
+		case isResendable(code) || statesOrder && entry.isOrderRefused(code) || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
 			return index, decoded.convertToError()
 		case code != "":
-			s.handleResult(newResult(TransactionID{}, entry.requestID), decoded.convertToError().attributeToWrite(entry.requestID, resent))
+			s.handleResult(newResult(TransactionID{}, entry.requestID), entry.attributeFailure(decoded.convertToError(), resent))
 		default:
 			if failure := s.client.acceptResult(decoded.resultBody, StatusCommitted); failure != nil {
 				return index, failure

@@ -63,7 +63,8 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 		return resultBody{}, failure
 	}
 	r := request{target: transactionsPath, contentType: contentTypeJSON, class: classWrite, deadline: c.getDeadline(ctx)}
-	if transaction.RequestID.Number == 0 {
+	hasCallerID := transaction.RequestID.Number != 0
+	if !hasCallerID {
 		number, err := c.window.acquireNumber(ctx, r.deadline)
 		if err != nil {
 			return resultBody{}, newContextError(err, nil).attributeToWrite(RequestID{}, false)
@@ -89,7 +90,11 @@ func (c *Client) sendTransaction(ctx context.Context, transaction *Transaction, 
 	if result.attemptCount == 1 { // Otherwise an attempt that lost may still read the buffer.
 		bodyBuffers.Put(buffer)
 	}
-	return c.decodeWriteResult(result, transaction.RequestID, minStatus)
+	body, failure := c.decodeWriteResult(result, transaction.RequestID, minStatus)
+	if failure != nil && hasCallerID {
+		failure = failure.includeEarlierCalls()
+	}
+	return body, failure
 }
 
 // decodeWriteResult returns the response to a write, or a failure that covers every attempt of the call.

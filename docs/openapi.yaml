@@ -843,6 +843,62 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         default: {$ref: "#/components/responses/Retryable"}
 
+  /v1/imports/search:
+    post:
+      operationId: searchImport
+      tags: [writes]
+      summary: Find the transactions of an import's rows
+      description: >-
+        Needs `write` or `create` on each key, and finds only the caller's own records. It reads the ledger, so it also finds
+        the rows whose outcomes have expired. After about 1 s it answers for the leading rows only; send the others again.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: The body has at most 64 KiB. `after` precedes the transactions of all rows, and shortens the search.
+              required: [client_id, rows]
+              properties:
+                client_id: {type: string, pattern: "^import\\.[0-9a-f]{24}$"}
+                after: {$ref: "#/components/schemas/TransactionID"}
+                rows:
+                  type: array
+                  description: In ascending order of `request_number`, each with any key that it writes.
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [request_number, key]
+                    properties:
+                      request_number: {type: integer, format: int64, minimum: 1}
+                      key: {type: string, minLength: 1, maxLength: 1024}
+            example: {client_id: import.0123456789abcdef01234567, rows: [{request_number: 1, key: container/MSCU1234566}]}
+      responses:
+        "200":
+          description: One element for each of the leading rows, and at least one. It has no `transaction_id` if no record was found.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows]
+                properties:
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/PermissionDenied"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        default: {$ref: "#/components/responses/Retryable"}
+
   /v1/delete-prefix:
     post:
       operationId: deletePrefix
@@ -1685,6 +1741,7 @@ components:
             principal: {type: string, description: "If the header `Ledger-Principal` was wrong, the principal of the credential."}
             transaction_id: {$ref: "#/components/schemas/TransactionID"}
             statement: {type: string, description: "With `wrong_ledger` from a node whose ledger has a successor, the signed statement that names it."}
+            retry_after_ms: {type: integer, format: int64, description: "With `overloaded`, the time until the principal's rate limit admits the request."}
             last_request_number: {$ref: "#/components/schemas/ExactNumber"}
             write_index: {type: integer, description: "The first write that refused the transaction: by its `add`, by the right `create`, or by a rule."}
             failures:
@@ -1712,7 +1769,7 @@ components:
           description: |
             Present on writes, and on requests too malformed to classify.
             - `refused` (`condition_failed`, `request_superseded`, `invalid_request`, `too_large`): final; the request never commits, unless `part` shows that only this attempt was judged.
-            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `out_of_order`, `ledger_restored`, `internal`): it may have committed, or may yet.
+            - `unknown` (`timeout`, `quorum_lost`, `request_expired`, `out_of_order`, `ledger_restored`, `internal`, and `upgrade_required` for an `Idempotency-Key`): it may have committed, or may yet.
             - `not_submitted` (every other code): this attempt entered no log, but an earlier attempt may have.
         read_at: {$ref: "#/components/schemas/TransactionID"}
 

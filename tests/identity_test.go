@@ -33,6 +33,7 @@ const (
 type wireResult struct {
 	TransactionID string `json:"transaction_id"`
 	Sums          map[string]string
+	Outcome       string
 	Error         struct {
 		Code, Part, Principal string
 		LastNumber            string `json:"last_request_number"`

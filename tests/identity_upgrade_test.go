@@ -24,8 +24,8 @@ const outboxBatchEntries = 4
 
 // wireOutbox counts in one key. It keeps every batch, as images of its directory would.
 type wireOutbox struct {
-	// formatLine takes the number of the entry, and that of the previous line or 0.
-	formatLine func(number, after uint64) (line string, headers []string)
+	// formatLine takes the number of the entry. Before the finalize step, no line can have after.
+	formatLine func(number uint64) (line string, headers []string)
 	key        string
 	headers    []string
 	batches    []string
@@ -35,11 +35,11 @@ type wireOutbox struct {
 // sendBatch tries the nodes in turn until one commits the whole batch.
 func (o *wireOutbox) sendBatch(ctx context.Context, senders []*wireClient, firstNumber uint64) error {
 	var body string
-	for index, after := uint64(0), uint64(0); index < outboxBatchEntries; index++ {
+	for index := range uint64(outboxBatchEntries) {
 		number := firstNumber + uint64(len(o.batches))*outboxBatchEntries + index
 		var line string
-		line, o.headers = o.formatLine(number, after)
-		body, after = body+line, number
+		line, o.headers = o.formatLine(number)
+		body += line
 	}
 	for attempt := len(o.batches); ctx.Err() == nil; attempt++ {
 		results := senders[attempt%len(senders)].sendOnce(streamPath, body, o.headers...)
@@ -81,11 +81,11 @@ func TestUpgradeRepeatsNoEntryOfAnOutbox(t *testing.T) {
 	newOutboxes := func(name string) []*wireOutbox {
 		opening := strings.Repeat(name, 16)
 		return []*wireOutbox{
-			{key: opening, formatLine: func(number, _ uint64) (string, []string) {
+			{key: opening, formatLine: func(number uint64) (string, []string) {
 				return formatOutboxEntry(opening, int(number%outboxBatchEntries), number, ledgerID, ledgerID)
 			}},
-			{key: name, formatLine: func(number, after uint64) (string, []string) {
-				return formatAddition(name, `"session":%q,"request_number":"%d","after":"%d","first_ledger":%q,`, name+testSecret, number, after, ledgerID), nil
+			{key: name, formatLine: func(number uint64) (string, []string) {
+				return formatAddition(name, `"session":%q,"request_number":"%d","first_ledger":%q,`, name+testSecret, number, ledgerID), nil
 			}},
 		}
 	}
@@ -97,6 +97,7 @@ func TestUpgradeRepeatsNoEntryOfAnOutbox(t *testing.T) {
 	}
 	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatAddition("count", ""), "Idempotency-Key", "key").Error.Code)
 	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatOrderedAddition(2, 1, ledgerID)).Error.Code, "code of an order across requests")
+	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatOrderedAddition(2, 0, ledgerID)).Error.Code, "code of an order across requests without a predecessor")
 
 	var isStopped atomic.Bool
 	var writers errgroup.Group
@@ -158,7 +159,7 @@ func TestUpgradeKeepsTheAnswersOfARestoredLedger(t *testing.T) {
 	replaceBinaries(ctx, t, c, binaryPath, c.Nodes...)
 	for name, result := range map[string]wireResult{
 		"entry with the parent's tag": sendEntry("b", parentID, childID), "entry without its first tag": sendEntry("a", childID, childID),
-		"session": w.sendTransaction(formatOrderedAddition(2, 0, childID)), "import": w.sendTransaction(formatAddition("row", importLine, "")),
+		"ordered request": w.sendTransaction(formatOrderedAddition(2, 0, childID)), "import": w.sendTransaction(formatAddition("row", importLine, "")),
 	} {
 		require.Equal(t, "upgrade_required", result.Error.Code, "code at version 2 of the %s", name)
 	}

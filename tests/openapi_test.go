@@ -40,6 +40,7 @@ func TestServerConformsToOpenAPI(t *testing.T) {
 	checkMemberOperations(c)
 	checkLedgerOperations(c, id)
 	checkBackupOperations(c)
+	checkImportOperations(c)
 	checkRuleOperations(c)
 	checkRetentionOperations(c)
 	tokenWithoutRights := checkPrincipalOperations(c)

@@ -98,8 +98,7 @@ func TestRepeatedImportReportsTheOutcomesThatExpired(t *testing.T) {
 		return runWithInput(ctx, t, expectedStatus, strings.NewReader(rows.String()), append([]string{"import", "-", "--endpoints", endpoint}, flags...)...)
 	}
 	require.Contains(t, runImport(1, "--if-absent"), "1999 committed, 0 executed by an earlier run, 1 refused")
-	require.Contains(t, runImport(3, "--if-absent"), "1024 executed by an earlier run, 0 refused, 976 with an unknown outcome")
-	// A row without a condition cannot have been refused.
+	require.Regexp(t, `^line 3: request_expired.*\n.*1999 executed by an earlier run, 0 refused, 1 with an unknown outcome`, runImport(3, "--if-absent"))
 	runImport(0)
 	require.Contains(t, runImport(0), "2000 executed by an earlier run, 0 refused (")
 }

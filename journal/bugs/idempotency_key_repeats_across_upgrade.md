@@ -1,17 +1,13 @@
-# A request with Idempotency-Key executes twice across an upgrade (open)
+# A request with an `Idempotency-Key` executed twice across an upgrade
 
-Case: `idempotency_key_repeats_across_upgrade`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `idempotency_key_repeats_across_upgrade`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** An addition committed through a node of 0.2.0. Its retry got `upgrade_required` with the outcome `not_submitted` and the advice to send it again, and then executed a second time.
 
-**Trigger:** one ordinary fault, a lost response, during a rolling upgrade. An addition commits through a node of 0.2.0. Its retry reaches an upgraded node, and is sent again after finalizing, as the refusal advises.
+**Cause.** Release 0.2.0 ignores the header, and the refusal did not say so.
 
-**Promise:** SESSION-7 and UPGRADE-5. docs/reference/api.md says that 0.2.0 ignores the header; the limits in docs/reference/guarantees.md omit it.
+**Fix.** The refusal has the outcome `unknown`, and says that an earlier attempt may have executed.
 
-**Observed:** the attempts get 200, 409 `upgrade_required` with "send the request again", and 200. The counter is 2 (3 of 3 runs). The control, with all nodes upgraded first, passes.
+**Test.** `tests/TestRestoredLedgerServesNewSessionsBeforeTheFinalizeStep`.
 
-**Cause:** release 0.2.0 ignores the header. internal/server/service/identity_version2.go:70 refuses the retry, and its message advises a repeat without that warning.
-
-**Elsewhere:** two attempts through nodes of 0.2.0 cannot be told apart by this release.
-
-**Fix hint:** say in the refusal that an earlier attempt may have executed. Add the limit to guarantees.md, and tell programs to use the header only after finalizing.
+**Why no more is possible.** A node of 0.2.0 stores nothing of the header. The ledger after its attempt equals the ledger after the same request without the header, after which the keyed request must execute. No later release can tell the two apart.

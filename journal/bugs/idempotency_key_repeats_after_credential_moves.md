@@ -1,17 +1,13 @@
-# A retry with Idempotency-Key executes again after its token moved to another principal (open)
+# A retry with an `Idempotency-Key` executed again after its token had moved to another principal
 
-Case: `idempotency_key_repeats_after_credential_moves`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `idempotency_key_repeats_after_credential_moves`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** The same bytes got 200 twice, and the counter was 2.
 
-**Trigger:** one ordinary fault, a lost response, while an admin renames the principal by revoking it and giving its token to a new one.
+**Cause.** The key is scoped to the principal, but a retry only has the same credential.
 
-**Promise:** "Every retry ... gets the first outcome" (docs/reference/guarantees.md#promises). The same page, SESSION-7 and ACCESS-5 state the limit.
+**Fix.** For 48 hours after a credential has left a principal, the entry node first asks the leader for the outcome under that principal. [403](../decisions/403-a-key-follows-its-credential.md) has the options.
 
-**Observed:** the same bytes get 200 twice with different IDs, and the counter is 2 (3 of 3 runs). The control, which changes the principal's grants, passes.
+**Test.** `tests/TestIdempotencyKeyFollowsItsCredential`.
 
-**Cause:** internal/server/service/identity.go:43 turns the key into a client ID, and such IDs are scoped to the principal.
-
-**Elsewhere:** by the manual, chosen IDs and a repeated import.
-
-**Fix hint:** refuse a token that another principal held within 24 hours, or scope keys to the credential too.
+**Cost.** After its start, and after a change of the caller's principal, a node reads the recent changes of principals before it serves such a request. If those records are pruned and the archive is down, it answers 503.

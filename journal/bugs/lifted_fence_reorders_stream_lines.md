@@ -1,17 +1,13 @@
-# A failed or canceled switch reorders a stream, so earlier lines overwrite later ones (open)
+# A failed or canceled switch reordered a stream
 
-Case: `lifted_fence_reorders_stream_lines`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `lifted_fence_reorders_stream_lines`. A review predicted it, and a model tester showed it on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** A stream got lines 1 to 1500 committed, 1501 to 1626 `timeout`, and the rest committed. After the documented resend, its key held the value of line 1626 instead of 2500.
 
-**Trigger:** one ordinary fault. Streams with their own request IDs, and no `after`, run beside single writes. `standby promote` fences the cluster, and lifts the fence after a SIGINT or a standby node's crash.
+**Cause.** The leader answered a fenced request with `timeout` and went on with its submission, in which the lifting of the fence overtook later lines. The forwarder had the same fault: it resent only the requests without any answer, so a line whose reply was lost travelled without its undecided predecessor. `out_of_order` let later lines pass too.
 
-**Promise:** CORE-13 and CLIENT-7 (docs/reference/guarantees.md, stream order; docs/reference/client.md#streams).
+**Fix.** After an answer that decides nothing, the leader answers the rest of the submission at once and decides none of it. The forwarder withdraws such answers when it resends. [400](../decisions/400-order-is-decided-in-one-place.md) has the options.
 
-**Observed:** a stream got 1-1500 committed, 1501-1626 `timeout`, 1627-2500 committed. After the documented resend, its key held the value of line 1626, not 2500. 8 of 8 runs failed at the first switch. The control, which lifts the fence after the streams have ended, passed 12 switches. With a killed standby, `ledgerkv txn FILE` with `client_id` in its lines resent by itself, and exited 0 with reordered lines, in 6 of 6 switches. Without IDs it sends `after`, and kept the order in 6 of 6.
+**Test.** `sequencer/TestOrderMatchesSerialExecution`, which fails without either half.
 
-**Cause:** internal/replication/sequencer/evaluate.go:134 answers one request with `timeout`, and keeps evaluating its submission. Paced bulk jobs span the fence, and the small request that lifts it overtakes them.
-
-**Elsewhere:** by reading, `Stream.Send` and JSON imports with the caller's IDs (client/stream.go:119), `Idempotency-Key` streams, and streams without IDs. Also a rollback of an uncommitted fence, and a lost part of the replies, because the forwarder resends only unanswered requests (internal/replication/forward/submission.go:100).
-
-**Fix hint:** leave fenced requests unanswered, or end the whole submission at its first `timeout`, in the leader and in the forwarder.
+**Cost.** A leader of release 0.3.0 or earlier still has the first fault during a rolling upgrade.

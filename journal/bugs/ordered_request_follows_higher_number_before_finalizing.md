@@ -1,10 +1,13 @@
-# Before finalizing, an ordered request can follow a higher number (open)
+# Before finalizing, an ordered request could follow a higher number
 
 Case: `ordered_request_follows_higher_number_before_finalizing`. Found by a model tester, with the [promise check](../decisions/355-promises-of-release-0.3.0.md).
 
-**How it showed.** Request 1 of a session committed 85 ms after its request 4, which had `after` 0 and should have superseded it. The node that received it had not yet applied the upgrade record. Before the finalize step, the same happens on every node.
-It needs a client that goes on without the result of an earlier request. No request executes twice.
+**How it showed.** Request 1 of a session committed 85 ms after its request 4, which had `after` 0 and should have superseded it.
 
-**Cause.** Below cluster version 3, the receiving node removes the order from a request with `after` 0, because a leader of release 0.2.0 cannot decode it. That leader has no check of a client's highest number either.
+**Cause.** Below cluster version 3, the entry node removed the order from a request, because a leader of release 0.2.0 can neither decode nor check it.
 
-**Options, none built.** Answering `upgrade_required` would stop every current client until the finalize step. A leader at version 3 could refuse a session that was adapted to version 2, as it does an outbox's entry, but that covers only the moments after the upgrade record.
+**Fix.** The node answers `upgrade_required` to every request with `after`. The Go, Python and Java clients then send the batch once more without it. This is the option that [370](../decisions/370-the-final-checks-of-release-0.3.0.md) chose; see [402](../decisions/402-identity-before-finalizing.md).
+
+**Test.** `tests/TestUpgradeRepeatsNoEntryOfAnOutbox`, `client/TestStreamOmitsAnOrderThatTheClusterRefuses` and, for each outbox, `tests/TestConformanceOfOutboxBeforeTheFinalizeStep`. The case required 200 for its first ordered request, which this option refuses. It now sends that request again without `after`, and demands the same of the second.
+
+**Cost.** Until the finalize step each batch is sent twice, and the streams, imports and outboxes of 0.3.0's clients get `upgrade_required`.

@@ -1,17 +1,13 @@
-# An ordered request ignores a decided request without `after` until the leader has applied it (open)
+# An ordered request ignored a decided request without `after`
 
-Case: `ordered_request_misses_unordered_decision`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `ordered_request_misses_unordered_decision`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** Request 1 with `after` 0 committed after request 2 and overwrote it, and request 2 with `after` 1 got `out_of_order` although request 1 had committed. Every stream showed it, and 161 of 3,600 sequential pairs.
 
-**Trigger:** plain use. A session commits request 2 without `after`, and then request 1 arrives with `after` 0. Or it commits request 1 without `after`, the natural form of a first request, and then sends request 2 with `after` 1.
+**Cause.** The committed request table counts every number, but the speculative layer counted only ordered ones. The answer therefore depended on how far the leader had applied. A retired request ignored the layer altogether.
 
-**Promise:** SESSION-4 (docs/reference/api.md#order).
+**Fix.** The layer holds the highest number of every client that has a request ID of its own, and a retired request consults the layer too.
 
-**Observed:** request 1 commits after request 2 and overwrites its value, where `request_superseded` is promised. In the second sequence, request 2 gets `out_of_order` with `last_request_number` 0, although request 1 was reported committed. Both happen in every stream (60 of 60 pairs), and in 161 of 3,600 pairs whose second request followed the first one's 200. The case failed 3 of 3 runs. The control, with `after` 0 on the first request, passed 2 of 2.
+**Test.** `sequencer/TestOrderMatchesSerialExecution`.
 
-**Cause:** internal/replication/sequencer/order.go:44. `setLastNumber` does nothing for an unordered request, because only `loadLastNumber` (line 21) sets `lastNumberKey`. The committed request table counts every decided number, but the speculative layer counts only ordered ones. The leader answers at the commit, before it applies, so the result depends on the apply lag.
-
-**Elsewhere:** `pinKeys` in pinning.go pins that key for ordered requests only, which is right for readers. The shipped clients' streams order all their own IDs; a mix arises over HTTP.
-
-**Fix hint:** record the highest number in the layer for every request that is not reserved. Or document that only ordered requests count, and make the table agree.
+**Cost.** About 0.1 µs of the leader's loop per request; see [400](../decisions/400-order-is-decided-in-one-place.md).

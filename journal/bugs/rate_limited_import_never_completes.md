@@ -1,17 +1,15 @@
-# Under a rate limit, every run of an import fails at the same line (open)
+# Under a rate limit, every run of an import failed at the same line
 
-Case: `rate_limited_import_never_completes`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `rate_limited_import_never_completes`. Found by a model tester on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** At 25 requests a second, two runs of 1,200 rows each ended with a timeout at line 1002.
 
-**Trigger:** plain use. A principal with `--requests-per-second 25` imports 1,200 plain rows into one node with the default flags, and repeats the command as the error advises.
+**Cause.** A node admits a batch of 1,000 rows whole, and the debt outlasted the timeout of 30 s. The next run sent those rows again, and paid for them again. A stream with an `Idempotency-Key` had the same fault, since its retry is the whole body.
 
-**Promise:** CLIENT-17 (docs/reference/import.md#running-it-again): the same command executes exactly the remaining rows. The error says "the same command continues the import".
+**Fix.** A rate limit's refusal has `retry_after_ms`. A Go stream or import without a context deadline goes on waiting while it gets that refusal. A repeated import searches for the executed rows instead of sending them. A stream with an `Idempotency-Key` waits in the node.
 
-**Observed:** both runs ended with a timeout at line 1002, with 1,000 keys stored. 3 of 3 runs failed. The control without a limit completes. On three nodes at 20 a second, two runs of 8,000 rows ended at lines 2002 and 3002.
+**Test.** `client/TestStreamWaitsForTheRateLimitBeyondItsTimeout` and `httpapi/TestStreamWithAnIdempotencyKeyWaitsForTheRateLimit`.
 
-**Cause:** a batch has 1,000 rows (client/stream.go:19) and is admitted whole (internal/server/usage/limiter.go:43-46). Below about 32 requests a second, the debt exceeds the import's timeout of 30 s. A rerun sends every committed row again, because `skipExecutedRows` (client/import.go:225) acts only under a context deadline, and the node charges those rows again (internal/server/httpapi/stream_execute.go:58). So no run passes about 1,000 rows per node. A longer `--timeout` should avoid it, but neither the error nor the manual says so.
+**Cost.** `Options.Timeout` no longer bounds that wait.
 
-**Elsewhere:** `ledgerkv scan` of 1 KB values ended after 3,000 of 8,000 keys under the manual's example limit of 64 KiB/s (one run). KNOWN_ISSUES.md admits this only for `Idempotency-Key`.
-
-**Fix hint:** renew the deadline by `Retry-After` after a rate limit's refusal, or size batches by the principal's limit.
+**Not changed.** The tester also saw a `scan` end under a limit of bytes. That was not examined.

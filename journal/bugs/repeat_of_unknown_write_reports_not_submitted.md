@@ -1,17 +1,13 @@
-# The repeat of a committed write with an unknown outcome is reported as `not_submitted` (open)
+# The repeat of a committed write was reported as `not_submitted`
 
-Case: `repeat_of_unknown_write_reports_not_submitted`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `repeat_of_unknown_write_reports_not_submitted`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** While a terminal's link stayed down, the Go client, the Python client and `add --session` reported `not_submitted` for the repeat of an addition that had committed.
 
-**Trigger:** one ordinary fault. A terminal's link fails after a node has committed its write, so the call ends as `unknown`. The program repeats it under its request ID, as the manual prescribes, while the link is still down.
+**Cause.** They derived the outcome from the attempts of one call, although a request ID that the caller supplies may name an earlier call. Java and TypeScript have a separate method for a repeat, which was right.
 
-**Promise:** CLIENT-2 ("a repeat learns the outcome") and P2. docs/reference/concepts.md:24: "A write that is `not_submitted` entered no log, so you can send it again or give up." client.md and python.md give the same advice. Only Go's comments limit it to "this call".
+**Fix.** Under a supplied ID, every failure that is no refusal is `unknown`, in a commit, a submission and a stream. `request_conflict` and an invalid ID stay `not_submitted`, since no call can have executed them.
 
-**Observed:** the Go client, the Python client and `add --session` all reported `not_submitted` for an addition that had committed, in 3 of 3 runs. The control, whose link returns first, reported the commit. A program that gives up misses a committed write, and one that sends it anew executes it twice. The loop in client/example_test.go:35 ends at this result.
+**Test.** `client/TestRepeatUnderACallersIDIsNeverNotSubmitted`. Only the case covers Python.
 
-**Cause:** client/write.go:92 and python/ledgerkv/_call.py:120 derive the outcome from this call's attempts alone, although a caller's ID with a session always names an earlier call. The second error also lacks `Transaction`.
-
-**Elsewhere:** a repeat that omits the session gets `permission_denied` with `not_submitted` (seen). From reading: repeats through `txn`, under chosen IDs, and after a revocation. Java and TypeScript were not checked. `WaitForCommit` and the outboxes report `unknown` here.
-
-**Fix hint:** report `unknown` for any failure but a refusal, if the caller supplied the request ID.
+**Cost.** The first attempt under a chosen ID also reports `unknown`, since the client cannot know that it is the first.

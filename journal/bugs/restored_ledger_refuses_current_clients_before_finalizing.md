@@ -1,17 +1,13 @@
-# Before finalizing, a restored ledger refuses every write of a current client (open)
+# Before finalizing, a restored ledger refused every write of a current client
 
-Case: `restored_ledger_refuses_current_clients_before_finalizing`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `restored_ledger_refuses_current_clients_before_finalizing`. Found by a model tester on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** `put` got `upgrade_required` in a ledger that 0.2.0 had restored.
 
-**Trigger:** plain use. A ledger that 0.2.0 restored is upgraded, and the finalize step is pending. The current binary runs `put`.
+**Cause.** At cluster version 2 a session needs the ledger's tag, under which its outcomes from before the restore are not found. [An earlier fix](session_repeats_in_restored_ledger_before_finalizing.md) refused all sessions, since no request proves that it is newer than the restore.
 
-**Promise:** UPGRADE-1 and UPGRADE-5 (sessions work before finalizing). docs/operations/upgrading.md states the limit.
+**Fix.** The request table proves it. A node reads once which sessions have a row without the tag, refuses only those, and tags the others. See [402](../decisions/402-identity-before-finalizing.md).
 
-**Observed:** exit status 1 with `upgrade_required` (3 of 3 runs). Only an old client or the irreversible finalize step helps. The control, without the restore, passes.
+**Test.** `tests/TestRestoredLedgerServesNewSessionsBeforeTheFinalizeStep`.
 
-**Cause:** internal/server/service/identity_version2.go:80 refuses every session in a restored ledger below cluster version 3.
-
-**Elsewhere:** by the manual, imports, and chosen IDs with `first_ledger`.
-
-**Fix hint:** accept a session whose `first_ledger` or label has this ledger's tag, or let the clients fall back to a tagged chosen ID.
+**Cost.** One scan of the request table per start of a node, in such a ledger only. An import, and a chosen ID with `first_ledger`, still wait for the finalize step there.

@@ -1,17 +1,11 @@
-# A stream ignores an unannounced If-Match trailer, and reports no error (open)
+# A stream ignored an unannounced `If-Match` trailer without an error
 
-Case: `stream_ignores_unannounced_condition_trailer`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `stream_ignores_unannounced_condition_trailer`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** The line committed although the trailer was false, and the response had no error.
 
-**Trigger:** plain use by an unusual client. A chunked stream ends with a false `If-Match` trailer that no `Trailer` header announces.
+**Cause.** Only a body that is read whole had its trailers checked.
 
-**Promise:** CORE-22 (a trailer that starts with `If-` is refused). docs/reference/api.md states the limit.
+**Fix.** The stream ends with an `invalid_request` line that names the trailer. The lines cannot wait for it, because a client may wait for each result before it sends the next line.
 
-**Observed:** status 200 with one `committed` line, and the value is replaced (3 of 3 runs). The control, which announces the trailer, gets 400.
-
-**Cause:** internal/server/httpapi/framing.go:34 is a stream's only check. The check at body.go:50 applies only to bodies that are read whole.
-
-**Elsewhere:** by the code, `Ledger-Id` and `Ledger-Principal` as such trailers.
-
-**Fix hint:** the lines have executed by then, so end the response with an error line that names the ignored trailer.
+**Test.** `httpapi/TestStreamReportsAnUnannouncedTrailer`.

@@ -1,17 +1,13 @@
-# A ledger that was never restored executes a request that names another first_ledger (open)
+# A ledger that was never restored executed a request that named another `first_ledger`
 
-Case: `unrestored_ledger_ignores_first_ledger`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `unrestored_ledger_ignores_first_ledger`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed.** An addition committed in a restored ledger, and its retry executed again in the source, which still ran.
 
-**Trigger:** one ordinary fault and an operator's omission. The source of a restore still runs. A request commits in the new ledger, with that ledger as `first_ledger`. Its retry reaches an old node, without `Ledger-Id`.
+**Cause.** The entry node compared `first_ledger` only in a ledger that retires requests.
 
-**Promise:** SESSION-1 and SESSION-5 (docs/reference/api.md#after-a-restore: with another ledger "the request never executes"). That section describes only restored ledgers.
+**Fix.** A ledger without a parent, or with only planned switches before it, voids a request whose `first_ledger` names none of its line. The answer is 410 `ledger_restored`, as the manual already said.
 
-**Observed:** the retry gets 200, and the addition has executed in both ledgers (3 of 3 runs). The control, in the other direction, gets 410.
+**Test.** `tests/TestRequestOfAnUnrelatedLedgerNeverExecutes`.
 
-**Cause:** internal/server/service/identity.go, `resolveIdentity`, compares `first_ledger` only if `retiresRequests`, which is false without a parent.
-
-**Elsewhere:** by the code, a request that was meant for another port's cluster executes too.
-
-**Fix hint:** refuse a foreign `first_ledger` in a ledger without a parent, with 421.
+**Rejected.** The tester proposed 421. Clients retry that, so an outbox whose batch names another ledger would never get a result.

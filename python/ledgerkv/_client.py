@@ -154,7 +154,7 @@ class Client:
         content = _codec.encode_transaction(transaction)
         assigned_id = self._request_ids.acquire_id(deadline) if request_id is None else _codec.check_request_id(request_id)
         try:
-            return self._commit_content(content, request_id or self._date_request_id(assigned_id, deadline), deadline)
+            return self._commit_content(content, request_id or self._date_request_id(assigned_id, deadline), deadline, has_caller_id=request_id is not None)
         except UnknownOutcomeError as failure:
             failure.transaction = transaction
             raise
@@ -398,11 +398,14 @@ class Client:
             raise attribute_to_write(failure, unsent_id) from None
         return self._request_ids.format_id(unsent_id.number)
 
-    def _commit_content(self, content: JsonObject, request_id: RequestId, deadline: float) -> CommitResult:
+    def _commit_content(self, content: JsonObject, request_id: RequestId, deadline: float, has_caller_id: bool) -> CommitResult:
         result = commit_request(self._transport, EncodedWrite(request_id, content), deadline)
         if isinstance(result, CommitResult):
             self.advance_session_token(result.transaction_id)
             return result
+        # An earlier call may have committed the request, unless the ID belongs to other content.
+        if has_caller_id and result.outcome == "not_submitted" and result.code != "request_conflict":
+            result.outcome = "unknown"
         raise attribute_to_write(result, request_id)
 
     def _format_page_timeout(self) -> str:

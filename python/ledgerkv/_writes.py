@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from ._balancer import compute_backoff
 from ._call import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, Call
 from ._codec import JsonObject, decode_json, decode_write_result, encode_json
-from ._errors import LedgerError, create_timeout_error, is_retryable
+from ._errors import LedgerError, OldNodeError, create_timeout_error, is_retryable
 from ._hedging import MIN_LINK_LIMIT_BYTES, LatencyClass
 from ._model import CommitResult, RequestId
 from ._request_ids import encode_request_id
@@ -28,7 +28,7 @@ class EncodedWrite:
         """Only the entry of an outbox has first_ledger, and the cluster orders those of a session."""
         self.request_id, self.pinned_ledger_id = request_id, pinned_ledger_id
         self.needs_sessions = bool(request_id.session or first_ledger)
-        self._is_ordered = bool(request_id.session and first_ledger)
+        self.is_ordered = bool(request_id.session and first_ledger)
         fields = encode_request_id(request_id)
         if first_ledger:
             fields["first_ledger"] = first_ledger
@@ -38,7 +38,7 @@ class EncodedWrite:
 
     def encode_body(self, previous_number: int = 0) -> bytes:
         """previous_number is that of the preceding line of the request. Any earlier entry has its result."""
-        return b'%b,"after":%d}' % (self._body[:-1], previous_number) if self._is_ordered else self._body
+        return b'%b,"after":%d}' % (self._body[:-1], previous_number) if self.is_ordered else self._body
 
     def decode_result(self, response: bytes) -> CommitResult | LedgerError:
         return decode_json(response, lambda body: decode_write_result(body, self.request_id))
@@ -111,6 +111,15 @@ def _record_call_failure(transport: Transport, size_bytes: int, failure: LedgerE
         transport.hedging.link.record_timeout()
 
 
+def _drop_refused_order(writes: Sequence[EncodedWrite], result: CommitResult | LedgerError) -> bool:
+    """Returns whether writes are sent again without `after`, which a node refuses until an upgrade is finalized. The lines of one request still execute in order."""
+    if not isinstance(result, LedgerError) or isinstance(result, OldNodeError) or result.code != "upgrade_required" or not writes[0].is_ordered:
+        return False
+    for write in writes:
+        write.is_ordered = False
+    return True
+
+
 def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadline: float, canceled: Flag) -> Iterator[CommitResult | LedgerError]:
     """Yields a result for each of writes, which have one session, or raises LedgerError. The caller stops at the first result that is not final.
 
@@ -124,6 +133,8 @@ def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadli
         sent = writes[: min(max_line_count, max(fitting_count, 1))]
         if len(sent) == 1:
             result = _send_request(transport, sent[0], deadline, canceled)
+            if _drop_refused_order(writes, result):
+                continue
             if isinstance(result, LedgerError):
                 _record_call_failure(transport, len(lines[0]), result)
             yield result
@@ -153,6 +164,8 @@ def commit_in_order(transport: Transport, writes: Sequence[EncodedWrite], deadli
         truncation = LedgerError("unavailable", f"response has {len(lines)} result lines, expected {len(sent)}")
         for index in range(len(sent)):
             result = sent[index].decode_result(lines[index]) if index < len(lines) else truncation
+            if _drop_refused_order(writes, result):
+                break
             if isinstance(result, LedgerError) and (is_retryable(result) or result.code == "out_of_order"):
                 transport.record_failure(winner.endpoint, result)
                 canceled.wait(compute_backoff(MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS, retry_count))

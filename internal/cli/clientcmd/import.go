@@ -155,7 +155,7 @@ func runImport(command *cobra.Command, connection *client.Client, input io.Reade
 	case result.RefusedCount > 0:
 		return fmt.Errorf("%d of %d rows were refused", result.RefusedCount, result.RowCount)
 	case result.UnknownCount > 0:
-		return cmdline.DegradedError{Err: fmt.Errorf("no row remains to execute, but the outcomes of %d rows are no longer retained; the output of the earlier run lists those that it refused", result.UnknownCount)}
+		return cmdline.DegradedError{Err: fmt.Errorf("no row remains to execute, but the outcomes of %d rows are no longer retained, and their transactions were not found; the output of the earlier run lists those that it refused", result.UnknownCount)}
 	case result.SkippedCount == result.RowCount:
 		fmt.Fprintln(command.ErrOrStderr(), "These rows were imported before. To execute them again, add --name with a new name.")
 	}

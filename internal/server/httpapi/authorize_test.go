@@ -59,6 +59,7 @@ func (f *fixture) sendAs(name, method, target, body string, headers ...string) r
 var keyBodies = map[string]string{
 	"/v1/transactions":        formatPut("k", "v"),
 	"/v1/transactions/stream": formatPut("k", "v"),
+	"/v1/imports/search":      `{"client_id":"import.0123456789abcdef01234567","rows":[{"request_number":1,"key":"k"}]}`,
 	"/v1/reads":               `{"keys":["k"]}`,
 }
 

@@ -102,6 +102,9 @@ func (e *encoder) writeError(failure *service.Error, hasOutcome bool) {
 	case !failure.CommittedID.IsZero():
 		e.RawStr(`,"transaction_id":`)
 		e.writeID(failure.CommittedID)
+	case failure.RetryAfter > 0:
+		e.RawStr(`,"retry_after_ms":`)
+		e.Int64(failure.RetryAfter.Milliseconds() + 1)
 	case failure.Code == service.CodeOutOfOrder:
 		e.RawStr(`,"last_request_number":`)
 		e.Str(strconv.FormatUint(failure.LastNumber, 10))

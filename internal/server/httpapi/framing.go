@@ -30,7 +30,7 @@ func checkBodyFraming(request *http1.Request, route *route) *service.Error {
 	return nil
 }
 
-// checkAnnouncedTrailers precedes the body, and is all that a stream can check.
+// checkAnnouncedTrailers precedes the body, whose lines a stream executes before any trailer arrives.
 func checkAnnouncedTrailers(header *http1.Header) *service.Error {
 	for names := range header.ListValues("Trailer") {
 		if failure := checkTrailers(names); failure != nil {

@@ -48,6 +48,7 @@ func newRoutes(metrics *serverMetrics) []*route {
 		{method: http.MethodGet, pattern: "/v1/kv", parameters: scanParameters, operation: service.OperationRead, handle: (*Server).handleScan},
 		{method: http.MethodPost, pattern: "/v1/reads", parameters: getParameters, maxBodyBytes: maxReadBodyBytes, operation: service.OperationRead, handle: (*Server).handleMultiGet},
 		{method: http.MethodPost, pattern: streamPattern, parameters: timeoutParameters, isWrite: true, operation: service.OperationWrite, handle: (*Server).handleStream},
+		{method: http.MethodPost, pattern: "/v1/imports/search", parameters: timeoutParameters, maxBodyBytes: maxImportSearchBodyBytes, operation: service.OperationSearchImport, handle: (*Server).handleImportSearch},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}", parameters: timeoutParameters, operation: service.OperationInspectCluster, handle: (*Server).handleTransactionStatus},
 		{method: http.MethodGet, pattern: "/v1/transactions/{id}/receipt", parameters: timeoutParameters, operation: service.OperationGetReceipt, handle: (*Server).handleReceipt},
 		{method: http.MethodGet, pattern: "/v1/history/{key}", parameters: historyParameters, operation: service.OperationReadLedger, handle: (*Server).handleHistory},

@@ -34,6 +34,8 @@ type stream struct {
 	client     *admission.Client
 	connection *clientport.Connection
 	body       io.Reader
+	// getTrailerNames follows the end of body.
+	getTrailerNames func() []byte
 	// principal is fixed: any change of it, or a pin of the certificate that its common name admitted, ends the stream.
 	principal access.Authentication
 	// The end of the certificate's validity ends the stream too.
@@ -77,18 +79,19 @@ func (s *Server) handleStream(e *exchange) *service.Error {
 	}
 	bodyBytes := e.request.ContentLength
 	lines := &stream{
-		server:       s,
-		call:         e.call,
-		connection:   e.connection.Connection,
-		body:         &e.request.Body,
-		principal:    s.service.GetAuthentication(e.call),
-		certificate:  e.certificate,
-		preemption:   e.call.GetPreemption(),
-		timeout:      e.query.timeout,
-		resultMemory: e.connection.Client.NewReservation(),
-		client:       e.connection.Client,
-		isCollecting: bodyBytes > 0,
-		isDeferred:   bodyBytes > 0 && bodyBytes <= s.limits.maxDeferredBodyBytes,
+		server:          s,
+		call:            e.call,
+		connection:      e.connection.Connection,
+		body:            &e.request.Body,
+		getTrailerNames: e.request.Body.GetTrailerNames,
+		principal:       s.service.GetAuthentication(e.call),
+		certificate:     e.certificate,
+		preemption:      e.call.GetPreemption(),
+		timeout:         e.query.timeout,
+		resultMemory:    e.connection.Client.NewReservation(),
+		client:          e.connection.Client,
+		isCollecting:    bodyBytes > 0,
+		isDeferred:      bodyBytes > 0 && bodyBytes <= s.limits.maxDeferredBodyBytes,
 	}
 	lines.changed.L = &lines.mutex
 	if e.request.IsHTTP11 && lines.readBatch(bodyBytes) {

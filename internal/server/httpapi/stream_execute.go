@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/usage"
@@ -46,6 +47,20 @@ func (s *stream) hasResultCapacityLocked() bool {
 	return s.unsentBytes == 0 || (s.unsentBytes < s.server.limits.maxStreamResultBytes && (isExempt || !s.resultMemory.IsContended()))
 }
 
+// applyRateLimit starts the timeout of a group. A stream with an Idempotency-Key waits for as long as the limit
+// demands, because its retry would send, and pay for, all earlier lines again, and so never get further.
+func (s *stream) applyRateLimit(lineCount, sizeBytes int) *service.Error {
+	for {
+		s.call.RestartTimeout(s.timeout)
+		failure := s.server.service.ApplyStreamRateLimit(s.call, lineCount, sizeBytes)
+		if failure == nil || len(s.call.Scope.IdempotencyKey) == 0 || s.principal.IsSuperseded() || s.server.shutdownContext.Err() != nil ||
+			s.preemption.Err() != nil || !timing.SleepContext(s.client, min(failure.RetryAfter, streamShutdownTimeout)) {
+			return failure
+		}
+		s.extendWriteDeadline()
+	}
+}
+
 // executeGroup answers and releases group, and returns the new stopReason.
 func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *service.Error {
 	defer group.releaseGroup()
@@ -53,9 +68,8 @@ func (s *stream) executeGroup(group *lineGroup, stopReason *service.Error) *serv
 	var output encoder
 	output.Buf = make([]byte, 0, group.GetLineCount()*typicalResultBytes)
 	committedCount, refusalCount, lineBytes := 0, 0, group.sizeBytes-group.GetLineCount()*lineOverheadBytes
-	s.call.RestartTimeout(s.timeout)
 	if stopReason == nil {
-		stopReason = s.server.service.ApplyStreamRateLimit(s.call, group.GetLineCount(), lineBytes)
+		stopReason = s.applyRateLimit(group.GetLineCount(), lineBytes)
 	}
 	stopReason = s.server.service.ExecuteGroup(s.call, &group.Group, stopReason, func(writes []transaction.Write, result transaction.Result, failure *service.Error) {
 		if failure == nil {

@@ -68,7 +68,7 @@ func (g *lineGroup) tryAddLine(line []byte, failure *service.Error) bool {
 }
 
 // readLines decodes the request body into pending groups. If the body ends
-// abnormally, it drops the incomplete line and adds a final error line.
+// abnormally, it drops the incomplete line and adds a final error line, as it does for a trailer that only a header may be.
 func (s *stream) readLines() {
 	defer s.updateState(func() { s.isInputDone, s.isCollecting = true, false })
 	reader := bufio.NewReaderSize(s, streamBufferBytes)
@@ -84,10 +84,14 @@ func (s *stream) readLines() {
 		if !isBlank && !s.enqueueLine(line, failure, &lineMemory) {
 			return
 		}
+		lineMemory.Release()
 		if err != nil {
+			if failure := checkTrailers(s.getTrailerNames()); failure != nil {
+				failure.Message += "; it was ignored, and the results of the preceding lines stand"
+				s.enqueueLine(nil, failure, &lineMemory)
+			}
 			return
 		}
-		lineMemory.Release()
 	}
 }
 

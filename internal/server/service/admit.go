@@ -84,7 +84,11 @@ func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, res
 	for index := claimedCount; index < len(results); index++ {
 		results[index] = transaction.Result{Code: remainderCode}
 	}
-	s.submitWithinBudget(call, requests[:claimedCount], results[:claimedCount], waitAccepted)
+	if len(call.Scope.IdempotencyKey) > 0 && s.principals != nil {
+		s.submitAfterFormerHolders(call, requests[:claimedCount], results[:claimedCount], waitAccepted)
+	} else {
+		s.submitWithinBudget(call, requests[:claimedCount], results[:claimedCount], waitAccepted)
+	}
 }
 
 // submitWithinBudget waits until the node has room for the cost of requests, and then submits them.

@@ -64,6 +64,8 @@ var (
 	CodeLedgerRestored       = &Code{"ledger_restored", outcomeUnknown}
 	CodeOutOfOrder           = &Code{"out_of_order", outcomeUnknown}
 	CodeInternal             = &Code{"internal", outcomeUnknown}
+	// CodeUpgradeRequiredForKey is CodeUpgradeRequired for a request that a node of release 0.2.0 executes without its Idempotency-Key.
+	CodeUpgradeRequiredForKey = &Code{"upgrade_required", outcomeUnknown}
 )
 
 // Part is the part of a request that CodeInvalidRequest or CodeTooLarge rejects. A proxy can

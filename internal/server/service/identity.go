@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"encoding/binary"
 	"regexp"
 
@@ -26,9 +27,6 @@ type RequestScope struct {
 type lineHistory struct {
 	count          uint64
 	hasInvalidLine bool
-	// lastClientID and lastNumber are those of the last ordered request below cluster version 3.
-	lastClientID string
-	lastNumber   uint64
 }
 
 // resolveIdentity gives a valid request the ID and the origin with which the leader decides it.
@@ -60,7 +58,7 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 	// The client may correct the earlier line and send it again.
 	case call.lines.hasInvalidLine && (request.Order.IsOrdered || request.IsLegacyOutboxEntry):
 		return errEarlierLine
-	case hasFirstLedger && s.retiresRequests() && !s.genesis.AcceptsFirstLedger(request.FirstLedger):
+	case hasFirstLedger && (s.retiresRequests() && !s.genesis.AcceptsFirstLedger(request.FirstLedger) || isUnrelatedLedger(s.genesis, request.FirstLedger)):
 		request.Origin = transaction.OriginEarlier
 	// The leader takes an ID of an outbox's form without an origin for an entry that it must not execute.
 	case hasFirstLedger, kind == transaction.SessionClient, kind == transaction.IdempotencyKeyClient,
@@ -70,10 +68,7 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 		return nil
 	}
 	if !s.hasClusterVersion3(call) {
-		if subject := s.findVersion3Feature(call, request, kind, name); subject == "" {
-			s.adaptToVersion2(call, request, kind, name)
-			return nil
-		} else if failure := s.requireClusterVersion3(call, subject); failure != nil {
+		if isAdapted, failure := s.serveAtVersion2(call, request, kind, name); isAdapted || failure != nil {
 			return failure
 		}
 	}
@@ -85,6 +80,17 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 
 func (s *Service) isRestored() bool {
 	return s.genesis != nil && s.genesis.Parent != nil
+}
+
+// isUnrelatedLedger reports whether prefix names neither the ledger of genesis, which may be nil, nor one that it continues. Such a ledger,
+// for example a restore of this one, may have executed the request. A restore decides by its own rule, so the result is then false.
+func isUnrelatedLedger(genesis *ledger.Genesis, prefix []byte) bool {
+	for ; genesis != nil && !bytes.HasPrefix([]byte(genesis.LedgerID), prefix); genesis = genesis.Parent.Genesis {
+		if genesis.Parent == nil || !genesis.Parent.IsComplete || genesis.Parent.KeepsClientIDs {
+			return genesis.Parent == nil
+		}
+	}
+	return false
 }
 
 // retiresRequests reports whether a request that an earlier ledger may have answered must not execute in this one.

@@ -47,37 +47,62 @@ func (s *Service) requireClusterVersion3(call *Call, subject string) *Error {
 	return nil
 }
 
-// adaptToVersion2 takes the results of ClassifyClientID, and removes what a leader of release 0.2.0 cannot decode.
-func (s *Service) adaptToVersion2(call *Call, request *transaction.Request, kind transaction.ClientKind, name []byte) {
-	if request.Order.IsOrdered {
-		call.lines.lastClientID, call.lines.lastNumber = string(name), request.Number
+// serveAtVersion2 takes the results of ClassifyClientID. It reports whether it has adapted request to that version, and otherwise fails unless version 3 is active after all.
+func (s *Service) serveAtVersion2(call *Call, request *transaction.Request, kind transaction.ClientKind, name []byte) (isAdapted bool, _ *Error) {
+	subject := s.findVersion3Feature(request, kind)
+	if subject == "" && kind == transaction.SessionClient && s.needsClientTag() {
+		if isInherited, failure := s.isInheritedSession(call, name); failure != nil {
+			return false, failure
+		} else if isInherited {
+			subject = "a session from before the restore"
+		}
 	}
+	if subject == "" {
+		s.adaptToVersion2(request, kind, name)
+		return true, nil
+	}
+	failure := s.requireClusterVersion3(call, subject)
+	if failure != nil && failure.Code == CodeUpgradeRequired && kind == transaction.IdempotencyKeyClient {
+		failure = NewError(CodeUpgradeRequiredForKey, "%s needs cluster version %d. This attempt was not executed, but a node of release 0.2.0 ignores the header and leaves no trace of it, "+
+			`so an earlier attempt may have executed. Check the keys before you send the request again, after "ledgerkv upgrade finalize"`, subject, ledger.ClusterVersion3)
+	}
+	return false, failure
+}
+
+// needsClientTag reports whether a leader at version 2 may retire a client ID without the tag of this ledger.
+func (s *Service) needsClientTag() bool {
+	return s.isRestored() && s.genesis.GetContinuedGenesis() != nil
+}
+
+// adaptToVersion2 removes what a leader of release 0.2.0 cannot decode.
+func (s *Service) adaptToVersion2(request *transaction.Request, kind transaction.ClientKind, name []byte) {
 	// An inactive client keeps one outcome, so each entry of an outbox's batch takes a client ID of its own. Only an outbox has no date.
 	if _, isDated := ledger.ParseClientDate(name); kind == transaction.SessionClient && !isDated {
 		request.ClientID = fmt.Appendf(slices.Clip(name), ".%d", request.Number%transaction.InactiveSessionOutcomeCount)
 	}
-	if _, tag, _ := transaction.SplitLegacyOutboxID(request.ClientID); request.IsLegacyOutboxEntry && len(tag) == 0 {
+	if _, tag, _ := transaction.SplitLegacyOutboxID(request.ClientID); request.IsLegacyOutboxEntry && len(tag) == 0 || kind == transaction.SessionClient && s.needsClientTag() {
 		request.ClientID = slices.Concat(request.ClientID, []byte(ledger.GetClientTag(s.genesis.LedgerID)))
 	}
-	request.Order, request.Origin = transaction.Order{}, transaction.OriginUnstated
+	request.Origin = transaction.OriginUnstated
 }
 
 // findVersion3Feature returns what keeps version 2 from deciding request safely, or "".
-func (s *Service) findVersion3Feature(call *Call, request *transaction.Request, kind transaction.ClientKind, name []byte) string {
+func (s *Service) findVersion3Feature(request *transaction.Request, kind transaction.ClientKind) string {
 	hasFirstLedger := len(request.FirstLedger) > 0
 	switch {
 	case kind == transaction.IdempotencyKeyClient:
 		return "the header Idempotency-Key"
-	// The lines of one stream execute in order at any cluster version.
-	case request.Order.After != 0 && (request.Order.After != call.lines.lastNumber || string(name) != call.lines.lastClientID):
-		return "a value of after that is not the request_number of the stream's previous line"
+	// A leader of release 0.2.0 compares no request with a higher number.
+	case request.Order.IsOrdered:
+		return "the field after"
+	case request.Origin == transaction.OriginEarlier && !s.isRestored():
+		return "a first_ledger that names another ledger"
 	case !s.isRestored():
 		return ""
 	case kind == transaction.ImportClient:
 		return "an import into a restored ledger"
-	// It would need the ledger's tag, under which its outcomes from before the restore are not found.
-	case kind == transaction.SessionClient && s.genesis.GetContinuedGenesis() != nil:
-		return "a session in a restored ledger"
+	case kind == transaction.SessionClient && s.needsClientTag() && len(request.ClientID)+len(ledger.GetClientTag(s.genesis.LedgerID)) > transaction.MaxClientIDBytes:
+		return "a session with so long a client_id in a restored ledger"
 	case kind == transaction.ChosenClient && hasFirstLedger && !request.IsLegacyOutboxEntry:
 		return "first_ledger without a session"
 	case !bytes.HasPrefix([]byte(s.genesis.LedgerID), request.FirstLedger), request.IsLegacyOutboxEntry && s.mayPrecedeRestore(request):
@@ -133,7 +158,7 @@ func (s *Service) listClaims(requests []transaction.Request) (claims []transacti
 			continue
 		}
 		claim := transaction.NewClaimContent(request.Principal)
-		if claim.Principal, claim.ClientID, claim.Number = []byte(transaction.ClaimPrincipal), name, number; s.isRestored() && request.IsLegacyOutboxEntry {
+		if claim.Principal, claim.ClientID, claim.Number = []byte(transaction.ClaimPrincipal), name, number; s.isRestored() && request.IsLegacyOutboxEntry || s.needsClientTag() {
 			claim.Principal = append(claim.Principal, ledger.GetClientTag(s.genesis.LedgerID)...)
 		}
 		claims, indexes = append(claims, claim), append(indexes, index)

@@ -39,6 +39,10 @@ type LedgerBackend interface {
 	FindLastID(ctx context.Context, limit ledger.Timestamp) (ledger.TransactionID, error)
 	// ReadRecord returns the body of a record, once it is committed.
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
+	// VisitRecords passes the committed versions from first through last to visit, until that reports false. A record is valid only during its call.
+	VisitRecords(ctx context.Context, first, last ledger.Version, visit func(*ledger.Record) bool) error
+	// SelectClients reads all keys of this node's request table, and returns those that isSelected accepts, some possibly twice.
+	SelectClients(ctx context.Context, isSelected func(clientKey []byte) bool) ([]string, error)
 	// ReadRelayedRecord is ReadRecord on the peer that relays this node's writes. The body is only as trusted as a relayed reply.
 	ReadRelayedRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// SyncRelayedPrincipals copies every change of a principal that committed before the call from that peer.

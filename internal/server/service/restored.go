@@ -14,6 +14,8 @@ import (
 var (
 	errVoidAfterRestore = NewError(CodeLedgerRestored, "the ledger was restored, and the old cluster may have answered this request; it has no effect here and never will. "+
 		"Read the keys, decide again, and send what is still needed as a new request")
+	errVoidInOtherLedger = NewError(CodeLedgerRestored, "first_ledger names another ledger, which may have answered this request; it has no effect here and never will. "+
+		"Send it to that ledger, or read the keys and decide again")
 	errIdempotencyKeyReused = NewError(CodeRequestConflict, "this Idempotency-Key was used for a request with other content; give each request a key of its own")
 )
 
@@ -24,6 +26,8 @@ func (s *Service) convertResult(call *Call, request *transaction.Request, result
 		return errIdempotencyKeyReused
 	case result.Code == transaction.RequestVoid && (s.retiresRequests() || s.isRestored() && len(request.FirstLedger) > 0):
 		return errVoidAfterRestore
+	case result.Code == transaction.RequestVoid && request.Origin == transaction.OriginEarlier:
+		return errVoidInOtherLedger
 	case result.Code != transaction.LedgerRestored || s.genesis == nil || s.genesis.AcceptsClient(nil, nil):
 		return getResultError(result)
 	}

@@ -71,8 +71,10 @@ type Service struct {
 	// supportsAdditions is set once cluster version 2 is known to be active.
 	supportsAdditions atomic.Bool
 	// supportsSessions is the same for cluster version 3. sessionOwners is unused from then on.
-	supportsSessions atomic.Bool
-	sessionOwners    sessionOwners
+	supportsSessions  atomic.Bool
+	sessionOwners     sessionOwners
+	inheritedSessions inheritedSessions
+	formerHolders     *formerHolders
 }
 
 // New returns a Service.
@@ -95,5 +97,6 @@ func New(options Options) *Service {
 		getLocalPrincipals: options.GetLocalPrincipals,
 		getMajorityTime:    options.GetMajorityTime,
 		logger:             options.Logger,
+		formerHolders:      newFormerHolders(),
 	}
 }

@@ -118,7 +118,7 @@ func (s *Service) authorizeGroup(call *Call, group *Group) {
 // itself or when the client sends it again. No later line may then precede it.
 func stopsStream(failure *Error) bool {
 	switch failure.Code {
-	case CodeOverloaded, CodeUnavailable, CodeTimeout, CodeQuorumLost, CodeInternal, CodeUnauthenticated, CodePermissionDenied, CodeUpgradeRequired, CodeOutOfOrder:
+	case CodeOverloaded, CodeUnavailable, CodeTimeout, CodeQuorumLost, CodeInternal, CodeUnauthenticated, CodePermissionDenied, CodeUpgradeRequired, CodeUpgradeRequiredForKey, CodeOutOfOrder:
 		return true
 	default:
 		return failure.GetPart() == PartHeader

@@ -235,3 +235,10 @@ func (t *Table) markChanged(active *client) {
 		active.changeOrdinal = len(t.changed)
 	}
 }
+
+// VisitActiveClients passes the key of each active client to visit, in no order.
+func (t *Table) VisitActiveClients(visit func(name string)) {
+	for name := range t.clients {
+		visit(name)
+	}
+}

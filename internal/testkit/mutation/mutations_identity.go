@@ -54,7 +54,7 @@ func init() {
 		{"void-receipt-is-committed", process, ordered, "verdict on a void record", "cli/clientcmd/receipt.go", "isVoid := isTransaction &&", "isVoid := false &&"},
 		{"legacy-entry-keeps-its-key", process, upgrade, "results of a copy", "server/service/identity.go", "request.ClientID = transaction.AppendLegacySessionID(nil, opening)", ""},
 		{"version-2-makes-no-claim", process, upgrade, "code of a second principal at version 2", version2, "if len(claims) == 0 {", "if len(claims) >= 0 {"},
-		{"version-2-ignores-after", process, upgrade, "code of an order across requests", version2, "case request.Order.After != 0 &&", "case false &&"},
+		{"version-2-ignores-after", process, upgrade, "code of an order across requests", version2, "case request.Order.IsOrdered:", "case false:"},
 		{"version-2-ignores-restore", process, restored, "code at version 2", version2, "request.IsLegacyOutboxEntry && s.mayPrecedeRestore(request)", "false"},
 		{"earlier-outbox-is-served", process, upgrade, "code of an outbox of 0.2.0-dev", "server/service/identity.go", "request.Number >= minTimeBasedNumber", "false"},
 	} {

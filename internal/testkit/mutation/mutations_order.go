@@ -1,10 +1,15 @@
 package main
 
+import "path"
+
 // These mutations let a line pass an undecided one, or state an outcome that is not known.
 func init() {
 	const (
 		sequencer, model = "./internal/replication/sequencer", "TestOrderMatchesSerialExecution"
 		evaluate         = "replication/sequencer/evaluate.go"
+		process, httpapi = "./tests", "./internal/server/httpapi"
+		imports, moves   = "TestInterruptedImportsReportWhatTheLedgerHolds", "TestIdempotencyKeyFollowsItsCredential"
+		restored         = "TestRestoredLedgerServesNewSessionsBeforeTheFinalizeStep"
 	)
 	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
 		{"line-passes-undecided-line", sequencer, model, "passes an undecided one", evaluate, "&attempt.requests[index], false)", "&attempt.requests[index], true)"},
@@ -13,8 +18,25 @@ func init() {
 		{"unordered-number-is-not-speculative", sequencer, model, "supersedes the line", "replication/sequencer/prefetch_buffers.go", "!requests[index].Reserved", "requests[index].Order.IsOrdered"},
 		{"out-of-order-needs-no-majority", sequencer, model, "confirmation of a majority", evaluate,
 			"LastNumber: lastNumber}\n\t\t\tbuilder.replyAtCommit(origin, reply)", "LastNumber: prepared.lastNumber}\n\t\t\ts.options.Reply(origin, reply)"},
+		{"expired-row-counts-as-committed", process, imports, "rows reported as committed", "../client/import.go", "if !row.committedID.IsZero() {", "if row.line > 0 {"},
+		{"search-reports-a-later-row", process, imports, "rows reported as committed", "server/service/import_search.go", "s.query.Rows[len(s.found)].Number == number &&", ""},
+		{"import-follows-any-successor", process, "TestImportFollowsOnlyASuccessorThatHasItsRows", "rows the successor lacks", "../client/import.go", "pinned := pinLedger(ctx, ledgerID)", "pinned := ctx"},
+		{"import-ignores-lost-rows", process, "TestImportFollowsOnlyASuccessorThatHasItsRows", "rows the successor lacks", "../client/import.go", "err != nil || status != StatusCommitted", "err != nil && status == \"\""},
+		{"repeat-is-not-submitted", "./client", "TestRepeatUnderACallersIDIsNeverNotSubmitted", "not_submitted", "../client/errors.go", "e.Code != ErrRequestConflict", "false"},
+		{"refused-order-is-final", "./client", "TestStreamOmitsAnOrderThatTheClusterRefuses", "upgrade_required", "../client/stream.go", "return e.isOrdered &&", "return false &&"},
+		{"rate-limit-ends-stream", "./client", "TestStreamWaitsForTheRateLimitBeyondItsTimeout", "overloaded", "../client/stream.go", "return !hasDeadline(ctx) &&", "return false &&"},
+		{"rate-limit-ends-keyed-stream", httpapi, "TestStreamWithAnIdempotencyKeyWaitsForTheRateLimit", "overloaded", "server/httpapi/stream_execute.go", "len(s.call.Scope.IdempotencyKey) == 0", "true"},
+		{"trailer-is-ignored", httpapi, "TestStreamReportsAnUnannouncedTrailer", "to match", "server/httpapi/stream_input.go", "s.getTrailerNames()", "nil"},
+		{"former-holder-is-ignored", process, moves, "results under holder", "server/service/former_holders.go", "len(names) == 0", "len(names) >= 0"},
+		{"former-holder-executes", process, moves, "record of the last holder", "server/service/former_holders.go", "[]byte(name), ledger.GenesisID.Version", "[]byte(name), lookup.AuthorizedAt"},
+		{"unrelated-ledger-is-accepted", process, "TestRequestOfAnUnrelatedLedgerNeverExecutes", "code under another first_ledger", "server/service/identity.go", "return genesis.Parent == nil", "return false"},
+		{"inherited-session-executes", process, restored, "code of a session from before the restore", "server/service/inherited_sessions.go", "hashes[xxhash.Sum64(name)] = true", "_ = name"},
+		{"new-session-lacks-tag", process, restored, "sum of a new session", "server/service/identity_version2.go", " || kind == transaction.SessionClient && s.needsClientTag() {", " {"},
+		{"old-key-is-not-submitted", process, restored, "an old node may have ignored", "server/service/identity_version2.go", "NewError(CodeUpgradeRequiredForKey,", "NewError(CodeUpgradeRequired,"},
+		{"sum-is-stored", "./internal/base/importfile", "TestRowOfTotalsIsRecognizedInAnyLanguage", "An error is expected", "base/importfile/csv_table.go", "last.summedColumn >= 0", "false"},
 	} {
 		added := newSimulationMutation("order/"+defect.name, defect.test, defect.expectedFailure, replaceText(defect.path, defect.oldText, defect.newText))
+		added.edits[0].Path = path.Clean(added.edits[0].Path)
 		added.packagePath = defect.packagePath
 		registerMutations(added)
 	}

@@ -14,7 +14,7 @@ func init() {
 	register("import-stops-at-addition", "./tests", "TestImportContinuesAfterARefusedAddition", "not_an_integer",
 		"client/import.go", "failure.Outcome == OutcomeRefused,", "failure.Code == ErrConditionFailed,")
 	register("import-skips-expired-addition", "./tests", "TestImportContinuesAfterARefusedAddition", "counts of the import",
-		"client/import.go", "row.traits == 0", "row.traits&^traitAddition == 0")
+		"client/import.go", "if !row.committedID.IsZero() {", "if row.line > 0 {")
 	register("import-refuses-expired-own-id", "./tests", "TestImportCountsExpiredOwnRequestIDsAsUnknown", "counts of the import",
 		"client/import.go", "hasOwnID && failure.Code == ErrRequestConflict", "hasOwnID")
 	register("import-sends-inverted-bounds", "./client", "TestImportSendsNothingIfARowIsInvalid", "min is 2",
@@ -25,8 +25,8 @@ func init() {
 		"client/import.go", "index < len(batch) && !r.isAccepted", "index < len(batch) && false")
 	register("executed-rows-are-sent-in-pairs", "./tests", "TestRepeatedImportOfMixedRowsSendsBatches", "requests of the second run",
 		"client/import.go", "r.executedNumber = failure.lastRequestNumber", "")
-	register("import-skips-conditional-row", "./client", "TestImportUnderADeadlineOmitsExecutedRows", "sent, committed and skipped rows",
-		"client/import.go", "return row.traits != 0", "return false")
+	register("import-skips-missing-row", "./client", "TestImportOmitsOnlyTheRowsThatANodeHasFound", "sent, committed and skipped rows",
+		"client/import_search.go", "!found.TransactionID.IsZero() {", "true {\nfound.TransactionID.Term = 2")
 	register("rejected-header-is-refusal", "./client", "TestOnlyAVerdictOnTheContentIsARefusal", "outcome after a rejection",
 		"client/attempt.go", "failure.part != partContent", "false")
 	register("rejected-query-is-a-verdict", httpapi, "TestRejectionNamesThePartOfTheRequest", "does not contain",

@@ -1,5 +1,5 @@
 """Input: a node of 0.2.0 is upgraded, and the upgrade is not finalized. A session gives up its ordered request 1, and commits
-request 2 with after=0. A delayed copy of request 1 then arrives.
+request 2 with after=0 or, if the node refuses that field, without it. A delayed copy of request 1 then arrives.
 Expected: it never executes, since "a higher number was decided first" (docs/reference/api.md#order).
 Actual: it commits, and overwrites the value of request 2.
 
@@ -22,13 +22,15 @@ def check_order():
         cluster.run_client("upgrade", "finalize")
     session = secrets.token_hex(16)
 
-    def send_ordered_request(number):
-        body = {"session": session, "request_number": number, "after": 0, "writes": [{"key": "container/1", "value": str(number)}]}
+    def send_request(number, **order):
+        body = {"session": session, "request_number": number, **order, "writes": [{"key": "container/1", "value": str(number)}]}
         return cluster.send_request(1, "POST", "/v1/transactions", body)
 
-    status, content = send_ordered_request(2)
+    status, content = send_request(2, after=0)
+    if content.get("error", {}).get("code") == "upgrade_required":
+        status, content = send_request(2)
     require_setup(status == 200, "status 200 for request 2", content)
-    status, content = send_ordered_request(1)
+    status, content = send_request(1, after=0)
     value = cluster.get_value("container/1")
     return value == "2", f"request 1 gets {status} {content}, and the key holds {value!r}"
 

@@ -13,7 +13,7 @@ from outbox_upgrade import ADDITION, UpgradingCluster
 
 
 def check_session() -> tuple[bool, str]:
-    upgrading, session = UpgradingCluster(), {"session": str(uuid.uuid4()), "after": 0, **ADDITION}
+    upgrading, session = UpgradingCluster(), {"session": str(uuid.uuid4()), **ADDITION}
     cluster, owner_headers = upgrading.cluster, read_token_header(upgrading.first)
     cluster.run_client("principal", "add", "other", "--grant", "read", "--grant", "write:other/", "--output-dir", cluster.directory / "other")
     headers = read_token_header(cluster.directory / "other")
@@ -27,7 +27,7 @@ def check_session() -> tuple[bool, str]:
     cluster.send_request(1, "POST", "/v1/transactions", {"client_id": client_id, "request_number": 1 << 62, "writes": [{"key": "other/key", "value": ""}]}, headers)
     upgrading.upgrade_node()
     upgrading.restore_cluster("restored")
-    status, content = cluster.send_request(1, "POST", "/v1/transactions", {**session, "request_number": 2, "first_ledger": cluster.get_ledger_id()}, owner_headers)
+    status, content = cluster.send_request(1, "POST", "/v1/transactions", {**session, "request_number": 2, "after": 0, "first_ledger": cluster.get_ledger_id()}, owner_headers)
     return status == 200, f"{status} {content.get('error', {}).get('code', '')}"
 
 

@@ -130,8 +130,15 @@ public final class Outbox implements Closeable {
     if (ledgerId == null || ledgerId.length() < 8) {
       throw new LedgerException("invalid_response", "no response had a valid header Ledger-Id");
     }
-    List<String> lines = encodeLines(entries, log.prepareBatch(entries, ledgerId));
+    JsonObject batch = log.prepareBatch(entries, ledgerId);
+    List<String> lines = encodeLines(entries, batch, true);
     String[] results = sendLines(lines, deadline);
+    // Until an upgrade is finalized, a node refuses the field after. The lines of one request still execute in order.
+    LedgerException refusal = results.length == 0 ? null : Codec.decodeError(Codec.parseObject(results[0]));
+    if (refusal != null && refusal.hasCode("upgrade_required")) {
+      lines = encodeLines(entries, batch, false);
+      results = sendLines(lines, deadline);
+    }
     for (int index = 0; index < Math.min(results.length, lines.size()); index++) {
       OutboxResult result;
       try {
@@ -147,7 +154,7 @@ public final class Outbox implements Closeable {
   }
 
   /** The cluster orders only the requests of one session, so the entries of a later opening wait for the next request. */
-  private List<String> encodeLines(List<JsonObject> entries, JsonObject batch) {
+  private List<String> encodeLines(List<JsonObject> entries, JsonObject batch, boolean statesOrder) {
     List<String> lines = new ArrayList<>();
     JsonElement session = entries.get(0).getAsJsonObject("identity").get("session");
     long previousNumber = 0;
@@ -162,7 +169,9 @@ public final class Outbox implements Closeable {
       }
       line.add("session", session);
       line.add("request_number", identity.get("request_number"));
-      line.addProperty("after", previousNumber);
+      if (statesOrder) {
+        line.addProperty("after", previousNumber);
+      }
       line.addProperty("first_ledger", batch.get("ledger_tag").getAsString().substring(1));
       lines.add(line.toString());
       previousNumber = identity.get("request_number").getAsLong();

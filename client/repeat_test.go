@@ -1,0 +1,60 @@
+package client
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRepeatUnderACallersIDIsNeverNotSubmitted(t *testing.T) {
+	transaction := Transaction{RequestID: RequestID{ClientID: "gate", Number: 1}, Writes: []Write{{Key: "key"}}}
+	for code, expected := range map[Code]Outcome{ErrPermissionDenied: OutcomeUnknown, ErrUpgradeRequired: OutcomeUnknown, ErrRequestConflict: OutcomeNotSubmitted} {
+		c := newMockClient(t, withoutHedging, startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
+			respondWith(map[bool]int{true: http.StatusOK, false: http.StatusConflict}[request.URL.Path == streamPath], formatFailure(code, OutcomeNotSubmitted)+"\n")(writer, request)
+		}))
+		_, err := c.Commit(t.Context(), transaction)
+		require.Equal(t, expected == OutcomeUnknown, requireFailure(t, err, code, expected).Transaction != nil, "whether the error has the transaction")
+		stream := c.NewStream(t.Context(), func(_ Result, lineErr error) { err = lineErr })
+		require.NoError(t, stream.Send(transaction))
+		require.NoError(t, stream.Close())
+		requireFailure(t, err, code, expected)
+		requireFailure(t, stream.Send(transaction), ErrClosed, OutcomeUnknown)
+	}
+}
+
+func TestStreamOmitsAnOrderThatTheClusterRefuses(t *testing.T) {
+	var node *mockNode
+	node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
+		requests, line := node.getRequests(), committedBody
+		body := requests[len(requests)-1]
+		if strings.Contains(body, `"after"`) {
+			line = formatFailure(ErrUpgradeRequired, OutcomeNotSubmitted)
+		}
+		respondWith(http.StatusOK, strings.Repeat(line+"\n", strings.Count(body, "\n")))(writer, request)
+	})
+	errs, err := executeMockBatch(t.Context(), t, newMockClient(t, withoutHedging, node))
+	require.NoError(t, err)
+	require.Equal(t, []error{nil, nil, nil}, errs)
+	require.Contains(t, node.getRequests()[2], `"after"`, "each batch first states its order")
+}
+
+func TestStreamWaitsForTheRateLimitBeyondItsTimeout(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	paidAt := time.Now().Add(timeout * 3 / 2)
+	node := startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
+		if time.Now().After(paidAt) {
+			respondWith(http.StatusOK, committedBody+"\n")(writer, request)
+		} else {
+			respondWith(http.StatusOK, `{"error":{"code":"overloaded","retry_after_ms":1},"outcome":"not_submitted"}`+"\n")(writer, request)
+		}
+	})
+	c := newMockClient(t, Options{Timeout: timeout}, node)
+	var err error
+	stream := c.NewStream(t.Context(), func(_ Result, lineErr error) { err = lineErr })
+	require.NoError(t, stream.Send(Transaction{Writes: []Write{{Key: "key"}}}))
+	require.NoError(t, stream.Close())
+	require.NoError(t, err)
+}

@@ -1,0 +1,44 @@
+package ledgerread
+
+import (
+	"context"
+	"errors"
+
+	"hubbard.example/ledgerkv/internal/server/instance"
+	"hubbard.example/ledgerkv/internal/storage/store"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+var errVisitEnded = errors.New("the visitor accepts no further record")
+
+// VisitRecords implements service.LedgerBackend.
+func (s *Service) VisitRecords(ctx context.Context, first, last ledger.Version, visit func(*ledger.Record) bool) error {
+	current, err := s.Replicas.GetInstance()
+	if err != nil {
+		return err
+	}
+	source, release := s.newSourceFactory(ctx, current)()
+	defer release()
+	var record ledger.Record
+	err = source(first, last, func(body []byte) error {
+		if err := record.DecodeBody(body); err != nil {
+			return err
+		} else if !visit(&record) {
+			return errVisitEnded
+		}
+		return nil
+	})
+	if errors.Is(err, errVisitEnded) {
+		return nil
+	}
+	return err
+}
+
+// SelectClients implements service.LedgerBackend.
+func (s *Service) SelectClients(ctx context.Context, isSelected func(clientKey []byte) bool) ([]string, error) {
+	current, err := s.Replicas.GetInstance()
+	if err != nil {
+		return nil, err
+	}
+	return instance.QueryStore(ctx, current, func(committed *store.Store) ([]string, error) { return committed.SelectClients(isSelected, ctx.Err) })
+}

@@ -1,0 +1,263 @@
+package service
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hubbard.example/ledgerkv/internal/model/access"
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// An Idempotency-Key is scoped to its principal, but a retry only has the same credential, which an admin can move. The request
+// is therefore first looked up under each principal that lost the credential recently. The ledger's changes of principals name those.
+
+const (
+	// formerHolderRetention is twice the lifetime of an idempotency key, which covers the errors of the clocks.
+	formerHolderRetention = 48 * time.Hour
+	// maxChangesPerRead bounds the work that a timeout discards.
+	maxChangesPerRead = 64
+)
+
+// formerHolder is a principal that lost a credential. name is empty if a certificate was pinned, and so left the holder of its common name.
+type formerHolder struct {
+	name   string
+	lostAt time.Time
+}
+
+// formerHolders is read from the ledger on demand.
+type formerHolders struct {
+	mutex sync.RWMutex
+	// byCredential covers every recent change through completeVersion.
+	byCredential    map[access.Credential][]formerHolder
+	completeVersion ledger.Version
+	warnings        rate.Sometimes
+
+	// reading admits one reader, which owns the fields below.
+	reading chan struct{}
+	// Unless resumeBefore is nil, an interrupted read has covered the changes from that ID through targetVersion.
+	resumeBefore  *ledger.TransactionID
+	targetVersion ledger.Version
+}
+
+func newFormerHolders() *formerHolders {
+	return &formerHolders{byCredential: map[access.Credential][]formerHolder{}, warnings: rate.Sometimes{Interval: time.Minute}, reading: make(chan struct{}, 1)}
+}
+
+func (h *formerHolders) getCompleteVersion() ledger.Version {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.completeVersion
+}
+
+// submitAfterFormerHolders is submitWithinBudget, except that a request keeps an outcome that it has under a former holder of its credential.
+func (s *Service) submitAfterFormerHolders(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
+	names, err := s.listFormerHolders(call)
+	if err != nil {
+		s.formerHolders.warnings.Do(func() {
+			s.logger.Warn("requests with an Idempotency-Key are unavailable, because the recent changes of principals cannot be read", "error", err)
+		})
+		for index := range results {
+			results[index] = transaction.Result{Code: transaction.Unavailable}
+		}
+		return
+	} else if len(names) == 0 {
+		s.submitWithinBudget(call, requests, results, waitAccepted)
+		return
+	}
+	clear(results)
+	for _, name := range names {
+		// The leader returns a known outcome first. Any other request gets PrincipalChanged, since every principal is newer than the genesis record.
+		if !s.submitUnanswered(call, requests, results, false, func(lookup *transaction.Request) {
+			lookup.Principal, lookup.AuthorizedAt = []byte(name), ledger.GenesisID.Version
+		}) {
+			return
+		}
+		for index := range results {
+			if results[index].Code == transaction.PrincipalChanged {
+				results[index] = transaction.Result{}
+			}
+		}
+	}
+	s.submitUnanswered(call, requests, results, waitAccepted, func(*transaction.Request) {})
+}
+
+// submitUnanswered submits a copy of each request without a result, after adapt has changed it. It reports whether all of them got a final
+// result or PrincipalChanged. If not, it has replaced each PrincipalChanged, so that the caller does not take it for that of its own principal.
+func (s *Service) submitUnanswered(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool, adapt func(*transaction.Request)) bool {
+	var copies []transaction.Request
+	var indexes []int
+	for index := range requests {
+		if results[index].Code == 0 {
+			copies, indexes = append(copies, requests[index]), append(indexes, index)
+			adapt(&copies[len(copies)-1])
+		}
+	}
+	answers := make([]transaction.Result, len(copies))
+	s.submitWithinBudget(call, copies, answers, waitAccepted)
+	isComplete := !slices.ContainsFunc(answers, func(answer transaction.Result) bool {
+		return answer.Code.IsUndecided() && answer.Code != transaction.PrincipalChanged
+	})
+	for position, index := range indexes {
+		if results[index] = answers[position]; !isComplete && results[index].Code == transaction.PrincipalChanged {
+			results[index].Code = transaction.Unavailable
+		}
+	}
+	return isComplete
+}
+
+// listFormerHolders returns the other principals as which the credentials of call were recently accepted.
+func (s *Service) listFormerHolders(call *Call) (names []string, _ error) {
+	// A credential reaches a principal by a change of that principal, except for a certificate that another one no longer pins.
+	requiredVersion := call.principal.ID.Version
+	if s.GetAuthentication(call).CertificateSHA256 != "" {
+		requiredVersion = s.principals.GetRevision()
+	}
+	if err := s.readFormerHolders(call, requiredVersion); err != nil {
+		return nil, err
+	}
+	s.formerHolders.mutex.RLock()
+	defer s.formerHolders.mutex.RUnlock()
+	for _, credential := range call.Credentials {
+		for _, holder := range s.formerHolders.byCredential[credential] {
+			if holder.name == "" {
+				if named := s.principals.FindPrincipal(call.Credentials[1]); named != nil && !named.ID.IsZero() {
+					holder.name = named.Name
+				}
+			}
+			if holder.name != "" && holder.name != call.principal.Name && holder.lostAt.After(s.getFormerHolderCutoff()) && !slices.Contains(names, holder.name) {
+				names = append(names, holder.name)
+			}
+		}
+	}
+	return names, nil
+}
+
+// getFormerHolderCutoff returns the time before which a change no longer matters.
+func (s *Service) getFormerHolderCutoff() time.Time {
+	return cmp.Or(s.GetMajorityTime(), time.Now()).Add(-formerHolderRetention)
+}
+
+// readFormerHolders returns once the recent changes through requiredVersion are known.
+func (s *Service) readFormerHolders(call *Call, requiredVersion ledger.Version) error {
+	h := s.formerHolders
+	if h.getCompleteVersion() >= requiredVersion {
+		return nil
+	}
+	call.detachTask()
+	select {
+	case h.reading <- struct{}{}:
+		defer func() { <-h.reading }()
+	case <-call.Done():
+		return cluster.ErrTimeout
+	}
+	for h.getCompleteVersion() < requiredVersion {
+		if err := s.readPrincipalChanges(call); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// principalChange is the write of one principal's record.
+type principalChange struct {
+	id              ledger.TransactionID
+	time            time.Time
+	key, value      []byte
+	previousVersion ledger.Version
+}
+
+// readPrincipalChanges reads the next changes, newest first. It reads no record that is older than formerHolderRetention, which may be in an archive, unless a change replaces it.
+func (s *Service) readPrincipalChanges(ctx context.Context) error {
+	h, cutoff := s.formerHolders, s.getFormerHolderCutoff()
+	horizon, err := s.ledger.FindLastID(ctx, ledger.NewTimestamp(cutoff))
+	if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) {
+		return err
+	}
+	knownVersion, revision := max(h.getCompleteVersion(), horizon.Version), s.principals.GetRevision()
+	var changes []principalChange
+	isComplete := true
+	if h.resumeBefore == nil {
+		h.targetVersion = revision
+	}
+	if h.targetVersion > knownVersion {
+		// A node that has the changes needs no leader, which it may reach only through a relay.
+		query := HistoryQuery{Key: []byte(transaction.PrincipalRevisionKey), Bound: h.resumeBefore}
+		if committed := s.backend.GetStatus().Committed; committed.Version >= h.targetVersion {
+			query.Consistency = Consistency{Session: true, MinID: committed}
+		}
+		_, err := s.ledger.VisitHistory(ctx, query, func(record *ledger.Record, revisionWrite *ledger.Write, _ bool) bool {
+			for index := range record.Writes {
+				if write := &record.Writes[index]; bytes.HasPrefix(write.Key, []byte(transaction.PrincipalKeyPrefix)) && record.ID.Version > knownVersion {
+					changes = append(changes, principalChange{record.ID, record.Time.GetTime(), bytes.Clone(write.Key), bytes.Clone(write.Value), write.PreviousVersion})
+				}
+			}
+			hasMore := revisionWrite.PreviousVersion > knownVersion
+			isComplete = !hasMore || len(changes) < maxChangesPerRead
+			return hasMore && isComplete
+		})
+		if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) {
+			return err
+		}
+	}
+	for index := range changes {
+		if err := s.recordLostCredentials(ctx, &changes[index]); err != nil {
+			return err
+		}
+	}
+	if !isComplete {
+		h.resumeBefore = &changes[len(changes)-1].id
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.completeVersion, h.resumeBefore = max(knownVersion, h.targetVersion), nil
+	for credential, holders := range h.byCredential {
+		if h.byCredential[credential] = slices.DeleteFunc(holders, func(holder formerHolder) bool { return holder.lostAt.Before(cutoff) }); len(h.byCredential[credential]) == 0 {
+			delete(h.byCredential, credential)
+		}
+	}
+	return nil
+}
+
+// recordLostCredentials takes a record that cannot be decoded for one without credentials, as access.Table does.
+func (s *Service) recordLostCredentials(ctx context.Context, change *principalChange) error {
+	var previous access.Record
+	if change.previousVersion != 0 {
+		err := s.ledger.VisitRecords(ctx, change.previousVersion, change.previousVersion, func(record *ledger.Record) bool {
+			if index := slices.IndexFunc(record.Writes, func(write ledger.Write) bool { return bytes.Equal(write.Key, change.key) }); index >= 0 {
+				previous, _ = access.DecodeRecord(record.Writes[index].Value)
+			}
+			return true
+		})
+		if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) {
+			return err
+		}
+	}
+	current, _ := access.DecodeRecord(change.value)
+	h := s.formerHolders
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	addHolder := func(credential access.Credential, name string) {
+		if holder := (formerHolder{name, change.time}); !slices.Contains(h.byCredential[credential], holder) {
+			h.byCredential[credential] = append(h.byCredential[credential], holder)
+		}
+	}
+	for _, credential := range previous.Credentials {
+		if !slices.Contains(current.Credentials, credential) {
+			addHolder(credential, previous.Name)
+		}
+	}
+	for _, hash := range access.ListNewPins(&previous, &current) {
+		addHolder(access.Credential{CertificateSHA256: hash}, "")
+	}
+	return nil
+}
