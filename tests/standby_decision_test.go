@@ -15,11 +15,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
-	"hubbard.example/ledgerkv/internal/admin/promotion"
 	"hubbard.example/ledgerkv/internal/admin/provision"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/standby"
@@ -126,30 +126,20 @@ func TestSwitchNeedsThePeerPorts(t *testing.T) {
 	switchToStandby(ctx, t, cluster, target)
 }
 
-// The standby stops after it has received a revocation, and usually before the checkpoint that follows within 500 ms.
-func TestUnsignedRevocationOutlastsARestartOfTheStandby(t *testing.T) {
+func TestStandbyReadsByATimeAfterTheLastRecord(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
+	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	target := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
-	credentials := issueTerminalCredentials(ctx, t, cluster.AdminDirectory, "clerk", "--grant", "read")
-	admin, node := connectToCluster(t, cluster.GetClientOptions()), target.Nodes[0]
-	marker, err := admin.Put(ctx, "marker", nil)
-	require.NoError(t, err)
-	waitForStandby(ctx, t, marker.TransactionID, node)
-	revokedID, err := admin.RevokePrincipal(ctx, "clerk")
-	require.NoError(t, err)
-	waitUntil(ctx, t, "the standby has received the revocation", func() bool {
-		content, _ := os.ReadFile(filepath.Join(filepath.Dir(node.GetLedgerDirectory()), "standby-unsigned.json"))
-		return bytes.Contains(content, fmt.Appendf(nil, "%q", revokedID.String())) || getStatus(ctx, t, node).Committed.Version >= revokedID.Version
-	})
-	killNodes(t, cluster.Nodes...)
-	require.NoError(t, target.Stop(ctx))
-	startNodes(t, node)
-	waitUntil(ctx, t, "the standby is promoted", func() bool {
-		return tryJSONCommand(ctx, t, new(promotion.Result), listFailoverArguments(cluster, target)...)
-	})
-	require.Contains(t, runFailingCommand(ctx, t, 1, "get", "marker", "--credentials", credentials, "--endpoints", node.Endpoint, "--ledger-id", getStatus(ctx, t, node).LedgerID), "unauthenticated")
+	writer := newClient(t, cluster.GetEndpoints()...)
+	for _, value := range []string{"first", "second"} {
+		written, err := writer.Put(ctx, "key", []byte(value))
+		require.NoError(t, err)
+		// The checkpoint that covers the write is the last record.
+		waitForStandby(ctx, t, written.TransactionID, target.Nodes...)
+		instant := time.Now().UTC().Format(time.RFC3339Nano)
+		require.Equal(t, value, runCommand(ctx, t, "get", "key", "--as-of", instant, "--endpoints", target.Nodes[0].Endpoint))
+	}
 }
 
 func TestToolsFollowASwitch(t *testing.T) {

@@ -16,6 +16,6 @@ Case: `hung_archive_stops_standby_after_member_restart`. Found by a model tester
 
 **Fix:** A node reads the archive only after every endpoint has failed in turn. After a read that fails without a record, it leaves the archive alone for four times that duration, which also bounds the loss of a node that is far behind. The case's highest lag fell from 15 s to 0.7 s.
 
-**Test:** The case.
+**Test:** the case.
 
 **Cost:** After the loss of a silent cluster, the first read of the archive comes up to 2 s per member later. A promotion reads it regardless.

@@ -16,6 +16,6 @@ Case: `old_member_confirms_admin_change_after_switch`. Found by a model tester o
 
 **Fix:** Every write route that can answer from a read checks the fence again after its handler, as do a refused credential and a new watch. Such a route may also have committed just before the fence, so its answer is 504 with an unknown outcome.
 
-**Test:** The case.
+**Test:** the case.
 
 **Cost:** An admin's change that commits just before a fence can be reported as unknown.

@@ -15,3 +15,5 @@ Case: `planned_switch_times_out_on_idempotency_keys`. Found by a model tester on
 **Elsewhere:** 600,000 refused keys, which are 40 MB, failed likewise with one member and three standby nodes. Refusals above `MaxRefusalBytes` (promotion.go:53) can never be switched.
 
 **Fix hint:** index the rows with refusals, or copy them before the fence and only the changes after it. Derive the timeout from the step `inspect`, which already measures the export.
+
+**Not yet attempted.** A longer timeout would only turn the failure into a pause that grows with the table. The design is that the export of the step `inspect` keeps the names of the rows that it needs, each later flush adds its own, and the export under the fence reads only those rows.

@@ -16,6 +16,6 @@ Case: `rebuilt_standby_cannot_find_replaced_members`. Found by a model tester on
 
 **Fix:** The node [saves](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) the endpoints of the newest membership beside its configuration. A node that was down during all the replacements still needs the new `endpoints` in its `standby.json`.
 
-**Test:** The case.
+**Test:** the case.
 
 **Cost:** One small file.

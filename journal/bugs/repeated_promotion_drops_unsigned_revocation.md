@@ -16,6 +16,6 @@ Case: `repeated_promotion_drops_unsigned_revocation`. Found by a model tester on
 
 **Fix:** A node [saves](../decisions/394-what-a-node-knows-before-it-has-caught-up.md) the system writes beyond its last signed record after each round, and reports them until its store has passed them. That covers a restart of the node too.
 
-**Test:** `tests/TestUnsignedRevocationOutlastsARestartOfTheStandby`.
+**Test:** `standby/TestUnsignedWritesOutlastAResetAndARestart`.
 
 **Cost:** Two synced files per system write on a standby node.

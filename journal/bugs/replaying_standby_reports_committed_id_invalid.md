@@ -16,6 +16,6 @@ Case: `replaying_standby_reports_committed_id_invalid`. Found by a model tester 
 
 **Fix:** A standby answers a status request with 503 while its store belongs to an ancestor, by the guard of its session reads.
 
-**Test:** The case.
+**Test:** the case.
 
 **Cost:** None.

@@ -16,6 +16,6 @@ Case: `standby_base_signed_by_former_voters_blocks_rebuild`. Found by a model te
 
 **Fix:** The node takes the newest snapshot with a valid statement, as it does for an expired base. It then has another base than its siblings, which `standby status` and the alert report. A hash of the base in `standby.json` would avoid that, and was not built. A base with damaged files still has no fallback.
 
-**Test:** The case.
+**Test:** the case.
 
 **Cost:** None.

@@ -1,4 +1,4 @@
-# A ready standby refuses reads by any time after the last record (open)
+# A ready standby refuses reads by any time after the last record
 
 Case: `standby_refuses_reads_by_recent_time`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
 
@@ -14,4 +14,8 @@ Case: `standby_refuses_reads_by_recent_time`. Found by a model tester on release
 
 **Elsewhere:** by reading, a busy standby also refuses at once for a time within its lag, where it could wait for the next round.
 
-**Fix hint:** let `/v1/backup/position` commit the barrier on request, and return the store's time. Otherwise wait for a later record, and document the limit.
+**Fix:** the standby asks a member for `/v1/backup/position?barrier=true`, which commits a time barrier and returns the store's time. Once the standby has every record that preceded the answer, it takes that time for its own. A member of 0.3.0 refuses the parameter, and the read then fails as before.
+
+**Test:** `tests/TestStandbyReadsByATimeAfterTheLastRecord`.
+
+**Cost:** such a read takes a request to the cluster and one round of the standby.

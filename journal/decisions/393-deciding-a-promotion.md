@@ -38,7 +38,7 @@ A change of the fence or the settings names the version that the command has rea
 
 ## Evidence
 
-`TestEveryInterleavingDecidesOnePromotion` visits 112,355 states in under a second: two commands on three nodes, each request lost, delayed or duplicated, one wipe, and a third command from every state on every majority.
+`TestEveryInterleavingDecidesOnePromotion` visits about 117,000 states in a second: two commands on three nodes, each request lost, delayed or duplicated, one wipe, and a third command from every state on every majority.
 Its commands are a model; its votes are the product's. A throwaway script ran 32 rounds of two concurrent `promote` or `cancel` processes behind proxies that dropped or delayed steps, with a killed or emptied node. Each completed, and kept every confirmed write.
 
 ## Cost

@@ -58,4 +58,6 @@ type Position struct {
 	Root string `json:"root"`
 	// IsFenced is set if a successor may already have later writes.
 	IsFenced bool `json:"fenced"`
+	// Time is set on request. No record after LastID has an earlier one.
+	Time ledger.Timestamp `json:"time,omitzero"`
 }

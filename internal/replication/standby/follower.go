@@ -33,6 +33,7 @@ import (
 )
 
 const (
+	positionPath = "/v1/backup/position"
 	// roundInterval separates the starts of two reads of the cluster. With the 500 ms between checkpoints, it decides the lag.
 	roundInterval = 100 * time.Millisecond
 	// positionTimeout is the silence after which the next node of the cluster is asked.
@@ -80,6 +81,8 @@ type Follower struct {
 	progress    progressTracker
 	// sharedVersion ends the chunks that the archive is known to hold.
 	sharedVersion atomic.Uint64
+	// lastSource is a copy of options.Cluster as of the last round that read it, for the requests outside the rounds.
+	lastSource atomic.Pointer[transfer.Cluster]
 
 	// isHeld stops the rounds for a promotion, and cancelRound the one in progress.
 	isHeld      atomic.Bool
@@ -156,6 +159,7 @@ func (f *Follower) runRound(ctx context.Context) error {
 	err := f.readCluster(ctx)
 	if err == nil {
 		f.failedRoundCount = 0
+		f.lastSource.Store(f.options.Cluster.CloneSource())
 	} else if ctx.Err() == nil && f.failure == nil {
 		f.options.Cluster.SelectNextNode()
 		// An archive that hangs must not keep the node from a member that serves.
@@ -203,7 +207,7 @@ func readPosition(ctx context.Context, source *transfer.Cluster) (positionClaim,
 	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
 	defer cancel()
 	claim := positionClaim{requestedAt: time.Now()}
-	content, err := source.ReadPage(ctx, "/v1/backup/position")
+	content, err := source.ReadPage(ctx, positionPath)
 	if err == nil {
 		err = json.Unmarshal(content, &claim.Position)
 	}

@@ -30,6 +30,7 @@ const replayPageBytes = 4 << 20
 func Open(ctx context.Context, options Options) (*Follower, error) {
 	f := &Follower{options: options, genesis: options.Store.Genesis, files: Directory(options.Store.DataDirectory)}
 	f.loadMemberEndpoints()
+	f.lastSource.Store(options.Cluster.CloneSource())
 	var base baseFile
 	if exists, err := f.files.readFile(baseFileName, &base); err != nil {
 		return nil, err

@@ -2,11 +2,13 @@ package standby
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -26,6 +28,8 @@ type Progress struct {
 	Membership *ledger.Membership
 	// CurrentAt is the latest time at which the cluster is known to have had no write that the store lacks, or zero.
 	CurrentAt time.Time
+	// BarrierTime is a time that no record precedes which the store lacks, or 0.
+	BarrierTime ledger.Timestamp
 	// Failure is why the last round did not read the cluster, or nil.
 	Failure error
 
@@ -146,6 +150,23 @@ func (f *Follower) WaitUntilCurrent(ctx context.Context) error {
 	return f.progress.waitUntil(ctx, func(progress *Progress) (bool, error) {
 		return !progress.CurrentAt.Before(startTime), progress.CheckCurrent()
 	})
+}
+
+// RequestTimeBarrier has the cluster commit a time barrier, and raises Progress.BarrierTime once the store has every record before that.
+func (f *Follower) RequestTimeBarrier(ctx context.Context) error {
+	var position succession.Position
+	content, err := f.lastSource.Load().ReadPage(ctx, positionPath+"?barrier=true")
+	if err == nil {
+		err = json.Unmarshal(content, &position)
+	}
+	if err != nil || position.Time == 0 {
+		return fmt.Errorf("%w: the time is later than this standby's newest record, and its cluster did not confirm that it has passed, as a node of release 0.3.0 cannot", cluster.ErrUnavailable)
+	}
+	if err := f.WaitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	f.progress.updateProgress(func(progress *Progress) { progress.BarrierTime = max(progress.BarrierTime, position.Time) })
+	return nil
 }
 
 // WaitUntilDecided returns once the store and the chunks have id, or know it to be invalid.

@@ -36,6 +36,7 @@ const (
 	parameterKeysOnly     = "keys_only"
 	parameterCountOnly    = "count_only"
 	parameterChangedAfter = "changed_after"
+	parameterBarrier      = "barrier"
 	parameterDiskLost     = "disk_lost"
 )
 
@@ -44,6 +45,7 @@ type query struct {
 	timeout      time.Duration
 	waitAccepted bool
 	isDiskLost   bool
+	hasBarrier   bool
 	consistency  service.Consistency
 	hasMinID     bool
 	encodedKey   []byte
@@ -130,6 +132,8 @@ func (q *query) setParameter(name string, encodedValue []byte) *service.Error {
 		q.timeout, failure = parseTimeout(value)
 	case parameterWait:
 		q.waitAccepted, failure = parseChoice(value, "committed", "accepted")
+	case parameterBarrier:
+		q.hasBarrier, failure = parseChoice(value, "false", "true")
 	case parameterDiskLost:
 		q.isDiskLost, failure = parseChoice(value, "false", "true")
 	case parameterConsistency:

@@ -23,7 +23,7 @@ func newSuccessionRoutes() []*route {
 		{method: http.MethodGet, pattern: "/v1/succession/settings", parameters: timeoutParameters, operation: service.OperationChangeSuccession, handle: (*Server).handleGetSuccession},
 		{method: http.MethodPut, pattern: "/v1/succession/settings", parameters: timeoutParameters, maxBodyBytes: maxSuccessionBodyBytes, isWrite: true, operation: service.OperationChangeSuccession, handle: (*Server).handleChangeSuccession},
 		{method: http.MethodPut, pattern: "/v1/succession/fence", parameters: timeoutParameters, maxBodyBytes: maxSuccessionBodyBytes, isWrite: true, operation: service.OperationChangeSuccession, handle: (*Server).handleFence},
-		{method: http.MethodGet, pattern: "/v1/backup/position", parameters: timeoutParameters, operation: service.OperationBackUp, handle: (*Server).handlePosition},
+		{method: http.MethodGet, pattern: "/v1/backup/position", parameters: []string{parameterBarrier, parameterTimeout}, operation: service.OperationBackUp, handle: (*Server).handlePosition},
 		{method: http.MethodGet, pattern: standby.RefusalsPath, parameters: timeoutParameters, operation: service.OperationBackUp, handle: (*Server).handleRefusals},
 		{method: http.MethodGet, pattern: standby.RecordsPath, parameters: []string{parameterFrom, parameterTimeout}, operation: service.OperationCheckHealth, handle: (*Server).handlePromotionRecords},
 		{method: http.MethodPut, pattern: "/v1/promotion/steps/{step}", parameters: timeoutParameters, maxBodyBytes: maxPromotionBodyBytes, isWrite: true, operation: service.OperationCheckHealth, handle: (*Server).handlePromotionStep},
@@ -79,7 +79,7 @@ func (s *Server) handleFence(e *exchange) *service.Error {
 }
 
 func (s *Server) handlePosition(e *exchange) *service.Error {
-	position, failure := s.service.ReadPosition(e.call)
+	position, failure := s.service.ReadPosition(e.call, e.query.hasBarrier)
 	return s.writeResult(e, position, failure)
 }
 

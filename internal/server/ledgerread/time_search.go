@@ -1,6 +1,7 @@
 package ledgerread
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -80,11 +81,8 @@ func checkTimeIsCertain(current *instance.Instance, source history.Source, posit
 // waitUntilTimePassed returns a committed position after which every record, present or future, has a time above limit.
 func (s *Service) waitUntilTimePassed(ctx context.Context, current *instance.Instance, limit ledger.Timestamp) (store.Position, error) {
 	for barrierStart := (time.Time{}); ctx.Err() == nil; {
-		var position store.Position
-		if err := current.ReadStore(func(committed *store.Store) error {
-			position = committed.GetPosition()
-			return nil
-		}); err != nil || position.Time > limit {
+		position, err := readBarrierPosition(current)
+		if err != nil || position.Time > limit {
 			return position, err
 		}
 		if !barrierStart.IsZero() {
@@ -109,6 +107,35 @@ func (s *Service) waitUntilTimePassed(ctx context.Context, current *instance.Ins
 	return store.Position{}, fmt.Errorf("%w: this node has not committed through %s", cluster.ErrTimeout, limit.GetTime().Format(time.RFC3339Nano))
 }
 
+// readBarrierPosition returns the store's position, whose time no later record precedes. A standby's store has no time barriers, so its Follower keeps the last.
+func readBarrierPosition(current *instance.Instance) (position store.Position, err error) {
+	var barrierTime ledger.Timestamp
+	if current.Follower != nil {
+		barrierTime = current.Follower.GetProgress().BarrierTime
+	}
+	err = current.ReadStore(func(committed *store.Store) error {
+		position = committed.GetPosition()
+		return nil
+	})
+	position.Time = max(position.Time, barrierTime)
+	return position, err
+}
+
+// ReadBarrierTime commits a time barrier for a standby, and returns the store's time after it.
+func (s *Service) ReadBarrierTime(ctx context.Context) (ledger.Timestamp, error) {
+	select {
+	case result := <-s.timeBarriers.DoChan("", func() (any, error) { return time.Now(), s.CommitTimeBarrier() }):
+		current, err := s.Replicas.GetInstance()
+		if err = cmp.Or(result.Err, err); err != nil {
+			return 0, err
+		}
+		position, err := readBarrierPosition(current)
+		return position.Time, err
+	case <-ctx.Done():
+		return 0, fmt.Errorf("%w: no time barrier has committed", cluster.ErrTimeout)
+	}
+}
+
 // isFutureTime reports whether instant, which is well ahead of the leader's time, is also ahead of the true time.
 // Only this node's interval shows that, because the leader's time can lag by a bound that no time barrier states.
 func isFutureTime(instant time.Time, clock ledgerclock.Status, version ledger.ClusterVersion) bool {
@@ -124,6 +151,9 @@ func isFutureTime(instant time.Time, clock ledgerclock.Status, version ledger.Cl
 func (s *Service) CommitTimeBarrier() error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeBarrierTimeout)
 	defer cancel()
+	if current := s.Replicas.Load(); current != nil && current.Follower != nil {
+		return current.Follower.RequestTimeBarrier(ctx)
+	}
 	key := []byte(transaction.SystemKeyPrefix + "time-barrier")
 	contradiction := []transaction.Condition{{Kind: transaction.KeyExists, Key: key}, {Kind: transaction.KeyAbsent, Key: key}}
 	var results [1]transaction.Result

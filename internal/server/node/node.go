@@ -216,7 +216,7 @@ func (n *Node) getServiceOptions() service.Options {
 		GetLocalPrincipals: n.security.GetLocalPrincipals,
 		GetMajorityTime:    func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
 		Succession:         n.succession,
-		StandbySource:      n.backups,
+		StandbySource:      standbySource{n.backups, n.ledger},
 	}
 }
 

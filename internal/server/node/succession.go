@@ -13,8 +13,21 @@ import (
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/server/backupsource"
+	"hubbard.example/ledgerkv/internal/server/ledgerread"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
+	"hubbard.example/ledgerkv/ledger"
 )
+
+// standbySource implements service.StandbySource.
+type standbySource struct {
+	*backupsource.Service
+	reads *ledgerread.Service
+}
+
+func (s standbySource) ReadBarrierTime(ctx context.Context) (ledger.Timestamp, error) {
+	return s.reads.ReadBarrierTime(ctx)
+}
 
 // announcedMembers caches the advertisement that getAdvertisement has derived from members.
 type announcedMembers struct {

@@ -13,9 +13,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// StandbySource is what a node supplies to the standbys of its ledger, under the rules of Backend. Both methods are linearizable.
+// StandbySource is what a node supplies to the standbys of its ledger, under the rules of Backend. Each method is linearizable.
 type StandbySource interface {
 	ReadPosition(ctx context.Context) (succession.Position, error)
+	// ReadBarrierTime returns a recent time that no record which commits after the call precedes.
+	ReadBarrierTime(ctx context.Context) (ledger.Timestamp, error)
 	// ReadRefusals returns the result of standby.EncodeRefusals. It fails with standby.ErrRefused if that is too large.
 	ReadRefusals(ctx context.Context) ([]byte, error)
 }
@@ -171,10 +173,18 @@ func (s *Service) writeSuccessionKey(call *Call, key string, update func(previou
 	}
 }
 
-// ReadPosition fails once the ledger has a successor, so that no standby takes it for current.
-func (s *Service) ReadPosition(call *Call) (succession.Position, *Error) {
-	position, err := s.standbySource.ReadPosition(call)
-	if err == nil {
+// ReadPosition fails once the ledger has a successor, so that no standby takes it for current. hasBarrier requests the Time.
+func (s *Service) ReadPosition(call *Call, hasBarrier bool) (position succession.Position, _ *Error) {
+	var barrierTime ledger.Timestamp
+	var err error
+	if hasBarrier {
+		call.detachTask()
+		if barrierTime, err = s.standbySource.ReadBarrierTime(call); err != nil {
+			return position, s.ConvertError(err)
+		}
+	}
+	position, err = s.standbySource.ReadPosition(call)
+	if position.Time = barrierTime; err == nil {
 		if err = s.succession.GetView().CheckServing(); !errors.Is(err, successor.ErrSuperseded) {
 			position.IsFenced, err = err != nil, nil
 		}

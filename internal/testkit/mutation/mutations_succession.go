@@ -28,6 +28,8 @@ func init() {
 			replaceText(trackerPath, "view.NewestKey = t.savedKey", "")),
 		newMutation("earlier-ledger-deleted", "./internal/replication/standby", "TestFirstCopyDeletesOnlyItsOwnFiles", "must be kept",
 			replaceText("replication/standby/open.go", "errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0", "len(entries) >= 0")),
+		newMutation("unsigned-writes-not-saved", "./internal/replication/standby", "TestUnsignedWritesOutlastAResetAndARestart", "a received revocation is forgotten",
+			replaceText("replication/standby/unsigned.go", "return f.files.writeFile(unsignedFileName, saved)", "return nil")),
 		newMutation("progress-passes-the-fence", "./internal/server/watch", "TestProgressNamesNoRecordAfterAFence", "a progress event follows the fence",
 			replaceText("server/watch/watcher.go", "!w.hub.source.IsFenced()", "true")),
 		newMutation("foreign-endpoint-is-final", "./internal/admin/promotion", "TestCommandsPassOverForeignAndOlderNodes", "one foreign endpoint fails the command",
