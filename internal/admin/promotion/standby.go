@@ -251,7 +251,7 @@ func (c *Cluster) exchangeState(ctx context.Context, path string, body, formerBo
 			return state, nil
 		}
 		// Statuses 404 and 421 describe one endpoint. The failure of a node of the ledger says more.
-		isFinal := false
+		var isFinal bool
 		switch status := getStatusCode(attemptErr); status {
 		case http.StatusNotFound, http.StatusMisdirectedRequest:
 			if status == http.StatusNotFound {

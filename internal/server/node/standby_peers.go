@@ -68,7 +68,7 @@ func (s *standbyNode) answerProbes(ctx context.Context, listener net.Listener) {
 		}
 		accepted := limit.AdmitConnection(socket, maxProbeConnections)
 		workers.Go(func() {
-			defer accepted.Close()
+			defer func() { _ = accepted.Close() }() // The probe is complete or has failed by then.
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
 			connection := net.Conn(accepted)
 			if s.security.Identity != nil {

@@ -40,6 +40,10 @@ func init() {
 			replaceText("admin/promotion/decision.go", "case p.Cluster == nil:", "case true:")),
 		newMutation("switch-ignores-peer-ports", processes, "TestSwitchNeedsThePeerPorts", "the cluster was fenced for nodes that cannot form one",
 			replaceText("admin/promotion/promote.go", "if err != nil && p.Cluster == nil {", "if err != nil {")),
+		newMutation("first-admin-name-not-reserved", processes, tools, "principal add admin@",
+			replaceText("model/access/change.go", "previous == nil && firstAdminPattern", "false && firstAdminPattern")),
+		newMutation("superseded-backup-succeeds", processes, tools, "ledgerkv [backup",
+			replaceText("admin/backup/succession.go", `c.source); successorID != "" {`, "c.source); false {")),
 		newMutation("standby-tag-accepted", processes, tools, "a request with the tag of a standby was decided",
 			replaceText("server/service/succession.go", "bytes.Contains(request.ClientID, tag) || ", "")),
 	)
