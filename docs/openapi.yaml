@@ -1132,12 +1132,14 @@ paths:
       tags: [backup]
       summary: Read the end of the ledger
       description: It is linearizable. A standby measures its lag with it.
+      parameters:
+        - {name: barrier, in: query, description: "`true` adds `time`, which no later record precedes, in the unit of a record's time.", schema: {type: boolean}}
       responses:
         "200":
           description: The last committed record, the tree root there, and whether the cluster is fenced.
           content:
             application/json:
-              schema: {type: object, required: [transaction_id, root, fenced], properties: {transaction_id: {$ref: "#/components/schemas/TransactionID"}, root: {$ref: "#/components/schemas/Hash"}, fenced: {type: boolean}}}
+              schema: {type: object, required: [transaction_id, root, fenced], properties: {transaction_id: {$ref: "#/components/schemas/TransactionID"}, root: {$ref: "#/components/schemas/Hash"}, fenced: {type: boolean}, time: {type: integer, format: int64}}}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/PermissionDenied"}
