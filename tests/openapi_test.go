@@ -287,7 +287,7 @@ func checkSuccessionOperations(c apiChecker, cluster *localcluster.Cluster, docu
 	key, err := provision.LoadSuccessionKey(getSuccessionKeyPath(cluster))
 	require.NoError(c.t, err)
 	status := getStatus(c.ctx, c.t, standby.Nodes[0])
-	for _, path := range []string{"/v1/backup/position", "/v1/backup/refusals", "/v1/succession", "/v1/succession/settings"} {
+	for _, path := range []string{"/v1/backup/position", "/v1/backup/position?barrier=true", "/v1/backup/refusals", "/v1/succession", "/v1/succession/settings"} {
 		c.checkCall(apiCall{request: "GET " + path})
 	}
 	c.checkCall(apiCall{request: "PUT /v1/succession/settings", body: `{"remove_standby_addresses": ["127.0.0.1:1"]}`})
