@@ -38,7 +38,7 @@ func init() {
 			replaceText("../client/call.go", "h.checkSuccession(time.Now())", "")),
 		newMutation("standby/error-lacks-the-statement", processes, "TestClientFollowsTheStatementInAnError", "the client needed a request for the statement",
 			replaceText("server/httpapi/encode.go", `case failure.Statement != "":`, "case false:")),
-		newMutation("audit/removal-excuses-any-gap", processes, "TestAuditCompareExcusesAStoppedVoterOnlyOnceItIsRemoved", "never removed is excused",
+		newMutation("audit/removal-excuses-any-gap", "./internal/storage/archiver", "TestComparisonMatchesAModelOfTheRange", "wrong verdict",
 			replaceText("storage/archiveaudit/audit_voters.go", "case !c.verifier.GetMembership().IsVoter(gap.NodeID):", "case true:")),
 		newMutation("standby/step-needs-no-proof", processes, "TestSuccessionNeedsTheKey", "403",
 			replaceText("server/service/succession.go", "!s.promotion.VerifyProof(proof)", "false")),
