@@ -162,7 +162,7 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 
 	// A node answers only for the ledger that a request names. The client may have left that since.
 	ledgerID := cmp.Or(result.ledgerID, strings.TrimPrefix(a.ledgerID, anyLedgerID))
-	mismatch := c.checkLedgerID(a.endpoint, ledgerID)
+	mismatch := c.acceptResponse(a.endpoint, ledgerID, failure.getCommittedID())
 	if mismatch == nil {
 		c.recordResponse(a.endpoint, ledgerID, result.statusCode, result.members, result.succession)
 	}

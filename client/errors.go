@@ -129,7 +129,7 @@ type Error struct {
 	// empty below cluster version 3, and may end early at a limit. AreFailuresComplete is set if it has all of them.
 	Failures            []FailedCheck
 	AreFailuresComplete bool
-	// ReadAt is the version at which the key was absent, for ErrNotFound.
+	// ReadAt is the version at which the key was absent, for ErrNotFound. With Failures, it is zero or includes the state that they show.
 	ReadAt TransactionID
 
 	causes []error

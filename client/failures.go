@@ -16,6 +16,22 @@ type FailedCheck struct {
 	IsValueOmitted bool
 }
 
+// getCommittedID returns the highest ID that e, which may be nil, shows to be committed. A node without read_at in a refusal names only those of its failures.
+func (e *Error) getCommittedID() (highest TransactionID) {
+	if e == nil {
+		return highest
+	}
+	if highest = e.ReadAt; e.committedID.IsAfter(highest) {
+		highest = e.committedID
+	}
+	for _, check := range e.Failures {
+		if check.TransactionID.IsAfter(highest) {
+			highest = check.TransactionID
+		}
+	}
+	return highest
+}
+
 type failedCheckBody struct {
 	itemBody
 	Index          int    `json:"index"`

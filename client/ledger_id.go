@@ -70,6 +70,16 @@ func (c *Client) requireLedgerID(ctx context.Context) *Error {
 	return newError(ErrInvalidResponse, "response has no header %s; set Options.LedgerID", headerLedgerID)
 }
 
+// acceptResponse is checkLedgerID for a response or an event that shows committedID, which may be zero.
+// Only one of the client's ledger advances the session token, and may reach the program.
+func (c *Client) acceptResponse(source *endpoint, ledgerID string, committedID TransactionID) *Error {
+	mismatch := c.checkLedgerID(source, ledgerID)
+	if mismatch == nil && !committedID.IsZero() {
+		c.AdvanceSessionToken(committedID)
+	}
+	return mismatch
+}
+
 // checkLedgerID binds the client to the first ledger that a response names, and
 // rejects the concurrent responses of any other. actual is empty if the response names none.
 func (c *Client) checkLedgerID(source *endpoint, actual string) *Error {

@@ -13,4 +13,6 @@ func lockFile(*os.File) error {
 
 func unlockFile(*os.File) error { return nil }
 
+func setMarkerLock(*os.File, bool) error { return nil }
+
 func isDiskFull(error) bool { return false }

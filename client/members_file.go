@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -65,17 +66,30 @@ func (f membersFile) loadMembers() (saved savedMembers, isUsable bool) {
 	if f.path == "" {
 		return saved, false
 	}
-	content, err := textfile.ReadLimited(f.path, maxMembersFileBytes)
+	saved, err := readMembers(f.path)
+	if err == nil && !slices.Equal(saved.Endpoints, f.endpoints) {
+		saved, err = readMembers(f.getDisplacedPath(f.endpoints))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ledgerkv: ignoring the saved members", "path", f.path, "error", err)
+	}
+	return saved, err == nil && slices.Equal(saved.Endpoints, f.endpoints) && (f.ledgerID == "" || f.ledgerID == saved.LedgerID || slices.Contains(saved.PredecessorIDs, f.ledgerID))
+}
+
+// getDisplacedPath returns the file to which a program with other endpoints moves the content that belongs to endpoints.
+func (f membersFile) getDisplacedPath(endpoints []string) string {
+	return fmt.Sprintf("%s.%.4x", f.path, sha256.Sum256([]byte(strings.Join(endpoints, "\n"))))
+}
+
+func readMembers(path string) (saved savedMembers, err error) {
+	content, err := textfile.ReadLimited(path, maxMembersFileBytes)
 	if err == nil {
 		err = json.Unmarshal(content, &saved)
 	}
 	if err == nil {
 		err = saved.checkMembers()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("ledgerkv: ignoring the saved members", "path", f.path, "error", err)
-	}
-	return saved, err == nil && slices.Equal(saved.Endpoints, f.endpoints) && (f.ledgerID == "" || f.ledgerID == saved.LedgerID || slices.Contains(saved.PredecessorIDs, f.ledgerID))
+	return saved, err
 }
 
 func (m *savedMembers) checkMembers() error {
@@ -97,11 +111,20 @@ func (f membersFile) saveMembers(saved savedMembers) error {
 	if stored, isUsable := f.loadMembers(); isUsable && slices.Contains(stored.PredecessorIDs, saved.LedgerID) {
 		return nil
 	}
+	if stored, err := readMembers(f.path); err == nil && !slices.Equal(stored.Endpoints, f.endpoints) {
+		if err := writeMembers(f.getDisplacedPath(stored.Endpoints), stored); err != nil {
+			return err
+		}
+	}
 	saved.FormatVersion, saved.Endpoints = membersFormatVersion, f.endpoints
+	return writeMembers(f.path, saved)
+}
+
+func writeMembers(path string, saved savedMembers) error {
 	content, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}
 	// Several processes may share the file.
-	return replaceFile(f.path, f.path+"."+rand.Text(), append(content, '\n'), 0o644)
+	return replaceFile(path, path+"."+rand.Text(), append(content, '\n'), 0o644)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -45,7 +46,7 @@ type OutboxResult struct {
 
 // OutboxHandler receives each result, in order. Returning nil removes the entry from the outbox.
 // After an error or a crash it receives the result again, and can recognize that by its RequestNumber.
-// It may call Append and GetStatus.
+// It may call Append, GetStatus and Close.
 type OutboxHandler func(OutboxResult) error
 
 // OutboxStatus describes the content of an Outbox.
@@ -83,6 +84,8 @@ type Outbox struct {
 	mutex       sync.Mutex
 	log         *outboxLog
 	lastFailure error
+	// While the handler has a result, Close only sets isClosing, so that the acknowledgement can be written.
+	isDelivering, isClosing bool
 }
 
 // OpenOutbox opens or creates the outbox in directory, without using the network. One process can have it open at a time.
@@ -100,6 +103,13 @@ func (c *Client) OpenOutbox(directory string) (*Outbox, error) {
 	o := &Outbox{client: c, session: rand.Text(), inheritedSequence: log.batch.LastSequence, disclosedSequence: log.batch.LastSequence, log: log, appended: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
 	o.lifetime, o.endLifetime = context.WithCancel(c.lifetime)
 	return o, nil
+}
+
+// isBatchUndisclosedLocked reports whether the batch was meant for a predecessor of the client's ledger, and no process has seen a result of it.
+// A client of release 0.3.0 does not clear IsUndisclosed, but writes acknowledgements.
+func (o *Outbox) isBatchUndisclosedLocked() bool {
+	batch := &o.log.batch
+	return batch.IsUndisclosed && o.log.acknowledgedSequence < batch.Sequence && o.client.hasLeftLedger(batch.LedgerTag)
 }
 
 // Append returns the sequence number of the last of entries once all are on disk. A crash
@@ -235,10 +245,14 @@ func newAbandonedError() *Error {
 }
 
 // Close interrupts Run and Flush, and releases the directory. The pending entries remain on disk.
+// If a handler is running, it returns at once, and the sender releases the directory after it has recorded that result.
 func (o *Outbox) Close() error {
 	o.endLifetime()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.isClosing = true; o.isDelivering {
+		return nil
+	}
 	return o.log.closeFiles()
 }
 
@@ -299,16 +313,42 @@ func (o *Outbox) readPendingResults() ([]outboxRecord, []OutboxResult, error) {
 // deliverResults needs no sync: the next batch record precedes any request that replaces these outcomes in the cluster.
 func (o *Outbox) deliverResults(results []OutboxResult, handleResult OutboxHandler) error {
 	for _, result := range results {
-		o.disclosedSequence = max(o.disclosedSequence, result.Sequence)
-		if err := handleResult(result); err != nil {
-			return err
-		}
-		o.mutex.Lock()
-		err := o.log.appendRecords(outboxRecord{Type: recordAcknowledgement, Sequence: result.Sequence})
-		o.mutex.Unlock()
-		if err != nil {
+		if err := o.deliverResult(result, handleResult); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// deliverResult calls handleResult only while the files are open, and keeps them open until the acknowledgement.
+func (o *Outbox) deliverResult(result OutboxResult, handleResult OutboxHandler) (err error) {
+	o.mutex.Lock()
+	if o.isClosing {
+		o.mutex.Unlock()
+		return newError(ErrClosed, "the outbox is closed")
+	}
+	if disclosed := o.log.batch; disclosed.IsUndisclosed {
+		disclosed.IsUndisclosed = false
+		err = o.log.appendDurably(disclosed)
+	}
+	o.isDelivering = err == nil
+	o.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	isHandled := false
+	defer func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if isHandled {
+			err = o.log.appendRecords(outboxRecord{Type: recordAcknowledgement, Sequence: result.Sequence})
+		}
+		if o.isDelivering = false; o.isClosing {
+			err = cmp.Or(err, o.log.closeFiles())
+		}
+	}()
+	o.disclosedSequence = max(o.disclosedSequence, result.Sequence)
+	err = handleResult(result)
+	isHandled = err == nil
+	return err
 }

@@ -75,6 +75,9 @@ func (l *outboxLog) openFiles() (err error) {
 			return err
 		}
 	}
+	if err = setMarkerLock(l.syncMarker, true); err != nil {
+		return fmt.Errorf("lock the directory, which another outbox has open: %w", err)
+	}
 	if err = l.recoverFile(); errors.Is(err, fs.ErrNotExist) {
 		return l.createFile()
 	}
@@ -157,6 +160,8 @@ func (l *outboxLog) applyRecord(record outboxRecord) error {
 		l.abandonedSequence = record.Sequence
 	case record.Type == recordAcknowledgement && record.Sequence == l.acknowledgedSequence+1 && record.Sequence <= l.lastSequence:
 		l.acknowledgedSequence = record.Sequence
+	case record.Type == recordAcknowledgement && record.Sequence <= l.acknowledgedSequence:
+		// The Java client of release 0.3.0 repeats it after a flush inside a handler.
 	default:
 		return fmt.Errorf("type=%.32q sequence=%d cannot follow entry %d and acknowledgement %d", record.Type, record.Sequence, l.lastSequence, l.acknowledgedSequence)
 	}
@@ -318,7 +323,7 @@ func (l *outboxLog) closeFiles() (err error) {
 		err = errors.Join(l.file.Sync(), l.file.Close())
 	}
 	if l.syncMarker != nil {
-		err = errors.Join(err, l.syncMarker.Close())
+		err = errors.Join(err, setMarkerLock(l.syncMarker, false), l.syncMarker.Close())
 	}
 	l.failure = newError(ErrClosed, "the outbox is closed")
 	return errors.Join(err, unlockFile(l.directory), l.directory.Close())

@@ -49,6 +49,8 @@ type outboxRecord struct {
 	// A batch has the entries from Sequence through LastSequence.
 	LastSequence uint64 `json:"last_sequence,omitzero"`
 	LedgerTag    string `json:"ledger_tag,omitzero"`
+	// IsUndisclosed is set until the handler gets a result of the batch. A synced copy of the record without it precedes that.
+	IsUndisclosed bool `json:"undisclosed,omitzero"`
 
 	SyncedBytes int64 `json:"synced_bytes,omitzero"`
 }

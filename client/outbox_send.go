@@ -38,13 +38,13 @@ func (o *Outbox) prepareBatch(ledgerID string, pending []outboxRecord) (outboxRe
 	tag := ledger.GetClientTag(ledgerID)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if sequence := pending[0].Sequence; sequence <= o.log.batch.LastSequence && (sequence <= o.disclosedSequence || o.log.batch.LedgerTag == tag) {
+	if sequence := pending[0].Sequence; sequence <= o.log.batch.LastSequence && (sequence <= o.disclosedSequence || o.log.batch.LedgerTag == tag) && !o.isBatchUndisclosedLocked() {
 		return o.log.batch, nil
 	}
 	last := pending[len(pending)-1]
 	batch := outboxRecord{
 		Type: recordBatch, Sequence: pending[0].Sequence, LastSequence: last.Sequence, Reference: last.Reference,
-		LedgerTag: tag,
+		LedgerTag: tag, IsUndisclosed: true,
 	}
 	return batch, o.log.appendDurably(batch)
 }

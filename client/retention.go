@@ -96,6 +96,7 @@ func (c *Client) DeletePrefix(ctx context.Context, selection PrefixDelete) (dele
 
 // DeletePrefixWithResult deletes the selected keys in ascending order, in many transactions. It needs the rights read and write on the prefix.
 // It stops with ErrRuleViolated at a key that a rule protects. The call may be repeated after any failure.
+// A failure after it may have deleted a key has OutcomeUnknown.
 func (c *Client) DeletePrefixWithResult(ctx context.Context, selection PrefixDelete) (total PrefixDeleteResult, _ error) {
 	if selection.Through.IsZero() {
 		page, err := c.Scan(ctx, ScanOptions{Prefix: selection.Prefix, KeysOnly: true, Limit: 1})
@@ -104,7 +105,7 @@ func (c *Client) DeletePrefixWithResult(ctx context.Context, selection PrefixDel
 		}
 		selection.Through = page.ReadAt
 	}
-	for {
+	for mayHaveDeleted := false; ; {
 		var page struct {
 			DeletedCount   *int64        `json:"deleted_count"`
 			HasMore        bool          `json:"has_more"`
@@ -120,9 +121,15 @@ func (c *Client) DeletePrefixWithResult(ctx context.Context, selection PrefixDel
 		}
 		total.IsLowerBound = total.IsLowerBound || result.attemptCount > 1
 		if result.failure != nil {
+			failure := result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+			// The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.
+			if mayHaveDeleted || result.attemptCount > 1 && failure.Code == ErrRuleViolated {
+				failure.Outcome = OutcomeUnknown
+			}
 			total.IsLowerBound = total.IsLowerBound || result.maybeSubmitted
-			return total, result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
+			return total, failure
 		}
+		mayHaveDeleted = mayHaveDeleted || *page.DeletedCount > 0 || result.attemptCount > 1
 		c.AdvanceSessionToken(page.TransactionID)
 		if total.DeletedCount, selection.StartAfter = total.DeletedCount+*page.DeletedCount, page.NextStartAfter; !page.HasMore {
 			return total, nil

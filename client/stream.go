@@ -359,6 +359,7 @@ func (s *Stream) reportResults(batch []streamEntry, body []byte, resent, statesO
 		case isResendable(code) || statesOrder && entry.isOrderRefused(code) || s.requiresOutcomes && code != "" && !isFinalOutcome(decoded.convertToError()):
 			return index, decoded.convertToError()
 		case code != "":
+			s.client.AdvanceSessionToken(decoded.convertToError().getCommittedID())
 			s.handleResult(newResult(TransactionID{}, entry.requestID), entry.attributeFailure(decoded.convertToError(), resent))
 		default:
 			if failure := s.client.acceptResult(decoded.resultBody, StatusCommitted); failure != nil {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	lookupTimeout  = 2 * time.Second
 	// silenceInterval separates the requests for a statement during a call that gets no answer, as from a site without power.
 	silenceInterval = 2 * time.Second
+	// maxStandbyLookups precede the failure of a call. A majority of five standby nodes includes one of any three.
+	maxStandbyLookups = 3
 )
 
 // Succession says that another ledger has taken the place of the client's.
@@ -59,6 +62,16 @@ func (d *memberDiscovery) hasLeftLocked(ledgerID string) bool {
 	return slices.Contains(d.known.PredecessorIDs, ledgerID)
 }
 
+// hasLeftLedger reports whether the client has followed a successor of the ledger with that client tag.
+func (c *Client) hasLeftLedger(tag string) bool {
+	if c.discovery == nil {
+		return false
+	}
+	c.discovery.mutex.Lock()
+	defer c.discovery.mutex.Unlock()
+	return slices.ContainsFunc(c.discovery.known.PredecessorIDs, func(id string) bool { return strings.HasPrefix("@"+id, tag) })
+}
+
 // selectLookupSource returns the URL to ask after source has failed, or "" if the cluster probably still serves. A nil failure stands for a silent cluster.
 func (d *memberDiscovery) selectLookupSource(source *endpoint, failure *Error) string {
 	d.mutex.Lock()
@@ -81,6 +94,17 @@ func (d *memberDiscovery) selectLookupSource(source *endpoint, failure *Error) s
 		return ""
 	}
 	return d.scheme + announced.StandbyAddresses[rand.N(len(announced.StandbyAddresses))]
+}
+
+// selectStandbyURLs returns up to maxStandbyLookups, in a random order.
+func (d *memberDiscovery) selectStandbyURLs() (urls []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	announced, _ := succession.ParseAnnouncement(d.known.Succession) // Without one, no standby is known.
+	for _, index := range rand.Perm(len(announced.StandbyAddresses)) {
+		urls = append(urls, d.scheme+announced.StandbyAddresses[index])
+	}
+	return urls[:min(len(urls), maxStandbyLookups)]
 }
 
 // startLookup asks for a statement in the background, if one may explain failure.
@@ -125,12 +149,18 @@ func (h *hedgedCall) checkSuccession(now time.Time) {
 }
 
 // mayHaveSuccessor is for a call that would end, because every endpoint is foreign to ledgerID. It first asks source for a statement.
+// Another ledger at the old addresses may know none, so it asks the standby too.
 func (c *Client) mayHaveSuccessor(ctx context.Context, ledgerID string, source *endpoint, failure *Error) bool {
 	if c.discovery == nil || ledgerID == anyLedgerID {
 		return false
 	}
 	url := c.discovery.selectLookupSource(source, failure)
 	isBusy := url != "" && c.getLedgerID() == ledgerID && c.followStatements(ctx, url)
+	for _, standbyURL := range c.discovery.selectStandbyURLs() {
+		if !isBusy && isForeign(failure) && c.getLedgerID() == ledgerID {
+			c.followStatements(ctx, standbyURL)
+		}
+	}
 	return isBusy && isForeign(failure) || c.getLedgerID() != ledgerID
 }
 

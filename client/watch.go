@@ -200,11 +200,14 @@ func (w *watchCall) receiveEvents(ctx context.Context, opened *watchConnection) 
 		if id.Version <= w.options.After.Version && (!isProgress || id != w.options.After) {
 			return newError(ErrInvalidResponse, "%s: event %s does not follow %s", target.url, id, w.options.After)
 		}
+		// The client may have left the ledger of this connection since it was opened.
+		if mismatch := w.client.acceptResponse(target, opened.ledgerID, id); mismatch != nil {
+			return mismatch
+		}
 		// From now on the client is bound to a ledger that has accepted the cursor.
 		w.options.After, w.options.AfterTime, w.options.Cursor = id, time.Time{}, Cursor{}
 		event.LedgerID = opened.ledgerID
 		w.eventCount++
-		w.client.AdvanceSessionToken(id)
 		if (!isProgress || w.options.IncludeProgress) && !w.yield(event, nil) {
 			return nil
 		}

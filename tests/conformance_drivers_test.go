@@ -51,6 +51,7 @@ const (
 	featureCore           clientFeature = "core"
 	featureOutbox         clientFeature = "outbox"
 	featureOutboxRepair   clientFeature = "outbox-repair"
+	featureOutboxUpgrade  clientFeature = "outbox-upgrade"
 	featureDiscovery      clientFeature = "discovery"
 	featureSuccession     clientFeature = "succession"
 	featureSlowLinks      clientFeature = "slow-links"
@@ -65,7 +66,7 @@ func hasFeature(language string, feature clientFeature) bool {
 	case "external":
 		return !slices.Contains(strings.Fields(os.Getenv(omittedFeaturesVariable)), string(feature))
 	case "java":
-		return slices.Contains([]clientFeature{featureCore, featureOutbox, featureDiscovery, featureSuccession}, feature)
+		return slices.Contains([]clientFeature{featureCore, featureOutbox, featureOutboxRepair, featureDiscovery, featureSuccession}, feature)
 	case "typescript":
 		return slices.Contains([]clientFeature{featureCore, featureDiscovery, featureSuccession}, feature)
 	}

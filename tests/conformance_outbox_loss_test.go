@@ -70,6 +70,8 @@ func TestConformanceOfOutboxAfterAFailedSync(t *testing.T) {
 		d.openOutbox(healthy)
 		d.appendEntries(newPutEntry("confirmed", nil))
 		require.NoError(t, os.Rename(healthy, failing))
+		// A client that checks the path of its log must still reach the sync.
+		require.NoError(t, os.Symlink(failing, healthy))
 		_, completion := d.tryCommand(conformance.Command{Operation: conformance.Append, Entries: []conformance.Entry{newPutEntry("failed", nil)}})
 		require.NotEmpty(t, completion.Error)
 		d.stopProcess()

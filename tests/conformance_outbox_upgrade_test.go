@@ -61,7 +61,7 @@ func loadStoredOutbox(t *testing.T, name, tag string) (directory, sentLines stri
 }
 
 func TestConformanceOfStoredOutboxes(t *testing.T) {
-	runWithClientsThatHave(t, featureOutboxRepair, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutboxUpgrade, func(ctx context.Context, t *testing.T, program []string) {
 		for _, name := range []string{"0.2.0-go", "0.2.0-python", "0.2.0-dev-go", "0.2.0-dev-python"} {
 			for _, isFinalized := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s,finalized=%t", name, isFinalized), func(t *testing.T) {

@@ -35,7 +35,7 @@ func TestConformanceOfRetentionAndDeleteByPrefix(t *testing.T) {
 		d.requireFailure(deletion, "confirmation_required", "not_submitted")
 		// The refusal follows a page with has_more.
 		deletion.Confirm = deletion.Key
-		d.requireFailure(deletion, "rule_violated", "refused")
+		d.requireFailure(deletion, "rule_violated", "unknown")
 		require.Equal(t, 503, countPrefixKeys(ctx, t, admin, "container/", client.TransactionID{}))
 		deletion.Scan.StartAfter = "container/0700"
 		require.Equal(t, []conformance.Message{{Sequence: 499}}, d.runCommand(deletion))

@@ -19,7 +19,7 @@ import (
 // The entries of an earlier release have up to 32 client IDs, of which a restore by release 0.1.0 retired
 // only those that it knew. In one request, the others would execute before an entry that must be sent again.
 func TestConformanceOfTheOrderOfStoredEntries(t *testing.T) {
-	runWithClientsThatHave(t, featureOutboxRepair, func(ctx context.Context, t *testing.T, program []string) {
+	runWithClientsThatHave(t, featureOutboxUpgrade, func(ctx context.Context, t *testing.T, program []string) {
 		for _, name := range []string{"0.2.0-go", "0.2.0-python", "0.2.0-dev-go", "0.2.0-dev-python"} {
 			directory, _ := loadStoredOutbox(t, name, ledger.GetClientTag(mockLedgerID))
 			endpoint := startMockOutboxNode(t, func(writer http.ResponseWriter, _ *http.Request, lineCount int) {

@@ -89,6 +89,7 @@ class Attempt:
             is_reusable = connection.is_reusable() and head.status not in (401, 421)
             if head.status != 200:
                 self.failure = describe_response(endpoint, head.status, self.body)
+                transport.accept_failure(self.failure)
             elif request.target == STREAM_PATH:
                 self.failure, self.has_stream_response = decode_stream_failure(self.body), True
             # Only release 0.2.0 and its predecessors omit the part. They reject every line of a stream too.

@@ -19,7 +19,6 @@ from ._credentials import Credentials
 from ._errors import LedgerError, RefusedError, UnknownOutcomeError, attribute_to_write
 from ._hedging import LatencyClass
 from ._model import (
-    GENESIS_ID,
     CommitResult,
     Condition,
     Consistency,
@@ -115,8 +114,6 @@ class Client:
         self._timeout = timeout
         self._transport = Transport(credentials, preferred_endpoint, attempt_timeout, min_hedge_delay, discover_members)
         self._request_ids = RequestIdAllocator(self._name, self._transport.clock)
-        self._session_lock = threading.Lock()
-        self._session_token = GENESIS_ID
         weakref.finalize(self, self._transport.closed.set).atexit = False
         self._transport.on_succession = on_succession
         if self._transport.discovery:
@@ -138,12 +135,11 @@ class Client:
 
     def get_session_token(self) -> TransactionId:
         """Returns the highest committed ID that this client has seen."""
-        return self._session_token
+        return self._transport.session_token
 
     def advance_session_token(self, transaction_id: TransactionId) -> None:
         """Makes later session reads include the committed transaction_id, such as another client's token."""
-        with self._session_lock:
-            self._session_token = max(self._session_token, _codec.check_type("transaction_id", transaction_id, TransactionId))
+        self._transport.advance_session_token(_codec.check_type("transaction_id", transaction_id, TransactionId))
 
     def commit_transaction(self, transaction: Transaction, *, request_id: RequestId | None = None) -> CommitResult:
         """Returns once the transaction is durable on a majority. Pass request_id to resolve an UnknownOutcomeError."""
@@ -194,7 +190,6 @@ class Client:
         except LedgerError as failure:
             if failure.code != "not_found" or failure.read_at is None:
                 raise
-            self.advance_session_token(failure.read_at)
             return None
         if item.key != key:
             raise LedgerError("invalid_response", f"response has key {item.key!r:.64}, expected {key!r:.64}")
@@ -319,7 +314,6 @@ class Client:
         """
         with contextlib.closing(_watch.watch_prefixes(self._transport, prefix, partition, after, self._timeout)) as events:
             for event in events:
-                self.advance_session_token(event.transaction_id)
                 if include_progress or isinstance(event, Event):
                     yield event
 
@@ -376,7 +370,12 @@ class Client:
         total_count = 0
         next_key: str | None = _codec.check_string("start_after", start_after)
         while next_key is not None:
-            deleted_count, next_key, last_id = self._send_change("POST", "/v1/delete-prefix", body | {"start_after": next_key}, _codec.decode_prefix_deletion)
+            try:
+                deleted_count, next_key, last_id = self._send_change("POST", "/v1/delete-prefix", body | {"start_after": next_key}, _codec.decode_prefix_deletion)
+            except LedgerError as failure:
+                if total_count > 0:  # The outcome covers the call.
+                    failure.outcome = "unknown"
+                raise attribute_to_write(failure, None) from None
             total_count += deleted_count
             if last_id is not None:
                 self.advance_session_token(last_id)
@@ -427,7 +426,7 @@ class Client:
         parameters = {name: value for name, value in query.items() if value is not None}
         latency_class = LatencyClass.LINEARIZABLE_READ
         if consistency == "session" and "as_of" not in parameters:
-            parameters.update(consistency="session", min_transaction_id=self._session_token)
+            parameters.update(consistency="session", min_transaction_id=self._transport.session_token)
             latency_class = LatencyClass.LOCAL_READ
         if is_bulk or "as_of" in parameters:
             latency_class = LatencyClass.BULK

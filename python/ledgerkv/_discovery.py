@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import json
 import logging
 import re
@@ -9,19 +10,31 @@ import random
 import secrets
 import threading
 from collections.abc import Callable
+from pathlib import Path
 
 from ._balancer import Balancer, Endpoint
-from ._codec import DECODING_ERRORS, encode_json
+from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._credentials import Credentials
 from ._files import read_text_file, replace_file
 from ._succession import Announcement, Succession, open_statement, parse_announcement
 
 FORMAT_VERSION = 1
 MAX_ADDRESS_COUNT = 64
+# A majority of five standby nodes includes one of any three.
+MAX_STANDBY_LOOKUPS = 3
 LEDGER_ID_PATTERN = re.compile(r"[0-9a-f]+")
 _TAG_PATTERN = re.compile(r"([0-9]{1,19})\.[0-9a-z]{1,32}")
 
 _logger = logging.getLogger("ledgerkv")
+
+
+def _get_displaced_path(path: Path, endpoints: list[str]) -> Path:
+    """Returns the file to which a program with other endpoints moves the content of path that belongs to endpoints."""
+    return path.with_name(path.name + "." + hashlib.sha256("\n".join(endpoints).encode()).hexdigest()[:8])
+
+
+def _write_members(path: Path, content: JsonObject) -> None:
+    replace_file(path, "." + secrets.token_hex(8), encode_json(content) + b"\n", 0o644)  # Several processes may share it.
 
 
 class MemberDiscovery:
@@ -51,7 +64,7 @@ class MemberDiscovery:
         if path is None:
             return None
         try:
-            saved = json.loads(read_text_file(path))
+            saved = self._read_saved_members(path)
             ledger_id: str = saved["ledger_id"]
             if saved["format_version"] != FORMAT_VERSION or not LEDGER_ID_PATTERN.fullmatch(ledger_id):
                 raise ValueError(f"expected format_version {FORMAT_VERSION} and a hexadecimal ledger_id")
@@ -115,6 +128,14 @@ class MemberDiscovery:
             return Endpoint(f"{source.scheme}://{random.choice(announced.standby_addresses)}")
         return None
 
+    def has_left_ledger(self, tag: str) -> bool:
+        """Reports whether the client has followed a successor of the ledger with that client tag."""
+        return any(f"@{ledger_id}".startswith(tag) for ledger_id in self._predecessor_ids)
+
+    def select_standby_endpoints(self) -> list[Endpoint]:
+        addresses = self._announcement.standby_addresses if self._announcement else ()
+        return [Endpoint(f"{self._configured[0].scheme}://{address}") for address in random.sample(addresses, min(len(addresses), MAX_STANDBY_LOOKUPS))]
+
     def adopt_successor(self, signed: object, source_url: str, source_ledger_id: str, ledger_id: str, set_ledger_id: Callable[[str], None]) -> Succession | None:
         """Does nothing unless the announced key has signed a successor of ledger_id. The file is saved before any request goes there."""
         with self._lock:
@@ -175,10 +196,24 @@ class MemberDiscovery:
         self._revision, self._members = revision, members
         self._balancer.replace_endpoints([*members, self._fallback] if self._fallback else members, shuffles_added)
 
+    def _read_saved_members(self, path: Path) -> JsonObject:
+        saved: JsonObject = json.loads(read_text_file(path))
+        endpoints = sorted(self._credentials.endpoints)
+        return saved if saved["endpoints"] == endpoints else dict(json.loads(read_text_file(_get_displaced_path(path, endpoints))))
+
+    def _displace_other_members(self, path: Path) -> None:
+        try:
+            saved = json.loads(read_text_file(path))
+            displaced_path = _get_displaced_path(path, saved["endpoints"])
+        except (OSError, *DECODING_ERRORS):
+            return  # An absent or damaged file has nothing to keep.
+        if saved["endpoints"] != sorted(self._credentials.endpoints):
+            _write_members(displaced_path, saved)
+
     def _is_saved_as_left(self, ledger_id: str) -> bool:
         """Reports whether another process with this file has already followed a successor."""
         try:
-            saved = json.loads(read_text_file(self._credentials.members_file)) if self._credentials.members_file else {}
+            saved = self._read_saved_members(self._credentials.members_file) if self._credentials.members_file else {}
             return saved["endpoints"] == sorted(self._credentials.endpoints) and ledger_id in saved["predecessor_ids"]
         except (OSError, *DECODING_ERRORS):
             return False
@@ -202,7 +237,8 @@ class MemberDiscovery:
                 previous_save.join()
             try:
                 if (path := self._credentials.members_file) and not self._is_saved_as_left(ledger_id):
-                    replace_file(path, "." + secrets.token_hex(8), encode_json(content) + b"\n", 0o644)  # Several processes may share it.
+                    self._displace_other_members(path)
+                    _write_members(path, content)
             except OSError as error:
                 _logger.warning("cannot save the discovered members, so a restart will use the earlier endpoints: %s", error)
 

@@ -1,7 +1,9 @@
 """Reads small text files, and creates files and directories that survive a power loss."""
 
 import codecs
+import errno
 import os
+import struct
 import sys
 from pathlib import Path
 
@@ -9,6 +11,8 @@ if sys.platform != "win32":
     import fcntl
 
 MAX_TEXT_FILE_BYTES = 1 << 20
+# F_OFD_SETLK of Linux, which some builds of Python do not name.
+SET_OPEN_FILE_LOCK = 37
 
 
 def read_text_file(path: Path, encoding: str = "") -> str:
@@ -31,6 +35,23 @@ def unlock_file(descriptor: int) -> None:
     """Also ends the lock of each forked child that has inherited descriptor."""
     if sys.platform != "win32":
         fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+
+def set_marker_lock(descriptor: int, is_locked: bool) -> None:
+    """Takes or releases a lock that conflicts with the POSIX lock of the Java outbox, which cannot lock a directory.
+
+    Unlike that one, it belongs to the open file, so it survives the closing of another descriptor. On macOS, flock is such a lock.
+    Only a conflict is an error, because a file system may lack these locks.
+    """
+    try:
+        if sys.platform == "linux":
+            # After its type, a struct flock for the whole file has only zeros.
+            fcntl.fcntl(descriptor, SET_OPEN_FILE_LOCK, struct.pack("h62x", fcntl.F_WRLCK if is_locked else fcntl.F_UNLCK))
+        else:
+            (lock_file if is_locked else unlock_file)(descriptor)
+    except OSError as error:
+        if error.errno in (errno.EAGAIN, errno.EACCES):
+            raise
 
 
 def sync_file(descriptor: int) -> None:

@@ -112,6 +112,8 @@ class Outbox:
         self._appended = Flag()
         self._log_lock = CleanupLock()
         self._log = OutboxLog(Path(name).absolute())
+        # The thread whose handler has a result. It closes the files in place of close, after the acknowledgement.
+        self._delivering_thread: int | None = None
         # Admits one sender, which owns the fields below.
         self._send_lock = threading.Lock()
         # It is None until the cluster has answered, and after a failure.
@@ -127,10 +129,13 @@ class Outbox:
         self.close()
 
     def close(self) -> None:
-        """Interrupts the sender and releases the directory. The pending entries remain on disk. A signal handler may call it."""
+        """Interrupts the sender and releases the directory. The pending entries remain on disk. A signal handler may call it.
+
+        If handle_result is running, close returns at once, and the sender releases the directory after it has recorded that result.
+        """
         self._closed.set()
         self._appended.set()
-        self._log_lock.run_cleanup(self._log.close_files)
+        self._log_lock.run_cleanup(self._close_idle_files)
 
     def append_transaction(self, transaction: Transaction, reference: str = "") -> int:
         """Returns the sequence number of the entry once it is on disk."""
@@ -190,6 +195,7 @@ class Outbox:
 
         The decision is on disk before handle_result runs: after a crash or an exception, the sender repeats that result.
         """
+        self._check_not_delivering()
         with self._send_lock:
             entries = self._read_pending_entries()
             if not entries or entries[0]["sequence"] != sequence:
@@ -197,6 +203,14 @@ class Outbox:
             with self._log_lock.hold_lock():
                 self._log.append_records([{"type": "abandonment", "sequence": sequence}], is_durable=True)
             self._deliver_result(_create_abandoned_result(entries[0]), handle_result)
+
+    def _close_idle_files(self) -> None:
+        if self._delivering_thread is None:
+            self._log.close_files()
+
+    def _check_not_delivering(self) -> None:
+        if self._delivering_thread == threading.get_ident():
+            raise RuntimeError("handle_result must not send or abandon entries; the running sender sends those that it appends")
 
     def _is_closed(self) -> bool:
         return self._closed.is_set() or self._transport.closed.is_set()
@@ -208,6 +222,7 @@ class Outbox:
 
     def _send_entries(self, handle_result: Callable[[OutboxResult], object]) -> LedgerError | None:
         """Returns why the oldest entry has no outcome, which keeps that failure apart from an exception of handle_result."""
+        self._check_not_delivering()
         with self._send_lock:
             while entries := self._read_pending_entries():
                 results: list[OutboxResult] = []
@@ -226,10 +241,21 @@ class Outbox:
 
     def _deliver_result(self, result: OutboxResult, handle_result: Callable[[OutboxResult], object]) -> None:
         """Needs no sync: the next batch record precedes any request that replaces this outcome in the cluster."""
-        self._disclosed_sequence = max(self._disclosed_sequence, result.sequence)
-        handle_result(result)
-        with self._log_lock.hold_lock():
-            self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
+        try:
+            with self._log_lock.hold_lock():
+                if self._closed.is_set():
+                    raise LedgerError("closed", "the outbox is closed")
+                if (batch := self._log.batch) and batch.get("undisclosed"):
+                    self._log.append_records([{**batch, "undisclosed": False}], is_durable=True)
+                self._delivering_thread = threading.get_ident()
+            self._disclosed_sequence = max(self._disclosed_sequence, result.sequence)
+            handle_result(result)
+            with self._log_lock.hold_lock():
+                self._log.append_records([{"type": "acknowledgement", "sequence": result.sequence}], is_durable=False)
+        finally:
+            self._delivering_thread = None
+            if self._closed.is_set():
+                self._log_lock.run_cleanup(self._close_idle_files)
 
     def _send_batch(self, entries: Sequence[JsonObject]) -> Iterator[OutboxResult]:
         if entries[0]["sequence"] == self._log.abandoned_sequence or "transaction" not in entries[0]:
@@ -246,6 +272,8 @@ class Outbox:
         for write, entry in zip(writes, entries):
             try:
                 outcome = next(outcomes)
+                if isinstance(outcome, LedgerError):
+                    self._transport.accept_failure(outcome)
                 # The content of an entry never changes, so the transaction of its request ID is its own.
                 if isinstance(outcome, LedgerError) and outcome._committed_id:
                     outcome = CommitResult(outcome._committed_id, write.request_id, {})
@@ -263,6 +291,14 @@ class Outbox:
                 raise attribute_to_write(LedgerError(code, f"outbox entry {entry['sequence']}: {message}"), write.request_id) from None
             yield _create_result(entry, outcome)
 
+    def _is_undisclosed(self, batch: JsonObject) -> bool:
+        """Reports whether batch was meant for a predecessor of the client's ledger, and no process has seen a result of it.
+
+        A client of release 0.3.0 does not clear the field, but writes acknowledgements.
+        """
+        discovery = self._transport.discovery
+        return bool(batch.get("undisclosed") and self._log.acknowledged_sequence < batch["sequence"] and discovery and discovery.has_left_ledger(batch["ledger_tag"]))
+
     def _prepare_batch(self, entries: Sequence[JsonObject], deadline: float) -> JsonObject:
         """Returns the durable batch record that contains entries[0]. That record names the first ledger to which its entries are sent.
 
@@ -273,7 +309,7 @@ class Outbox:
             self._ledger_id = require_ledger_id(self._transport, deadline, self._closed)
         with self._log_lock.hold_lock():
             batch, last, sequence, tag = self._log.batch, entries[-1], entries[0]["sequence"], "@" + self._ledger_id[:8]
-            if batch is None or sequence > batch["last_sequence"] or sequence > self._disclosed_sequence and batch["ledger_tag"] != tag:
-                batch = {"type": "batch", "sequence": sequence, "last_sequence": last["sequence"], "reference": last.get("reference", ""), "ledger_tag": tag}
+            if batch is None or sequence > batch["last_sequence"] or sequence > self._disclosed_sequence and batch["ledger_tag"] != tag or self._is_undisclosed(batch):
+                batch = {"type": "batch", "sequence": sequence, "last_sequence": last["sequence"], "reference": last.get("reference", ""), "ledger_tag": tag, "undisclosed": True}
                 self._log.append_records([batch], is_durable=True)
         return batch

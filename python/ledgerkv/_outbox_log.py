@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._codec import DECODING_ERRORS, JsonObject, encode_json
 from ._errors import LedgerError
-from ._files import create_directory, lock_file, replace_file, sync_file, unlock_file
+from ._files import create_directory, lock_file, replace_file, set_marker_lock, sync_file, unlock_file
 from ._outbox_identity import MAX_BATCH_ENTRIES, generate_request_number
 from ._outbox_reserve import SpaceReserve, is_disk_full
 
@@ -94,6 +94,10 @@ class OutboxLog:
         if self._marker_descriptor < 0:
             self._marker_descriptor = os.open(self._path.with_name(SYNC_MARKER_NAME), os.O_RDWR | os.O_CREAT, 0o600)
         try:
+            set_marker_lock(self._marker_descriptor, is_locked=True)
+        except OSError as error:
+            raise OutboxFileError(f"cannot lock {self._path.parent}, which another outbox has open") from error
+        try:
             self._recover_file()
         except FileNotFoundError:
             if not self._is_loss_accepted():
@@ -110,6 +114,7 @@ class OutboxLog:
                 for descriptor in (self._marker_descriptor, self._descriptor):
                     if descriptor >= 0:
                         cleanup.callback(os.close, descriptor)
+                        cleanup.callback(set_marker_lock, descriptor, is_locked=False)
                         cleanup.callback(sync_file, descriptor)
 
     def release_inherited_files(self) -> None:
@@ -365,6 +370,8 @@ class OutboxLog:
             self.abandoned_sequence = sequence
         elif record_type == "acknowledgement" and sequence == self.acknowledged_sequence + 1 <= self.last_sequence:
             self.acknowledged_sequence = sequence
+        elif record_type == "acknowledgement" and sequence <= self.acknowledged_sequence:
+            pass  # The Java client of release 0.3.0 repeats it after a flush inside a handler.
         else:
             raise ValueError(f"type={record_type!r:.32} sequence={sequence} cannot follow entry {self.last_sequence} and acknowledgement {self.acknowledged_sequence}")
 

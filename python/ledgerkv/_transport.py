@@ -22,6 +22,7 @@ from ._discovery import LEDGER_ID_PATTERN, MemberDiscovery
 from ._errors import LedgerError, is_retryable, is_unsuitable
 from ._hedging import HedgePolicy, LatencyClass
 from ._http import Connection, ResponseHead
+from ._model import GENESIS_ID, TransactionId
 from ._signal_safety import Flag
 from ._steps import run_steps
 from ._succession import Succession
@@ -121,6 +122,8 @@ class Transport:
         # None until the credentials or a response name the ledger. Then only a succession changes it.
         self.ledger_id = credentials.ledger_id and check_string("ledger_id", credentials.ledger_id)
         self.has_asked_for_ledger_id = False
+        # The highest committed ID of any response or event.
+        self.session_token = GENESIS_ID
         # None until the first write under a chosen client ID, and then constant.
         self.principal_name: str | None = None
         self.on_succession: Callable[[Succession], object] | None = None
@@ -170,6 +173,22 @@ class Transport:
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
         return head.encode() + b"\r\n" + (request.body or b"")
 
+    def advance_session_token(self, committed_id: TransactionId) -> None:
+        with self._lock:
+            self.session_token = max(self.session_token, committed_id)
+
+    def accept_response(self, source: Endpoint, ledger_id: str | None, committed_id: TransactionId | None = None) -> None:
+        """Raises wrong_ledger unless ledger_id, which sent a response or an event, is the client's ledger. Otherwise later session reads include committed_id."""
+        if ledger_id and ledger_id != self.ledger_id:
+            raise LedgerError("wrong_ledger", f"{source.url} serves ledger {ledger_id!r:.64}, expected {self.ledger_id!r}")
+        if committed_id:
+            self.advance_session_token(committed_id)
+
+    def accept_failure(self, failure: LedgerError) -> None:
+        """Takes an error of the client's ledger. A node without read_at in a refusal names only the IDs of its failures."""
+        for committed_id in filter(None, (failure.read_at, failure._committed_id, *(check.transaction_id for check in failure.failures))):
+            self.advance_session_token(committed_id)
+
     def record_response(self, source: Endpoint, head: ResponseHead, sent_ledger_id: str | None) -> None:
         """Binds the client to the first ledger that a response names, rejects any other, and takes the members."""
         # A node answers only for the ledger that a request names. The client may have left that since.
@@ -177,8 +196,7 @@ class Transport:
             with self._lock:
                 if self.ledger_id is None and LEDGER_ID_PATTERN.fullmatch(actual):
                     self.ledger_id = actual
-            if actual != self.ledger_id:
-                raise LedgerError("wrong_ledger", f"{source.url} serves ledger {actual!r:.64}, expected {self.ledger_id!r}")
+            self.accept_response(source, actual)
         if head.status < 500:
             self.clock.record_response(head.headers.get("date", ""))
         if head.status == 200:
@@ -203,10 +221,16 @@ class Transport:
             self._start_lookup(self.discovery.select_lookup_source(source, is_foreign=False, is_silent=True))
 
     def may_have_successor(self, ledger_id: str | None, source: Endpoint) -> bool:
-        """Is for a call that would end, because every endpoint is foreign to ledger_id. It first asks source for a statement."""
+        """Is for a call that would end, because every endpoint is foreign to ledger_id. It first asks source for a statement.
+
+        Another ledger at the old addresses may know none, so it asks the standby too.
+        """
         if self.discovery and ledger_id == self.ledger_id and (target := self.discovery.select_lookup_source(source, is_foreign=True)):
             if self._follow_statements(target):
                 return True
+            for standby in self.discovery.select_standby_endpoints():
+                if ledger_id == self.ledger_id:
+                    self._follow_statements(standby)
         return ledger_id is not None and ledger_id != self.ledger_id
 
     def _start_lookup(self, target: Endpoint | None) -> None:

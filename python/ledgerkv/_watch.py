@@ -65,6 +65,8 @@ class _WatchAttempt(Attempt):
     def __init__(self, transport: Transport, endpoint: Endpoint, request: Request, get_silence_timeout: Callable[[], float]) -> None:
         self._transport = transport
         self._get_silence_timeout = get_silence_timeout
+        # The ledger that has accepted the watch. The client may leave it later.
+        self.ledger_id: str | None = None
         super().__init__(transport, endpoint, request)
 
     def advance_exchange(self) -> None:
@@ -84,7 +86,7 @@ class _WatchAttempt(Attempt):
         assert self._connection
         connection: Connection = self._connection
         try:
-            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), self._get_silence_timeout()), b""), self._transport.ledger_id):
+            for event in parse_events(iter(lambda: run_steps(connection.read_body_part(), self._get_silence_timeout()), b""), self.ledger_id):
                 if not self._transport.is_trusted(connection):
                     raise ConnectionError("the trusted CAs have changed, or the server's certificate has expired")
                 yield event
@@ -98,6 +100,7 @@ class _WatchAttempt(Attempt):
             ledger_id = transport.ledger_id
             head = yield from connection.send_request(transport.encode_request(self.endpoint, request, ledger_id))
             transport.record_response(self.endpoint, head, ledger_id)
+            self.ledger_id = head.headers.get("ledger-id") or ledger_id
             if head.status != 200:
                 self.failure = describe_response(self.endpoint, head.status, (yield from connection.read_body(MAX_HEAD_BYTES)))
         except LedgerError as failure:
@@ -153,6 +156,7 @@ class _Watch:
             after = self._after.transaction_id if isinstance(self._after, Cursor) else self._after
             if isinstance(after, TransactionId) and event.transaction_id.version <= after.version and event != Progress(after):
                 raise LedgerError("invalid_response", f"{attempt.endpoint.url}: event {event.transaction_id} does not follow {after}")
+            self._transport.accept_response(attempt.endpoint, attempt.ledger_id, event.transaction_id)
             self._after, self._start_deadline = event.transaction_id, None
             if index == 1:  # Every connection starts with a progress event, so one event shows no health.
                 self._failure_counts.clear()

@@ -98,6 +98,19 @@ class OfflineTest(unittest.TestCase):
         sender.join(60)
         self.assertFalse(sender.is_alive())
 
+    def test_handler_can_close_but_not_flush_its_outbox(self) -> None:
+        outbox = Outbox(self.client, self.directory)
+        outbox.append_entries([OutboxEntry(TRANSACTION)] * 2)
+
+        def handle_result(_: object) -> None:
+            outbox.close()
+            self.assertRaisesRegex(OutboxFileError, "another outbox", Outbox, self.client, self.directory)
+            self.assertRaisesRegex(RuntimeError, "must not send", outbox.flush_entries, print)
+
+        outbox.abandon_entry(1, handle_result)
+        with Outbox(self.client, self.directory) as reopened:
+            self.assertEqual(1, reopened.get_status().pending_count)
+
     def test_invalid_entry_appends_none(self) -> None:
         invalid_entries = {
             "key is empty": OutboxEntry(Transaction([Put("", b"")])),

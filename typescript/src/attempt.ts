@@ -37,6 +37,8 @@ export class Attempt {
   responseTime?: number;
   /** It is set once the headers have arrived, with any status. */
   response?: IncomingMessage;
+  /** It is set once the body has arrived, with any status. */
+  json?: Json;
   result?: Response | Failure;
   /** It is false while no byte was sent, and after an answer that rules this attempt out. */
   mayBeSubmitted = false;
@@ -121,6 +123,7 @@ export class Attempt {
     }
     const text = Buffer.concat(parts).toString();
     const json = parseObject(text);
+    this.json = json;
     if (status === 200 || (this.request.kind === "probe" && status === 405) || (status === 404 && "read_at" in json)) {
       this.result ??= { message, text, json };
       this.onChange();

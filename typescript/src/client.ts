@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Request, Response } from "./attempt";
 import { computeBackoffMs } from "./call";
 import {
-  decodeCommit, decodeEvent, decodeItem, encodeTransaction, escapeText, formatPath, getObjects, getString, getTransactionId, isLaterId,
+  checkPrefix, decodeCommit, decodeEvent, decodeItem, encodeTransaction, escapeText, formatPath, getObjects, getString, getTransactionId,
   type Json, type Query,
 } from "./codec";
 import { LedgerError } from "./errors";
@@ -22,7 +22,6 @@ export class Client {
   readonly #transport: Transport;
   readonly #session: Session;
   readonly #timeoutMs: number;
-  #lastSeenId?: TransactionId;
 
   constructor(options: ClientOptions) {
     this.#transport = new Transport(options);
@@ -128,10 +127,7 @@ export class Client {
 
   /** Yields each transaction that writes under `prefix`, or under any of several, in order and exactly once, through failures of nodes. */
   async *watchPrefix(prefix: string | string[], options: WatchOptions = {}): AsyncGenerator<WatchEvent> {
-    for await (const event of watchLedger(this.#transport, prefix, options)) {
-      this.#recordId(event.transactionId);
-      yield event;
-    }
+    yield* watchLedger(this.#transport, prefix, options);
   }
 
   /** Returns the JSON that `ledgerkv receipt verify` checks. */
@@ -146,11 +142,17 @@ export class Client {
 
   /** Deletes the keys under `prefix` in many transactions, and may be repeated. */
   async deletePrefixWithResult(prefix: string, options: DeletePrefixOptions): Promise<PrefixDeleteResult> {
+    checkPrefix(prefix);
     const through = options.through ?? getTransactionId((await this.#readPath("/v1/kv", { prefix, keys_only: true, limit: 1 }, options)).json, "read_at");
     let attemptCount = 0;
     const target = { path: "/v1/delete-prefix", onAttempt: (): void => { attemptCount++; } };
     for (let deletedCount = 0, requestCount = 1, { startAfter } = options; ; requestCount++) {
-      const page = await this.#sendChange(target, { prefix, confirm: options.confirm, through, start_after: startAfter }, options);
+      const mayHaveDeleted = deletedCount > 0 || attemptCount >= requestCount;
+      const page = await this.#sendChange(target, { prefix, confirm: options.confirm, through, start_after: startAfter }, options).catch((error: unknown) => {
+        // The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.
+        const isPartial = error instanceof LedgerError && (mayHaveDeleted || (attemptCount > requestCount && error.code === "rule_violated"));
+        throw isPartial ? Object.assign(error, { outcome: "unknown" }) : error;
+      });
       deletedCount += Number(page.deleted_count);
       if (page.has_more !== true) {
         return { deletedCount, isLowerBound: attemptCount > requestCount };
@@ -170,6 +172,7 @@ export class Client {
 
   /** It needs the right `admin` on every key, and may be repeated. */
   async putRetention({ transactionId, ...change }: RetentionChange, options: CallOptions = {}): Promise<TransactionId> {
+    checkPrefix(change.prefix);
     return getTransactionId(await this.#sendChange({ path: "/v1/retention", method: "PUT" }, { ...change, transaction_id: transactionId }, options), "transaction_id");
   }
 
@@ -191,17 +194,9 @@ export class Client {
     return performance.now() + Number(timeoutMs);
   }
 
-  #recordId(id: TransactionId): void {
-    if (this.#lastSeenId === undefined || isLaterId(id, this.#lastSeenId)) {
-      this.#lastSeenId = id;
-    }
-  }
-
   async #sendWrite(write: PendingWrite, deadline: number, signal?: AbortSignal): Promise<CommitResult> {
     try {
-      const result = decodeCommit((await this.#transport.sendRequest({ kind: "write", path: "/v1/transactions", body: write.body }, deadline, signal)).json);
-      this.#recordId(result.transactionId);
-      return result;
+      return decodeCommit((await this.#transport.sendRequest({ kind: "write", path: "/v1/transactions", body: write.body }, deadline, signal)).json);
     } catch (error) {
       if (error instanceof LedgerError && (error.outcome ??= "unknown") === "unknown") {
         error.pendingWrite = write;
@@ -215,23 +210,17 @@ export class Client {
     const deadline = this.#getDeadline(options);
     await this.#transport.getClusterTime(deadline, options.signal);
     const { json } = await this.#transport.sendRequest({ ...target, kind: "write", body: JSON.stringify(body) }, deadline, options.signal);
-    if ("transaction_id" in json) {
-      this.#recordId(getTransactionId(json, "transaction_id"));
-    }
     return json;
   }
 
   async #readPath(path: string, query: Query, options: ReadOptions, body?: string): Promise<Response> {
-    const minId = options.consistency === "session" && options.asOf === undefined ? this.#lastSeenId : undefined;
+    const minId = options.consistency === "session" && options.asOf === undefined ? this.#transport.sessionToken : undefined;
     const fullPath = formatPath(path, { as_of: options.asOf, consistency: minId && "session", min_transaction_id: minId, ...query });
-    const response = await this.#transport.sendRequest({ kind: "read", path: fullPath, body }, this.#getDeadline(options), options.signal);
-    if ("read_at" in response.json) {
-      this.#recordId(getTransactionId(response.json, "read_at"));
-    }
-    return response;
+    return await this.#transport.sendRequest({ kind: "read", path: fullPath, body }, this.#getDeadline(options), options.signal);
   }
 
   async *#scanPages(query: Query, options: RangeOptions): AsyncGenerator<Json> {
+    checkPrefix(query.prefix);
     for (let { startAfter, asOf } = options; ;) {
       const bounds = { start_after: startAfter || undefined, end_before: options.endBefore || undefined };
       const { json } = await this.#readPath("/v1/kv", { ...query, ...bounds }, { ...options, asOf });

@@ -76,6 +76,23 @@ export function getTransactionId(object: Json, name = "transaction_id"): Transac
   return id;
 }
 
+/** Returns the IDs that a response or an event shows to be committed. A node without `read_at` in a refusal names only those of its failures. */
+export function listCommittedIds(json: Json): TransactionId[] {
+  const error = toObject(json.error);
+  const failures = Array.isArray(error.failures) ? error.failures.map(toObject) : [];
+  const isCommitted = !("error" in json) && (json.status ?? "committed") === "committed";
+  return [json.read_at, isCommitted && json.transaction_id, error.transaction_id, ...failures.map((failure) => failure.transaction_id)]
+    .filter((id): id is TransactionId => typeof id === "string" && /^\d+\.\d+$/.test(id));
+}
+
+/** A request without a prefix would select every key. */
+export function checkPrefix(prefix: unknown): string {
+  if (typeof prefix !== "string") {
+    throw new TypeError(`prefix is ${String(prefix)}, expected a string; the empty prefix selects every key`);
+  }
+  return prefix;
+}
+
 /** The term comes first, because a successor continues in a higher term from a version that can be lower. */
 export function isLaterId(id: TransactionId, other: TransactionId): boolean {
   const [[term, version], [otherTerm, otherVersion]] = [id, other].map((text) => text.split(".").map(BigInt)) as [[bigint, bigint], [bigint, bigint]];

@@ -12,11 +12,16 @@ export function loadCredentials(directory: string): Credentials {
       return undefined;
     }
     const content = readFileSync(path);
+    let text: string;
     try {
-      return new TextDecoder("utf-8", { fatal: true }).decode(content).trim();
+      text = new TextDecoder("utf-8", { fatal: true }).decode(content).trim();
     } catch (cause) {
       throw new TypeError(`${path} is not UTF-8`, { cause });
     }
+    if (text === "") {
+      throw new TypeError(`${path} is empty`);
+    }
+    return text;
   };
   return {
     endpoints: readText("endpoints")?.split(/[\s,]+/) ?? [],

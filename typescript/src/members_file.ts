@@ -1,8 +1,8 @@
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { dirname } from "node:path";
 
-import { parseObject } from "./codec";
+import { parseObject, type Json } from "./codec";
 import { isAddress } from "./succession";
 
 const FORMAT_VERSION = 1;
@@ -24,7 +24,7 @@ export function isAddressList(value: unknown): value is string[] {
   return Array.isArray(value) && value.length <= MAX_ADDRESS_COUNT && value.every(isAddress);
 }
 
-/** Keeps `Discovered` across restarts, for as long as the configured endpoints stay the same. A failure is only a warning. */
+/** Keeps `Discovered` across restarts, for each list of configured endpoints. A failure is only a warning. */
 export class MembersFile {
   readonly #endpoints: string[];
 
@@ -34,10 +34,11 @@ export class MembersFile {
 
   loadMembers(): Discovered | undefined {
     try {
-      if (!existsSync(this.path)) {
+      const path = this.#readOtherContent() ? this.#getDisplacedPath(this.#endpoints) : this.path;
+      if (!existsSync(path)) {
         return undefined;
       }
-      const { format_version, endpoints, ledger_id, revision, succession, ...lists } = parseObject(readFileSync(this.path, "utf8"));
+      const { format_version, endpoints, ledger_id, revision, succession, ...lists } = parseObject(readFileSync(path, "utf8"));
       const [addresses, removedIds, predecessorIds] = [lists.addresses ?? [], lists.removed_ids ?? [], lists.predecessor_ids ?? []];
       const hasLists = isAddressList(addresses) && Array.isArray(removedIds) && Array.isArray(predecessorIds);
       if (format_version !== FORMAT_VERSION || typeof ledger_id !== "string" || !/^[0-9a-f]+$/.test(ledger_id) || typeof revision !== "number" || !hasLists) {
@@ -58,10 +59,33 @@ export class MembersFile {
     if (this.loadMembers()?.predecessor_ids.includes(discovered.ledger_id ?? "")) {
       return;
     }
-    const temporaryPath = `${this.path}.${randomBytes(8).toString("hex")}`;
+    const other = this.#readOtherContent();
+    if (other) {
+      this.#writeJson(this.#getDisplacedPath(other.endpoints as unknown[]), other);
+    }
+    this.#writeJson(this.path, { format_version: FORMAT_VERSION, endpoints: this.#endpoints, ...discovered });
+  }
+
+  /** Returns the content of the file if it belongs to other endpoints. */
+  #readOtherContent(): Json | undefined {
     try {
-      writeFileSync(temporaryPath, `${JSON.stringify({ format_version: FORMAT_VERSION, endpoints: this.#endpoints, ...discovered })}\n`, { flush: true });
-      renameSync(temporaryPath, this.path);
+      const json = parseObject(readFileSync(this.path, "utf8"));
+      return Array.isArray(json.endpoints) && JSON.stringify(json.endpoints) !== JSON.stringify(this.#endpoints) ? json : undefined;
+    } catch {
+      return undefined;
+    }
+  }
+
+  /** A program with other endpoints moves the content of the file there before it saves its own. */
+  #getDisplacedPath(endpoints: unknown[]): string {
+    return `${this.path}.${createHash("sha256").update(endpoints.join("\n")).digest("hex").slice(0, 8)}`;
+  }
+
+  #writeJson(path: string, json: Json): void {
+    const temporaryPath = `${path}.${randomBytes(8).toString("hex")}`;
+    try {
+      writeFileSync(temporaryPath, `${JSON.stringify(json)}\n`, { flush: true });
+      renameSync(temporaryPath, path);
       if (process.platform !== "win32") {
         const directory = openSync(dirname(this.path), "r");
         try {

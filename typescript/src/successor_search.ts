@@ -5,6 +5,8 @@ import type { ClientOptions, Succession } from "./model";
 
 const LOOKUP_INTERVAL_MS = 1_500;
 const LOOKUP_TIMEOUT_MS = 2_000;
+/** A majority of five standby nodes includes one of any three. */
+const MAX_STANDBY_LOOKUPS = 3;
 
 /** Asks for succession statements when the cluster seems lost or replaced. It sends no token, and trusts only the signatures in an answer. */
 export class SuccessorSearch {
@@ -29,8 +31,22 @@ export class SuccessorSearch {
     }
   }
 
+  /**
+   * It precedes the failure of a call at the foreign endpoint `url`, and returns whether that was too busy to answer.
+   * Another ledger at the old addresses may know no statement, so it asks the standby too, until `leavingSignal` is aborted.
+   */
+  async findSuccessor(url: string, leavingSignal: AbortSignal): Promise<boolean> {
+    const isBusy = await this.#followStatements(url);
+    const addresses = this.members.announcement?.standbyAddresses ?? [];
+    const start = Math.floor(Math.random() * addresses.length);
+    for (let index = 0; index < Math.min(addresses.length, MAX_STANDBY_LOOKUPS) && !isBusy && !leavingSignal.aborted; index++) {
+      await this.#followStatements(`${this.members.scheme}//${addresses[(start + index) % addresses.length]}`);
+    }
+    return isBusy;
+  }
+
   /** Adopts each successor that the node at `url` proves. Returns whether that node was too busy to answer. */
-  async followStatements(url: string): Promise<boolean> {
+  async #followStatements(url: string): Promise<boolean> {
     if (!this.members.announcement) {
       return false;
     }
@@ -59,7 +75,7 @@ export class SuccessorSearch {
   #startLookup(url: string): void {
     if (performance.now() >= this.#nextLookupTime) {
       this.#nextLookupTime = performance.now() + LOOKUP_INTERVAL_MS * (0.5 + Math.random());
-      void this.followStatements(url);
+      void this.#followStatements(url);
     }
   }
 }

@@ -3,11 +3,12 @@ import { validateHeaderValue, type OutgoingHttpHeaders } from "node:http";
 
 import { Attempt, type Request, type Response } from "./attempt";
 import { Call } from "./call";
+import { isLaterId, listCommittedIds, type Json } from "./codec";
 import type { Endpoint } from "./endpoint";
 import { LedgerError } from "./errors";
 import { HedgingPolicy } from "./hedging";
 import { Members } from "./members";
-import type { ClientOptions, Succession } from "./model";
+import type { ClientOptions, Succession, TransactionId } from "./model";
 import { SuccessorSearch } from "./successor_search";
 
 /** A node sends a progress event twice a second. */
@@ -31,12 +32,21 @@ export class Transport {
   /** `probeTime` is the local time of the last probe, and `clockOffsetMs` how far the cluster's clock was ahead. */
   #probeTime = -Infinity;
   #clockOffsetMs = 0;
+  /** Every ledger starts with 1.1. */
+  #sessionToken: TransactionId = "1.1";
 
   constructor(options: ClientOptions) {
     const { endpoints, preferredEndpoint } = options;
     const start = preferredEndpoint === undefined ? Math.floor(Math.random() * endpoints.length) : endpoints.indexOf(preferredEndpoint);
     if (endpoints.length === 0 || start < 0) {
       throw new TypeError(`endpoints is [${endpoints.join(", ")}], expected at least one URL, and preferredEndpoint among them`);
+    }
+    if (options.ledgerId !== undefined && !/^[0-9a-f]+$/.test(options.ledgerId)) {
+      throw new TypeError(`ledgerId is "${options.ledgerId}", expected the lowercase hexadecimal ledger_id of trust.json`);
+    }
+    // Node takes an empty value for an absent one, and then trusts its default roots.
+    if (options.authorities !== undefined && !String(options.authorities).includes("CERTIFICATE-----")) {
+      throw new TypeError("authorities has no PEM certificate; omit it to trust the default roots");
     }
     validateHeaderValue("Authorization", options.token ?? "");
     this.#members = new Members([...new Set([...endpoints.slice(start), ...endpoints.slice(0, start)])], options);
@@ -60,6 +70,23 @@ export class Transport {
     return this.#leaving.signal;
   }
 
+  /** It is the highest committed ID of any response or event. */
+  get sessionToken(): TransactionId {
+    return this.#sessionToken;
+  }
+
+  /**
+   * Every response and event passes through it before the program sees it. It returns false unless `ledgerId`,
+   * which sent `json`, is the client's ledger. Otherwise later session reads include each committed ID in `json`.
+   */
+  acceptResponse(ledgerId: string | undefined, json: Json): boolean {
+    if ((ledgerId ?? this.ledgerId) !== this.ledgerId) {
+      return false;
+    }
+    this.#sessionToken = listCommittedIds(json).reduce((token, id) => (isLaterId(id, token) ? id : token), this.#sessionToken);
+    return true;
+  }
+
   /** `deadline` is a time of `performance.now`. After a succession, the request goes to the successor under its unchanged request ID. */
   async sendRequest(request: Request, deadline: number, signal?: AbortSignal): Promise<Response> {
     this.#isIdle = false;
@@ -72,7 +99,7 @@ export class Transport {
           const response = await call.executeRequest();
           const ledgerId = response.message.headers["ledger-id"]?.toString();
           this.#members.bindLedger(ledgerId);
-          if (!leavingSignal.aborted && (ledgerId ?? this.ledgerId) === this.ledgerId) {
+          if (!leavingSignal.aborted && this.acceptResponse(ledgerId, response.json)) {
             return response;
           }
           // The client has left that ledger, or a concurrent first call has chosen another.
@@ -83,7 +110,7 @@ export class Transport {
             throw error;
           }
           mayBeSubmitted ||= error.outcome === "unknown";
-          const isBusy = call.unsuitableEndpoint && await this.#search.followStatements(call.unsuitableEndpoint.url);
+          const isBusy = call.unsuitableEndpoint && await this.#search.findSuccessor(call.unsuitableEndpoint.url, leavingSignal);
           if (!isBusy && !leavingSignal.aborted) {
             throw mayBeSubmitted && request.kind === "write" ? Object.assign(error, { outcome: "unknown" }) : error;
           }
@@ -147,12 +174,14 @@ export class Transport {
     });
   }
 
-  #recordAttempt({ endpoint, response, result }: Attempt): void {
+  #recordAttempt({ endpoint, response, json, result }: Attempt): void {
     const ledgerId = response?.headers["ledger-id"]?.toString();
     const failure = result && "error" in result ? result : undefined;
     if (!failure) {
       endpoint.hasFailed = false;
       this.#members.bindLedger(ledgerId);
+    } else if (json) {
+      this.acceptResponse(ledgerId, json);
     }
     if (response && this.ledgerId !== undefined && (ledgerId ?? this.ledgerId) === this.ledgerId) {
       this.#members.recordAdvertisement(endpoint, response.headers);

@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { MAX_RESPONSE_BYTES } from "./attempt";
 import { computeBackoffMs } from "./call";
-import { decodeEvent, formatPath, getObjects, getTransactionId, parseObject, type Json } from "./codec";
+import { checkPrefix, decodeEvent, formatPath, getObjects, getTransactionId, parseObject, type Json } from "./codec";
 import { LedgerError } from "./errors";
 import type { WatchEvent, WatchOptions } from "./model";
 import type { Transport } from "./transport";
@@ -13,7 +13,7 @@ export async function* watchLedger(transport: Transport, prefix: string | string
   if (Array.isArray(prefix) && prefix.length === 0) {
     throw new TypeError("prefix is an empty array; the empty prefix selects every key");
   }
-  const filter = { prefix, partition: partition && `${partition.index}/${partition.count}` };
+  const filter = { prefix: [prefix].flat().map(checkPrefix), partition: partition && `${partition.index}/${partition.count}` };
   for (let failureCount = 0; ; await sleep(computeBackoffMs(failureCount++))) {
     const { message } = await transport.sendRequest({ kind: "watch", path: formatPath("/v1/watch", { ...filter, after }) }, Infinity, signal);
     const closeStream = (): void => void message.destroy();
@@ -21,7 +21,8 @@ export async function* watchLedger(transport: Transport, prefix: string | string
     [signal, leavingSignal].forEach((cause) => cause?.addEventListener("abort", closeStream));
     try {
       for await (const { type, data } of readEvents(message)) {
-        if (type === "error") {
+        // The buffered events of a ledger that the client has left are dropped.
+        if (type === "error" || !transport.acceptResponse(ledgerId, data)) {
           break; // If the cause lasts, the next request is refused with it.
         }
         if (type === "") {

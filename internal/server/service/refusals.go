@@ -82,9 +82,23 @@ func (s *Service) explainRefusal(call *Call, request *transaction.Request, resul
 		e.failures, budget.isExhausted = nil, true
 	}
 	refusal.Failures, refusal.AreFailuresComplete = e.failures, !budget.isExhausted
+	refusal.ReadAt = e.getReadAt()
 	if len(e.failures) > 0 && e.failures[0].Rule != "" {
 		refusal.Message = NewError(refusal.Code, "writes[%d]: rule %q requires that no key exists under %.80q", e.failures[0].Index, e.failures[0].Rule, e.failures[0].Prefix).Message
 	}
+}
+
+// getReadAt returns a committed ID at or after the version of the failures, or nil. A session read that includes it
+// shows no older state than the refusal, also of a deleted key, whose failure has no ID.
+func (e *explanation) getReadAt() *ledger.TransactionID {
+	if len(e.failures) == 0 {
+		return nil
+	}
+	page, err := e.service.backend.GetItems(e.call, nil, 0, Consistency{Session: true, MinID: ledger.GenesisID})
+	if err != nil || page.ReadAt.Version < e.version {
+		return nil
+	}
+	return &page.ReadAt
 }
 
 func (e *explanation) listFailedConditions(request *transaction.Request, firstIndex int) {

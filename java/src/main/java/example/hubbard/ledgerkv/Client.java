@@ -5,10 +5,13 @@ import com.google.gson.JsonObject;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -20,7 +23,7 @@ public final class Client implements Closeable {
   final Session session;
   final long timeoutMs;
   volatile boolean isClosed;
-  private String lastSeenId;
+  private final Set<Watch> watches = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   /** It needs no network. */
   public Client(ClientOptions options) throws IOException {
@@ -64,7 +67,7 @@ public final class Client implements Closeable {
       try {
         return commitContent(transaction.encodeJson(), deadline);
       } catch (LedgerException error) {
-        if (!error.hasCode("condition_failed") || Codec.getLong(error.getDetails(), "condition_index") < ownConditionCount) {
+        if (!error.hasCode("condition_failed") || !isConflict(error.getDetails(), ownConditionCount, keys, items)) {
           throw error;
         }
       }
@@ -99,14 +102,14 @@ public final class Client implements Closeable {
 
   /** Returns the keys under prefix, all at one version. */
   public Cursor<Item> scanItems(String prefix, ReadOptions options) {
-    String path = Codec.formatPath("/v1/kv", "prefix", prefix, "reverse", options.isReverse, "keys_only", options.isKeysOnly, "limit", SCAN_PAGE_SIZE);
+    String path = Codec.formatPath("/v1/kv", "prefix", Codec.checkText("prefix", prefix), "reverse", options.isReverse, "keys_only", options.isKeysOnly, "limit", SCAN_PAGE_SIZE);
     return new PageCursor<>(previous -> readScanPage(path, options, previous), Item::new);
   }
 
   public long countKeys(String prefix, ReadOptions options) throws LedgerException {
     long keyCount = 0;
     for (JsonObject page = null; page == null || PageCursor.hasMore(page);) {
-      page = readScanPage(Codec.formatPath("/v1/kv", "prefix", prefix, "reverse", options.isReverse, "count_only", true), options, page);
+      page = readScanPage(Codec.formatPath("/v1/kv", "prefix", Codec.checkText("prefix", prefix), "reverse", options.isReverse, "count_only", true), options, page);
       keyCount += Codec.getLong(page, "count");
     }
     return keyCount;
@@ -136,9 +139,11 @@ public final class Client implements Closeable {
     }
     String path = Codec.formatPath("/v1/watch", "partition", partitionIndex == 0 && partitionCount == 1 ? null : partitionIndex + "/" + partitionCount);
     for (String prefix : prefixes) {
-      path = Codec.formatPath(path, "prefix", prefix);
+      path = Codec.formatPath(path, "prefix", Codec.checkText("prefix", prefix));
     }
-    return new Watch(this, path, after);
+    Watch watch = new Watch(this, path, after);
+    watches.add(watch);
+    return watch;
   }
 
   /** Returns the JSON that `ledgerkv receipt verify` checks. */
@@ -165,7 +170,13 @@ public final class Client implements Closeable {
     boolean isLowerBound = false;
     for (long deletedCount = 0; ;) {
       Request request = new Request(Request.Kind.WRITE, "/v1/delete-prefix", body.toString());
-      JsonObject page = sendChange(request);
+      JsonObject page;
+      try {
+        page = sendChange(request);
+      } catch (LedgerException error) {
+        // The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.
+        throw deletedCount > 0 || isLowerBound || request.attemptCount > 1 && error.hasCode("rule_violated") ? error.withOutcome(Outcome.UNKNOWN) : error;
+      }
       isLowerBound |= request.attemptCount > 1;
       deletedCount += Codec.getLong(page, "deleted_count");
       if (!Codec.isTrue(page, "has_more")) {
@@ -194,10 +205,11 @@ public final class Client implements Closeable {
     return Codec.getTransactionId(sendChange(request), "transaction_id");
   }
 
-  /** Ends every running call with the code canceled. */
+  /** Ends every running call with the code canceled, and closes every watch. */
   @Override
   public void close() {
     isClosed = true;
+    new ArrayList<>(watches).forEach(Watch::close);
     transport.closeTransport();
   }
 
@@ -206,16 +218,16 @@ public final class Client implements Closeable {
     return transport.members.endpoints.stream().map(endpoint -> endpoint.url).collect(Collectors.toList());
   }
 
-  /** Makes later session reads include id, and returns it. */
-  synchronized String recordId(String id) {
-    if (lastSeenId == null || Codec.isLaterId(id, lastSeenId)) {
-      lastSeenId = id;
+  /** Returns whether one of keys has changed since items were read. The conditions of compute precede those on keys, and can fail for that reason too. */
+  private boolean isConflict(JsonObject refusal, int ownConditionCount, List<String> keys, Map<String, Item> items) throws LedgerException {
+    List<JsonObject> failures = Codec.listFailures(refusal);
+    if (Codec.getLong(refusal, "condition_index") >= ownConditionCount) {
+      return true;
+    } else if (Codec.isTrue(refusal, "failures_complete") && !failures.isEmpty()) {
+      return Codec.getLong(failures.get(failures.size() - 1), "index") >= ownConditionCount;
     }
-    return id;
-  }
-
-  private synchronized String getLastSeenId() {
-    return lastSeenId;
+    Map<String, Item> current = getItems(keys, new ReadOptions());
+    return !current.keySet().equals(items.keySet()) || current.values().stream().anyMatch(item -> !item.transactionId.equals(items.get(item.key).transactionId));
   }
 
   private Deadline createDeadline() {
@@ -238,9 +250,7 @@ public final class Client implements Closeable {
 
   private CommitResult sendWrite(String body, Deadline deadline) throws LedgerException {
     try {
-      CommitResult result = CommitResult.decodeResponse(transport.sendRequest(new Request(Request.Kind.WRITE, "/v1/transactions", body), deadline).json);
-      recordId(result.transactionId);
-      return result;
+      return CommitResult.decodeResponse(transport.sendRequest(new Request(Request.Kind.WRITE, "/v1/transactions", body), deadline).json);
     } catch (LedgerException error) {
       throw error.outcome == null || error.outcome == Outcome.UNKNOWN ? markUnknown(error, body) : error;
     }
@@ -250,11 +260,7 @@ public final class Client implements Closeable {
   private JsonObject sendChange(Request request) throws LedgerException {
     Deadline deadline = createDeadline();
     transport.getClusterTimeMs(deadline);
-    JsonObject json = transport.sendRequest(request, deadline).json;
-    if (json.has("transaction_id")) {
-      recordId(Codec.getTransactionId(json, "transaction_id"));
-    }
-    return json;
+    return transport.sendRequest(request, deadline).json;
   }
 
   private static LedgerException markUnknown(LedgerException error, String pendingWrite) {
@@ -263,13 +269,8 @@ public final class Client implements Closeable {
   }
 
   private Attempt readPath(String path, String asOf, boolean isSessionRead, String body) throws LedgerException {
-    String minId = isSessionRead && asOf == null ? getLastSeenId() : null;
-    String sessionPath = minId == null ? path : Codec.formatPath(path, "consistency", "session", "min_transaction_id", minId);
-    Attempt result = transport.sendRequest(new Request(Request.Kind.READ, Codec.formatPath(sessionPath, "as_of", asOf), body), createDeadline());
-    if (result.json.has("read_at")) {
-      recordId(Codec.getTransactionId(result.json, "read_at"));
-    }
-    return result;
+    String sessionPath = isSessionRead && asOf == null ? Codec.formatPath(path, "consistency", "session", "min_transaction_id", transport.getSessionToken()) : path;
+    return transport.sendRequest(new Request(Request.Kind.READ, Codec.formatPath(sessionPath, "as_of", asOf), body), createDeadline());
   }
 
   private JsonObject readScanPage(String path, ReadOptions options, JsonObject previous) throws LedgerException {

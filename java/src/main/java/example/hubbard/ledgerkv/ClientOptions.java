@@ -66,7 +66,11 @@ public final class ClientOptions {
 
   private static String readText(Path path) throws IOException {
     try (BufferedSource source = Okio.buffer(Okio.source(path))) {
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(source.readByteArray())).toString().replaceFirst("^\\uFEFF", "").trim();
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(source.readByteArray())).toString().replaceFirst("^\\uFEFF", "").trim();
+      if (text.isEmpty()) {
+        throw new IOException(path + " is empty");
+      }
+      return text;
     } catch (NoSuchFileException absent) {
       return null;
     } catch (CharacterCodingException cause) {

@@ -123,6 +123,28 @@ final class Codec {
     return id;
   }
 
+  /** Returns the IDs that a response or an event shows to be committed. A node without read_at in a refusal names only those of its failures. */
+  static List<String> listCommittedIds(JsonObject json) {
+    JsonObject error = getObject(json, "error");
+    List<String> ids = new ArrayList<>();
+    ids.add(getOptionalString(json, "read_at"));
+    ids.add(getOptionalString(error, "transaction_id"));
+    if (!json.has("error") && (!json.has("status") || getOptionalString(json, "status").equals("committed"))) {
+      ids.add(getOptionalString(json, "transaction_id"));
+    }
+    listFailures(error).forEach(failure -> ids.add(getOptionalString(failure, "transaction_id")));
+    ids.removeIf(id -> !TRANSACTION_ID.matcher(id).matches());
+    return ids;
+  }
+
+  static List<JsonObject> listFailures(JsonObject error) {
+    try {
+      return error.has("failures") ? getObjects(error, "failures") : new ArrayList<>();
+    } catch (LedgerException malformed) {
+      return new ArrayList<>();
+    }
+  }
+
   /** The term comes first, because a successor continues in a higher term from a version that can be lower. */
   static boolean isLaterId(String id, String other) {
     String[] numbers = id.split("\\.");

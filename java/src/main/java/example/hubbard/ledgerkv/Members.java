@@ -50,6 +50,10 @@ final class Members {
     return discovered.ledgerId;
   }
 
+  List<String> getPredecessorIds() {
+    return discovered.predecessorIds;
+  }
+
   Announcement getAnnouncement() {
     return discovered.announcement;
   }

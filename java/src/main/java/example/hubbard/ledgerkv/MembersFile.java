@@ -18,8 +18,9 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.logging.Logger;
+import okio.ByteString;
 
-/** Keeps the discovered members across restarts, for as long as the configured endpoints stay the same. A failure is only a warning. */
+/** Keeps the discovered members across restarts, for each list of configured endpoints. A failure is only a warning. */
 final class MembersFile {
   private static final int FORMAT_VERSION = 1;
   private static final Gson GSON = new Gson();
@@ -35,7 +36,10 @@ final class MembersFile {
   /** Returns null if the file is absent or does not apply. */
   Discovered loadMembers() {
     try {
-      JsonObject json = Codec.parseObject(new String(Files.readAllBytes(path), StandardCharsets.UTF_8));
+      JsonObject json = readJson(path);
+      if (hasOtherEndpoints(json)) {
+        json = readJson(getDisplacedPath(endpoints));
+      }
       Discovered saved = new Discovered();
       saved.ledgerId = Codec.getString(json, "ledger_id");
       if (Codec.getLong(json, "format_version") != FORMAT_VERSION || !saved.ledgerId.matches("[0-9a-f]+")) {
@@ -67,6 +71,31 @@ final class MembersFile {
       json.addProperty("succession", discovered.announcement.text);
       json.add("predecessor_ids", GSON.toJsonTree(discovered.predecessorIds));
     }
+    try {
+      JsonObject stored = readJson(path);
+      if (hasOtherEndpoints(stored)) {
+        writeJson(getDisplacedPath(decodeList(stored.get("endpoints"), String[].class)), stored);
+      }
+    } catch (IOException | JsonParseException ignored) {
+      // An absent or damaged file has nothing to keep.
+    }
+    writeJson(path, json);
+  }
+
+  private boolean hasOtherEndpoints(JsonObject json) {
+    return json.has("endpoints") && !decodeList(json.get("endpoints"), String[].class).equals(endpoints);
+  }
+
+  /** A program with other endpoints moves the content of the file there before it saves its own. */
+  private Path getDisplacedPath(List<String> owner) {
+    return path.resolveSibling(path.getFileName() + "." + ByteString.encodeUtf8(String.join("\n", owner)).sha256().substring(0, 4).hex());
+  }
+
+  private static JsonObject readJson(Path source) throws IOException {
+    return Codec.parseObject(new String(Files.readAllBytes(source), StandardCharsets.UTF_8));
+  }
+
+  private static void writeJson(Path path, JsonObject json) {
     Path temporaryPath = path.resolveSibling(path.getFileName() + "." + UUID.randomUUID());
     try {
       try (FileOutputStream temporary = new FileOutputStream(temporaryPath.toFile())) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  * A queue on the local disk. Each entry executes exactly once and in order, across crashes and any time offline. Threads can share it.
  *
  * <p>An entry leaves the queue when the handler of its result returns. After an exception or a crash, the handler receives that result again.
+ * A handler may append entries, get the status and close the outbox.
  */
 public final class Outbox implements Closeable {
   private final Client client;
@@ -55,6 +56,7 @@ public final class Outbox implements Closeable {
 
   /** Sends entries until none is left. After an exception, the unhandled entries remain. */
   public void flushEntries(Consumer<OutboxResult> handler) throws IOException {
+    checkOutsideHandler();
     synchronized (sendLock) {
       for (List<JsonObject> entries; !(entries = log.readPendingEntries()).isEmpty();) {
         try {
@@ -83,8 +85,8 @@ public final class Outbox implements Closeable {
           failureCount = 0;
           lifetime.waitForSignal(appends, Long.MAX_VALUE);
         } catch (LedgerException failure) {
-          // A gateway can cause invalid_response while its link is down.
-          if (!failure.isTransient() && !failure.hasCode("invalid_response", "upgrade_required")) {
+          // A gateway can cause invalid_response while its link is down. A client can yet follow the successor after wrong_ledger.
+          if (!failure.isTransient() && !failure.hasCode("invalid_response", "upgrade_required", "wrong_ledger")) {
             throw failure;
           }
           lifetime.sleepForBackoff(failureCount++, "none");
@@ -99,17 +101,28 @@ public final class Outbox implements Closeable {
 
   /** Removes the oldest entry, which must have this sequence. An earlier attempt may have committed. */
   public void abandonEntry(long sequence, Consumer<OutboxResult> handler) throws IOException {
+    checkOutsideHandler();
     synchronized (sendLock) {
       log.abandonEntry(sequence);
       sendEntries(log.readPendingEntries(), handler);
     }
   }
 
-  /** Ends the sender and releases the directory. The pending entries remain on disk. */
+  /**
+   * Ends the sender and releases the directory. The pending entries remain on disk.
+   * If a handler is running, it returns at once, and the sender releases the directory after it has recorded that result.
+   */
   @Override
   public void close() throws IOException {
     isClosed = true;
     log.close();
+  }
+
+  /** A second sender would deliver and acknowledge the entry whose handler is running. */
+  private void checkOutsideHandler() {
+    if (Thread.holdsLock(sendLock)) {
+      throw new IllegalStateException("a handler must not send or abandon entries; the running sender sends those that it appends");
+    }
   }
 
   private Deadline createDeadline(long timeoutMs) {
@@ -130,7 +143,7 @@ public final class Outbox implements Closeable {
     if (ledgerId == null || ledgerId.length() < 8) {
       throw new LedgerException("invalid_response", "no response had a valid header Ledger-Id");
     }
-    JsonObject batch = log.prepareBatch(entries, ledgerId);
+    JsonObject batch = log.prepareBatch(entries, ledgerId, client.transport.members.getPredecessorIds());
     List<String> lines = encodeLines(entries, batch, true);
     String[] results = sendLines(lines, deadline);
     // Until an upgrade is finalized, a node refuses the field after. The lines of one request still execute in order.
@@ -203,11 +216,11 @@ public final class Outbox implements Closeable {
 
   /** Throws unless the line is a final outcome. */
   private OutboxResult decodeResult(JsonObject entry, JsonObject line) throws LedgerException {
+    client.transport.acceptResponse(ledgerId, line);
     LedgerException failure = Codec.decodeError(line);
     // The content of an entry never changes, so the transaction that an expired request ID names is its own.
     if (failure == null || failure.hasCode("request_expired") && failure.getDetails().has("transaction_id")) {
       CommitResult commit = failure == null ? CommitResult.decodeResponse(line) : new CommitResult(failure.getDetails());
-      client.recordId(commit.transactionId);
       return new OutboxResult(entry, commit, null);
     } else if (failure.outcome == Outcome.REFUSED || failure.hasCode("ledger_restored")) {
       return new OutboxResult(entry, null, failure.outcome == null ? failure.withOutcome(Outcome.UNKNOWN) : failure);
@@ -217,8 +230,12 @@ public final class Outbox implements Closeable {
   }
 
   private void deliverResult(OutboxResult result, Consumer<OutboxResult> handler) throws IOException {
-    log.recordDisclosure(result.sequence);
-    handler.accept(result);
-    log.acknowledgeEntry(result.sequence);
+    log.beginDelivery(result.sequence);
+    try {
+      handler.accept(result);
+      log.acknowledgeEntry(result.sequence);
+    } finally {
+      log.endDelivery();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package example.hubbard.ledgerkv;
 
 import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,88 +10,86 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The state that the records of an outbox describe. Its memory does not grow with the backlog. */
+/** The operations on the records of an outbox. Its memory does not grow with the backlog. */
 final class OutboxLog implements Closeable {
   /** The cluster keeps this many outcomes of an undated session for ever, so no more entries are sent without a durable acknowledgement. */
   static final int MAX_BATCH_ENTRIES = 32;
-  private static final int FORMAT_VERSION = 3;
   private static final long MAX_BATCH_BYTES = 1 << 20;
-  /** This many bytes of acknowledged records make an empty log worth rewriting. */
+  /** This many bytes of acknowledged records make a log worth rewriting. */
   private static final long MIN_COMPACTED_BYTES = 1 << 20;
   /** The size of the random step between request numbers, and the shift of the Unix time in milliseconds. */
   private static final int RANDOM_BITS = 20;
   /** It keeps request numbers below 2^63 with any clock. */
   private static final long MAX_TIME_MS = 1L << 42;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final OutboxFile file;
-  private final SecureRandom random = new SecureRandom();
   /** It is new at each opening, because a disk image cannot tell that it is a copy. */
   private final String session = Session.generateSecret();
-  private long lastSequence;
-  private String lastReference;
-  private JsonObject lastIdentity = new JsonObject();
-  private long acknowledgedSequence;
-  private long abandonedSequence;
-  private JsonObject batch;
+  private OutboxState state;
   /** The last entry whose result the program may have seen, in this process or an earlier one. */
   private long disclosedSequence;
   /** No pending entry precedes it. */
   private long pendingOffset;
-  private boolean isClosed;
+  /** The newest reference before pendingOffset. */
+  private String acknowledgedReference = "";
+  /** While the handler has a result, close only sets isClosing, so that the acknowledgement can be written. */
+  private boolean isDelivering;
+  private boolean isClosing;
 
   OutboxLog(Path directory) throws IOException {
     file = new OutboxFile(directory);
+    boolean isOpen = false;
     try {
-      if (file.hasContent()) {
-        file.recoverFile((record, endOffset) -> applyRecord(record));
-        disclosedSequence = batch == null ? 0 : batch.get("last_sequence").getAsLong();
-      } else {
-        lastReference = "";
-        compactFile();
+      try {
+        openFile();
+      } catch (OutboxFile.WriteException full) {
+        openFile();
       }
+      disclosedSequence = state.batch == null ? 0 : state.batch.get("last_sequence").getAsLong();
+      isOpen = true;
     } catch (IOException | RuntimeException error) {
-      file.close();
       throw new IOException("open the outbox " + directory + ": " + error.getMessage(), error);
+    } finally {
+      if (!isOpen) {
+        file.close();
+      }
     }
   }
 
+  /** Time and chance make a number unique among copies of the directory. Pending entries differ modulo the size of a batch. */
+  static long generateRequestNumber(long previous, boolean isPreviousPending) {
+    long quotient = Math.max(previous, Math.min(System.currentTimeMillis(), MAX_TIME_MS) << RANDOM_BITS) / MAX_BATCH_ENTRIES + 1 + RANDOM.nextInt(1 << RANDOM_BITS);
+    return quotient * MAX_BATCH_ENTRIES + (isPreviousPending ? (previous + 1) % MAX_BATCH_ENTRIES : 0);
+  }
+
   synchronized OutboxStatus getStatus() {
-    return new OutboxStatus(lastSequence, lastReference, lastSequence - acknowledgedSequence);
+    return new OutboxStatus(state.lastSequence, state.lastReference, state.getPendingCount());
   }
 
   /** Gives each entry its sequence and its identity, and returns the last sequence. */
   synchronized long appendEntries(String clientName, List<JsonObject> entries) throws IOException {
-    long number = lastIdentity.has("request_number") ? lastIdentity.get("request_number").getAsLong() : 0;
-    long sequence = lastSequence;
+    long number = state.lastIdentity.has("request_number") ? state.lastIdentity.get("request_number").getAsLong() : 0;
+    long sequence = state.lastSequence;
     for (JsonObject entry : entries) {
-      // Time and chance make a number unique among copies of the directory. Pending entries differ modulo the size of a batch.
-      long quotient = Math.max(number, Math.min(System.currentTimeMillis(), MAX_TIME_MS) << RANDOM_BITS) / MAX_BATCH_ENTRIES + 1 + random.nextInt(1 << RANDOM_BITS);
-      number = quotient * MAX_BATCH_ENTRIES + (sequence > acknowledgedSequence ? (number + 1) % MAX_BATCH_ENTRIES : 0);
+      number = generateRequestNumber(number, sequence > state.acknowledgedSequence);
       entry.addProperty("sequence", ++sequence);
       entry.add("identity", Codec.createObject("client_id", clientName, "session", session, "request_number", number));
     }
     appendRecords(entries, true);
-    return lastSequence;
+    return state.lastSequence;
   }
 
   /** Returns the oldest entries without an acknowledgement, as many as fit one batch. */
   synchronized List<JsonObject> readPendingEntries() throws IOException {
-    if (acknowledgedSequence == lastSequence && acknowledgedSequence > file.headerSequence && file.sizeBytes >= MIN_COMPACTED_BYTES && !isClosed) {
+    List<JsonObject> entries = readBatch();
+    if (pendingOffset >= MIN_COMPACTED_BYTES && compactFile(entries) && !entries.isEmpty()) {
       try {
-        compactFile();
+        file.reserve.allocateSpace(entries.size(), file.sizeBytes, 0);
       } catch (IOException ignored) {
-        // A failure before the rename, such as a full disk, leaves the log unchanged. After any other, the read below fails.
+        // Without the reserve, the entries can still be sent.
       }
     }
-    List<JsonObject> entries = new ArrayList<>();
-    file.readRecords(pendingOffset, (record, endOffset) -> {
-      if (record.get("type").getAsString().equals("entry") && record.get("sequence").getAsLong() > acknowledgedSequence) {
-        entries.add(record);
-      } else if (entries.isEmpty()) {
-        pendingOffset = endOffset;
-      }
-      return entries.size() < Math.min(MAX_BATCH_ENTRIES, lastSequence - acknowledgedSequence) && endOffset - pendingOffset < MAX_BATCH_BYTES;
-    });
     return entries;
   }
 
@@ -98,27 +97,42 @@ final class OutboxLog implements Closeable {
    * Returns the durable batch record that contains the first of entries. It names the first ledger to which its entries are sent.
    * After a succession, entries whose results nobody has seen get a new record. The successor then executes those of which it has no outcome.
    */
-  synchronized JsonObject prepareBatch(List<JsonObject> entries, String ledgerId) throws IOException {
+  synchronized JsonObject prepareBatch(List<JsonObject> entries, String ledgerId, List<String> predecessorIds) throws IOException {
     String tag = "@" + ledgerId.substring(0, 8);
-    boolean isComplete = batch == null || acknowledgedSequence >= batch.get("last_sequence").getAsLong();
-    if (isComplete || acknowledgedSequence >= disclosedSequence && !batch.get("ledger_tag").getAsString().equals(tag)) {
+    boolean isComplete = state.batch == null || state.acknowledgedSequence >= state.batch.get("last_sequence").getAsLong();
+    if (isComplete || state.acknowledgedSequence >= disclosedSequence && !state.batch.get("ledger_tag").getAsString().equals(tag) || isUndisclosed(predecessorIds)) {
       JsonObject last = entries.get(entries.size() - 1);
-      appendRecords(Collections.singletonList(Codec.createObject("type", "batch", "sequence", acknowledgedSequence + 1, "last_sequence", last.get("sequence"),
-          "reference", Codec.getOptionalString(last, "reference"), "ledger_tag", tag)), true);
+      appendRecords(Collections.singletonList(Codec.createObject("type", "batch", "sequence", state.acknowledgedSequence + 1, "last_sequence", last.get("sequence"),
+          "reference", Codec.getOptionalString(last, "reference"), "ledger_tag", tag, "undisclosed", new JsonPrimitive(true))), true);
     }
-    return batch;
+    return state.batch;
   }
 
-  synchronized void recordDisclosure(long sequence) {
+  /** It precedes the handler of a result. Unless it throws, endDelivery must follow. */
+  synchronized void beginDelivery(long sequence) throws IOException {
+    checkOpen();
+    if (state.batch != null && Codec.isTrue(state.batch, "undisclosed")) {
+      JsonObject disclosed = state.batch.deepCopy();
+      disclosed.remove("undisclosed");
+      appendRecords(Collections.singletonList(disclosed), true);
+    }
     disclosedSequence = Math.max(disclosedSequence, sequence);
+    isDelivering = true;
+  }
+
+  synchronized void endDelivery() throws IOException {
+    isDelivering = false;
+    if (isClosing) {
+      file.close();
+    }
   }
 
   synchronized boolean isAbandoned(long sequence) {
-    return sequence == abandonedSequence;
+    return sequence == state.abandonedSequence;
   }
 
   synchronized void abandonEntry(long sequence) throws IOException {
-    if (sequence != acknowledgedSequence + 1 || sequence > lastSequence) {
+    if (sequence != state.acknowledgedSequence + 1 || sequence > state.lastSequence) {
       throw new IllegalArgumentException("sequence=" + sequence + " is not the oldest pending entry");
     }
     appendDecision("abandonment", sequence, true);
@@ -131,60 +145,118 @@ final class OutboxLog implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (!isClosed) {
-      isClosed = true;
+    isClosing = true;
+    if (!isDelivering) {
       file.close();
     }
   }
 
-  /** The record of the newest entry repeats its reference, which must survive damage to that entry. */
-  private void appendDecision(String type, long sequence, boolean isDurable) throws IOException {
-    appendRecords(Collections.singletonList(Codec.createObject("type", type, "sequence", sequence, "reference", sequence == lastSequence ? lastReference : "")), isDurable);
+  /** Returns whether the batch was meant for one of predecessorIds, and no process has seen a result of it. Release 0.3.0 does not clear the field, but acknowledges. */
+  private boolean isUndisclosed(List<String> predecessorIds) {
+    String tag = state.batch.get("ledger_tag").getAsString();
+    return Codec.isTrue(state.batch, "undisclosed") && state.acknowledgedSequence < state.batch.get("sequence").getAsLong()
+        && predecessorIds.stream().anyMatch(id -> ("@" + id).startsWith(tag));
   }
 
-  private void appendRecords(List<JsonObject> records, boolean isDurable) throws IOException {
-    file.appendRecords(records, isDurable);
-    for (JsonObject record : records) {
-      applyRecord(record);
+  private void checkOpen() throws LedgerException {
+    if (isClosing) {
+      throw new LedgerException("canceled", "the outbox is closed");
     }
   }
 
-  /** No entry is pending. */
-  private void compactFile() throws IOException {
-    JsonObject header = Codec.createObject("type", "header", "sequence", lastSequence, "format_version", FORMAT_VERSION, "reference", lastReference, "identity", lastIdentity);
-    file.replaceFile(header, (record, endOffset) -> true);
+  /** It can be repeated after a failure. */
+  private void openFile() throws IOException {
+    OutboxState recovered = new OutboxState();
+    if (file.recoverFile((record, endOffset) -> recovered.applyRecord(record))) {
+      state = recovered;
+      return;
+    }
+    OutboxSalvage salvage = new OutboxSalvage();
+    file.readIntactRecords(salvage);
+    List<JsonObject> entries = salvage.listPendingEntries();
+    state = salvage.state;
+    acknowledgedReference = salvage.getAcknowledgedReference();
+    rewriteFile(entries);
+  }
+
+  private List<JsonObject> readBatch() throws IOException {
+    List<JsonObject> entries = new ArrayList<>();
+    long maxCount = Math.min(MAX_BATCH_ENTRIES, state.getPendingCount());
+    if (maxCount == 0) {
+      pendingOffset = file.sizeBytes;
+      acknowledgedReference = state.lastReference;
+    }
+    file.readRecords(pendingOffset, (record, endOffset) -> {
+      if (record.get("type").getAsString().equals("entry") && record.get("sequence").getAsLong() > state.acknowledgedSequence) {
+        entries.add(record);
+      } else if (entries.isEmpty()) {
+        acknowledgedReference = OutboxState.setsReference(record) ? Codec.getOptionalString(record, "reference") : acknowledgedReference;
+        pendingOffset = endOffset;
+      }
+      return entries.size() < maxCount && endOffset - pendingOffset < MAX_BATCH_BYTES;
+    });
+    return entries;
+  }
+
+  /** The record of the newest entry repeats its reference, which must survive damage to that entry. */
+  private void appendDecision(String type, long sequence, boolean isDurable) throws IOException {
+    String reference = sequence == state.lastSequence ? state.lastReference : "";
+    appendRecords(Collections.singletonList(Codec.createObject("type", type, "sequence", sequence, "reference", reference)), isDurable);
+  }
+
+  /** On a full disk it tries again, with the space of the reserve and of acknowledged records. */
+  private void appendRecords(List<JsonObject> records, boolean isDurable) throws IOException {
+    OutboxState next = applyRecords(state.copyState(), records);
+    long reservedCount = next.lastSequence > state.lastSequence ? next.getPendingCount() : 0;
+    try {
+      file.appendRecords(records, isDurable, reservedCount);
+    } catch (OutboxFile.WriteException full) {
+      compactFile(readBatch());
+      file.appendRecords(records, isDurable, reservedCount);
+    }
+    state = next;
+  }
+
+  /** Drops the acknowledged records if entries are all pending ones, and returns whether it did. */
+  private boolean compactFile(List<JsonObject> entries) throws IOException {
+    // The sync marker relies on a higher sequence in each new header.
+    if (entries.size() < state.getPendingCount() || state.acknowledgedSequence == file.headerSequence) {
+      return false;
+    }
+    try {
+      rewriteFile(entries);
+      return true;
+    } catch (OutboxFile.WriteException full) {
+      file.checkUsable();
+      return false;
+    }
+  }
+
+  /** The header has no reference of a pending entry, since the status must not name one that is lost without a result. */
+  private void rewriteFile(List<JsonObject> entries) throws IOException {
+    List<JsonObject> records = new ArrayList<>();
+    records.add(Codec.createObject("type", "header", "sequence", state.acknowledgedSequence, "format_version", OutboxState.FORMAT_VERSION,
+        "reference", acknowledgedReference, "identity", state.lastIdentity));
+    records.addAll(entries);
+    if (state.batch != null) {
+      records.add(state.batch);
+    }
+    if (state.abandonedSequence > state.acknowledgedSequence) {
+      records.add(Codec.createObject("type", "abandonment", "sequence", state.abandonedSequence, "reference", Codec.getOptionalString(entries.get(0), "reference")));
+    }
+    OutboxState next = applyRecords(new OutboxState(), records);
+    file.replaceFile(records);
+    state = next;
     pendingOffset = 0;
   }
 
-  private boolean applyRecord(JsonObject record) throws IOException {
-    String type = record.get("type").getAsString();
-    long sequence = record.get("sequence").getAsLong();
-    boolean isOldestPending = sequence == acknowledgedSequence + 1 && sequence <= lastSequence;
-    if (lastReference == null) {
-      if (!type.equals("header") || record.get("format_version").getAsInt() != FORMAT_VERSION) {
-        throw new IOException("format_version is " + record.get("format_version") + ", expected " + FORMAT_VERSION + "; send its entries with the client that wrote them");
+  private static OutboxState applyRecords(OutboxState next, List<JsonObject> records) throws IOException {
+    for (JsonObject record : records) {
+      if (!next.applyRecord(record)) {
+        throw new IllegalStateException("type=" + record.get("type") + " sequence=" + record.get("sequence") + " cannot follow entry " + next.lastSequence
+            + " and acknowledgement " + next.acknowledgedSequence);
       }
-      acknowledgedSequence = sequence;
-    } else if (type.equals("batch") && sequence <= acknowledgedSequence + 1 && record.get("last_sequence").getAsLong() <= lastSequence) {
-      batch = record;
-      return true;
-    } else if (type.equals("abandonment") && isOldestPending) {
-      abandonedSequence = sequence;
-      return true;
-    } else if (type.equals("acknowledgement") && isOldestPending) {
-      acknowledgedSequence = sequence;
-      return true;
-    } else if (!type.equals("entry") || sequence != lastSequence + 1) {
-      throw new IOException("type=" + type + " sequence=" + sequence + " cannot follow entry " + lastSequence + " and acknowledgement " + acknowledgedSequence);
-    } else if (record.has("transaction") && !record.getAsJsonObject("identity").has("session")) {
-      throw new IOException("entry " + sequence + " is of release 0.2.0; send it with the Go or the Python client");
     }
-    lastSequence = sequence;
-    lastIdentity = Codec.getObject(record, "identity");
-    // An entry that another client found damaged may have lost its reference.
-    if (lastReference == null || record.has("transaction") || !Codec.getOptionalString(record, "reference").isEmpty()) {
-      lastReference = Codec.getOptionalString(record, "reference");
-    }
-    return true;
+    return next;
   }
 }

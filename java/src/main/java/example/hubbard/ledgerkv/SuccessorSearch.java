@@ -1,7 +1,10 @@
 package example.hubbard.ledgerkv;
 
 import com.google.gson.JsonElement;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +16,8 @@ import okhttp3.OkHttpClient;
 final class SuccessorSearch {
   private static final long LOOKUP_INTERVAL_MS = 1_500;
   private static final long LOOKUP_TIMEOUT_MS = 2_000;
+  /** A majority of five standby nodes includes one of any three. */
+  private static final int MAX_STANDBY_LOOKUPS = 3;
 
   private final Members members;
   private final OkHttpClient template;
@@ -42,8 +47,23 @@ final class SuccessorSearch {
     }
   }
 
+  /**
+   * It precedes the failure of a call for ledgerId at the foreign endpoint url, and returns whether that was too busy to answer.
+   * Another ledger at the old addresses may know no statement, so it asks the standby too.
+   */
+  boolean findSuccessor(String url, String ledgerId) {
+    boolean isBusy = followStatements(url);
+    Announcement announcement = members.getAnnouncement();
+    List<String> addresses = announcement == null ? new ArrayList<>() : new ArrayList<>(announcement.standbyAddresses);
+    Collections.shuffle(addresses);
+    for (int index = 0; index < Math.min(addresses.size(), MAX_STANDBY_LOOKUPS) && !isBusy && Objects.equals(ledgerId, members.getLedgerId()); index++) {
+      followStatements(members.scheme + addresses.get(index));
+    }
+    return isBusy;
+  }
+
   /** Adopts each successor that the node at url proves. Returns whether that node was too busy to answer. */
-  boolean followStatements(String url) {
+  private boolean followStatements(String url) {
     if (members.getAnnouncement() == null) {
       return false;
     }

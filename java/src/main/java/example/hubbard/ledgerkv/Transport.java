@@ -1,5 +1,6 @@
 package example.hubbard.ledgerkv;
 
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -36,11 +37,15 @@ final class Transport {
   /** The local time of the last probe, and how far the cluster's clock was ahead then. */
   private volatile Long probeTimeMs;
   private volatile long clockOffsetMs;
+  /** The highest committed ID of any response or event. Every ledger starts with 1.1. */
+  private String sessionToken = "1.1";
 
   Transport(ClientOptions options) throws GeneralSecurityException, IOException {
     List<String> urls = new ArrayList<>(new LinkedHashSet<>(options.endpoints));
     if (urls.isEmpty() || options.preferredEndpoint != null && !urls.contains(options.preferredEndpoint)) {
       throw new IllegalArgumentException("endpoints is " + urls + ", expected at least one URL, and preferredEndpoint among them");
+    } else if (options.ledgerId != null && !options.ledgerId.matches("[0-9a-f]+")) {
+      throw new IllegalArgumentException("ledgerId is \"" + options.ledgerId + "\", expected the lowercase hexadecimal ledger_id of trust.json");
     } else if (options.token != null && !options.token.matches("[!-~]+")) {
       // The message of OkHttp would show the token.
       throw new IllegalArgumentException("token is empty, or has a character that is not printable ASCII");
@@ -78,7 +83,7 @@ final class Transport {
       Call call = new Call(this, request, hedging, ledgerId);
       try {
         Attempt winner = call.executeRequest(deadline);
-        if (Objects.equals(winner.response.header("Ledger-Id", ledgerId != null ? ledgerId : getLedgerId()), getLedgerId())) {
+        if (acceptResponse(winner.response.header("Ledger-Id", ledgerId != null ? ledgerId : getLedgerId()), winner.json)) {
           return winner;
         }
         // The client has left that ledger, or a concurrent first call has chosen another.
@@ -89,13 +94,31 @@ final class Transport {
           throw error;
         }
         mayBeSubmitted |= error.outcome == Outcome.UNKNOWN;
-        boolean isBusy = call.unsuitableEndpoint != null && search.followStatements(call.unsuitableEndpoint.url);
+        boolean isBusy = call.unsuitableEndpoint != null && search.findSuccessor(call.unsuitableEndpoint.url, ledgerId);
         boolean canFollow = request.boundLedgerId == null && ledgerId != null && !ledgerId.equals(getLedgerId());
         if (!isBusy && !canFollow) {
           throw mayBeSubmitted && request.isWrite() ? error.withOutcome(Outcome.UNKNOWN) : error;
         }
       }
     }
+  }
+
+  /**
+   * Every response, result line and event passes through it before the program sees it. It returns false unless
+   * ledgerId, which sent json, is the client's ledger. Otherwise later session reads include each committed ID in json.
+   */
+  synchronized boolean acceptResponse(String ledgerId, JsonObject json) {
+    if (!Objects.equals(ledgerId, getLedgerId())) {
+      return false;
+    }
+    for (String id : Codec.listCommittedIds(json)) {
+      sessionToken = Codec.isLaterId(id, sessionToken) ? id : sessionToken;
+    }
+    return true;
+  }
+
+  synchronized String getSessionToken() {
+    return sessionToken;
   }
 
   /** The attempt is done, and has named the ledger ledgerId. */
@@ -105,6 +128,8 @@ final class Transport {
       if (attempt.error == null) {
         attempt.endpoint.hasFailed = false;
         members.bindLedger(answeringId);
+      } else if (attempt.json != null) {
+        acceptResponse(answeringId, attempt.json);
       }
       members.recordAdvertisement(attempt.endpoint, answeringId, attempt.response.headers());
     }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import okio.BufferedSource;
 
 /** Delivers each transaction in order and exactly once. It resumes after the last complete event, on any node, until it is closed. */
@@ -18,9 +17,10 @@ public final class Watch implements Cursor<Event>, Closeable {
   private final Client client;
   private final String path;
   private final Deadline deadline;
+  /** The reader holds it, so that no other thread closes the response during a read. */
+  private final Object readLock = new Object();
   private String after;
-  /** The ledger that sent the last event. */
-  private String cursorLedgerId;
+  private volatile String cursor;
   private volatile Attempt stream;
   private volatile boolean isClosed;
 
@@ -28,52 +28,24 @@ public final class Watch implements Cursor<Event>, Closeable {
     this.client = client;
     this.path = path;
     this.after = after;
+    cursor = after;
     deadline = new Deadline(Long.MAX_VALUE / 2, () -> isClosed || client.isClosed);
   }
 
   /** Blocks until the next transaction. It fails only if the request itself is refused, or with the code canceled. */
   @Override
   public Event readNext() throws LedgerException {
-    for (int failureCount = 0; ; deadline.checkDeadline("none")) {
-      Attempt current = stream;
-      if (current == null) {
-        current = client.transport.sendRequest(new Request(Request.Kind.WATCH, Codec.formatPath(path, "after", after), null), deadline);
-        stream = current;
-      }
-      String ledgerId = current.response.request().header("Ledger-Id").equals("*") ? client.transport.getLedgerId() : current.response.request().header("Ledger-Id");
-      // The stream of a ledger that the client has left counts as broken.
-      Map<String, String> fields = Objects.equals(ledgerId, client.transport.getLedgerId()) ? readEventFields(current.response.body().source()) : BROKEN_STREAM;
-      JsonObject data = Codec.parseObject(fields.getOrDefault("data", ""));
-      switch (fields.getOrDefault("event", "")) {
-        case "":
-          Event event = new Event(data);
-          for (JsonObject write : Codec.getObjects(data, "writes")) {
-            event.writes.add(new Item(Codec.getString(write, "key"), write, event.transactionId));
-          }
-          after = client.recordId(event.transactionId);
-          cursorLedgerId = ledgerId;
-          return event;
-        case "progress":
-          after = Codec.getTransactionId(data, "transaction_id");
-          cursorLedgerId = cursorLedgerId == null ? null : ledgerId;
-          failureCount = 0;
-          break;
-        case "error":
-          // If the cause lasts, the next request is refused with it.
-          current.cancelAttempt();
-          current.response.close();
-          stream = null;
-          deadline.sleepForBackoff(failureCount++, "none");
-          break;
-        default:
-          break;
-      }
+    synchronized (readLock) {
+      return readEvent();
     }
   }
 
-  /** Returns the position after the last event, or null before the first. Store it, and pass it as after to resume. Another ledger refuses it. */
+  /**
+   * Returns the position through which every event was returned. Store it, and pass it as after to resume. Another ledger refuses it.
+   * Until a node has accepted the watch, it is the parameter after, which may be null.
+   */
   public String getCursor() {
-    return cursorLedgerId == null ? null : after + "@" + cursorLedgerId;
+    return cursor;
   }
 
   /** Any thread may call it. */
@@ -83,6 +55,57 @@ public final class Watch implements Cursor<Event>, Closeable {
     Attempt current = stream;
     if (current != null) {
       current.cancelAttempt();
+    }
+    synchronized (readLock) {
+      closeStream();
+    }
+  }
+
+  private Event readEvent() throws LedgerException {
+    for (int failureCount = 0; ;) {
+      deadline.checkDeadline("none");
+      if (stream == null) {
+        stream = client.transport.sendRequest(new Request(Request.Kind.WATCH, Codec.formatPath(path, "after", after), null), deadline);
+        continue;
+      }
+      String requestedId = stream.response.request().header("Ledger-Id");
+      String ledgerId = stream.response.header("Ledger-Id", requestedId.equals("*") ? client.transport.getLedgerId() : requestedId);
+      Map<String, String> fields = readEventFields(stream.response.body().source());
+      JsonObject data = Codec.parseObject(fields.getOrDefault("data", ""));
+      // The stream of a ledger that the client has left counts as broken.
+      switch (client.transport.acceptResponse(ledgerId, data) ? fields.getOrDefault("event", "") : "error") {
+        case "":
+          Event event = new Event(data);
+          for (JsonObject write : Codec.getObjects(data, "writes")) {
+            event.writes.add(new Item(Codec.getString(write, "key"), write, event.transactionId));
+          }
+          advanceCursor(event.transactionId, ledgerId);
+          return event;
+        case "progress":
+          advanceCursor(Codec.getTransactionId(data, "transaction_id"), ledgerId);
+          failureCount = 0;
+          break;
+        case "error":
+          // If the cause lasts, the next request is refused with it.
+          closeStream();
+          deadline.sleepForBackoff(failureCount++, "none");
+          break;
+        default:
+          break;
+      }
+    }
+  }
+
+  private void advanceCursor(String transactionId, String ledgerId) {
+    after = transactionId;
+    cursor = ledgerId == null ? transactionId : transactionId + "@" + ledgerId;
+  }
+
+  private void closeStream() {
+    if (stream != null) {
+      stream.cancelAttempt();
+      stream.response.close();
+      stream = null;
     }
   }
 
