@@ -1,17 +1,15 @@
-# A clean shutdown repeats an outbox result that the handler has completed (open)
+# A clean shutdown repeated an outbox result that the handler had completed
 
-Case: `close_during_handler_repeats_outbox_result`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `close_during_handler_repeats_outbox_result`. Found by a model tester on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed:** A terminal closed its outbox at SIGTERM while the handler had a result. The next run received that result again.
 
-**Trigger:** plain use. A terminal closes its outbox at SIGTERM, as python.md allows, while the handler has a result. The handler returns normally, and the process exits with status 0.
+**Cause:** Closing released the files at once, so the acknowledgement failed. Another process could also open the directory while the handler ran.
 
-**Promise:** CLIENT-12. docs/reference/outbox.md: "An entry leaves the outbox when the handler returns". Both clients' comments name only an error and a crash as causes of a repeat. Python's also allows the handler to close the outbox.
+**Fix:** In Go, Python and Java, a close during a handler only marks the outbox. The sender writes the acknowledgement, closes the files, and delivers no further result.
 
-**Observed:** the next run received the same result again, in Go and Python, in 3 of 3 runs. The control, which closes after the handler has returned, passed. The transaction does not execute again, and a handler that deduplicates by request number is not affected.
+**Test:** `TestCloseDuringAHandlerKeepsItsAcknowledgement`, `test_handler_can_close_but_not_flush_its_outbox` and `TestJavaHandlerCanCloseButNotFlushItsOutbox`.
 
-**Cause:** `Close` (client/outbox.go:238) and `close` (python/ledgerkv/_outbox.py:129) close the files without waiting for the handler, so the acknowledgement fails with `closed`.
+**Cost:** A program that opens the directory again must first wait for its sender.
 
-**Elsewhere:** from reading, a handler that closes the outbox itself gets the same result at every opening. The lock is also released while the handler runs, so a new process can handle that result at the same time. Java's `close` has the same order.
-
-**Fix hint:** while a handler runs, defer the closing of the files until its acknowledgement is written.
+**Limits and rejected fixes:** A close that waits for the handler would deadlock in a handler or a signal handler that calls it.

@@ -1,17 +1,15 @@
-# Java's updateKeys reports a refusal instead of repeating after a conflict (open)
+# Java's updateKeys reported a refusal instead of repeating after a conflict
 
-Case: `java_update_is_refused_by_outdated_condition`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_update_is_refused_by_outdated_condition`. Found by a model tester on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed:** A concurrent transaction changed the read key, and thereby failed a computed condition too. The call threw `condition_failed`.
 
-**Trigger:** plain use. The computed transaction has a condition that depends on what was read. A concurrent transaction changes the read key, and thereby fails that condition too.
+**Cause:** The program's conditions precede those on the read keys, and the client looked only at the first failure.
 
-**Promise:** JAVA-2; docs/reference/java.md ("repeats after a conflict"); Client.java ("repeats both steps if one of those keys changes in between").
+**Fix:** The call repeats if any failure belongs to a read key. If the list is incomplete, it reads the keys again and compares their IDs.
 
-**Observed:** `updateKeys` threw `condition_failed` with the outcome `REFUSED` after one computation, in 2 of 2 runs. A second computation would have committed. The control, in which only the read key changes, repeated and committed. A plain `requireValue` of the value that was read gave the same refusal.
+**Test:** The case.
 
-**Cause:** java/src/main/java/example/hubbard/ledgerkv/Client.java:59-67 puts the conditions on the read keys after the program's own. `condition_index` names only the first failure, so the conflict is hidden.
+**Cost:** One more read after a refusal with an incomplete list.
 
-**Elsewhere:** the TypeScript and Python clients take only writes from the callback, and are not affected.
-
-**Fix hint:** put the conditions on the read keys first and adjust the reported indexes, or repeat if any entry of `failures` belongs to a read key.
+**Limits and rejected fixes:** Putting the read keys first would shift the indexes in the node's messages.

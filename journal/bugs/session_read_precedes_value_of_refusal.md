@@ -1,17 +1,15 @@
-# A session read returns an older value than a refusal has shown (open)
+# A session read returned an older value than a refusal had shown
 
-Case: `session_read_precedes_value_of_refusal`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `session_read_precedes_value_of_refusal`. Found by a model tester on release 0.3.0.
 
-**Class:** wrong answer
+**How it showed:** A refusal showed "yard", and the next session read at a lagging node returned "ship". Behind a round-robin proxy, 220 of 3,191 session reads were older.
 
-**Trigger:** plain use behind a round-robin proxy. A conditional write is refused, and its `failures` show the key's committed value and transaction ID. The client's next session read goes to a node that lags. The script makes this deterministic by cutting off the preferred node.
+**Cause:** Each call advanced the token for its own successful result. No code did so for a refusal, and a deleted key has no ID in one.
 
-**Promise:** CLIENT-4 and P4; docs/reference/concepts.md:65 ("includes everything that the client has seen"); docs/internals/clients.md:35 ("the highest committed ID ... of any response").
+**Fix:** The function that checks the ledger of a response also advances the token, for errors too. A refusal with failures has `read_at` ([decision 406](../decisions/406-session-token-of-a-refusal.md)).
 
-**Observed:** the Java, TypeScript and Python clients all saw "yard" in the refusal and then read "ship", in 3 of 3 runs. The control, which learns the value from a read, passed. Without any fault, five TLS nodes behind a round-robin HAProxy and one other writer gave the TypeScript client an older value in 220 of 3,191 session reads (refusal 2.4980, read 2.4978). A terminal that reloads after a refusal can thus show the holder that the refusal contradicted.
+**Test:** `TestConformanceOfTheSessionToken` runs every kind of response against all four clients. `TestRefusalNamesAnIDThatIncludesADeletion` covers the node.
 
-**Cause:** only commits and reads advance the token: typescript/src/client.ts:193, java/src/main/java/example/hubbard/ledgerkv/Client.java:230, python/ledgerkv/_client.py:404.
+**Cost:** One read of the store's position per refusal with failures. It was not timed.
 
-**Elsewhere:** the Go client has the same logic (client/write.go:128; not run), as do refused outbox results. `getReceipt` advances the token in Go and Python, but not in Java or TypeScript.
-
-**Fix hint:** advance the token with each `failures[].transaction_id`. A key that was deleted has no ID there, so a `read_at` in the refusal would be the complete fix.
+**Limits and rejected fixes:** A node of 0.3.0 sends no `read_at`, so the token then includes the values that its refusal shows, but no deletion. A refusal without `failures` shows no state, and does not advance the token.
