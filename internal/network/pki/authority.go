@@ -2,7 +2,8 @@
 // configurations.
 //
 // Invariant: only a certificate that chains to the cluster's CA and has the URI
-// ledgerkv://LEDGER_ID/node/NODE_ID is a member, and such a certificate is never a client.
+// ledgerkv://LEDGER_ID/node/NODE_ID can be a member's, and such a certificate is never a client's.
+// memberVerifier states what else a member must show.
 package pki
 
 import (

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/x509"
 	"slices"
 	"sync/atomic"
@@ -69,6 +70,12 @@ func IsValidAt(certificate *x509.Certificate, referenceTime time.Time) bool {
 	return !referenceTime.Before(certificate.NotBefore) && !referenceTime.After(certificate.NotAfter)
 }
 
+// IsUsableSelfSigned reports whether certificate is a self-signed one with which a client can authenticate at referenceTime.
+func IsUsableSelfSigned(certificate *x509.Certificate, referenceTime time.Time) bool {
+	return IsValidAt(certificate, referenceTime) && !IsNodeCertificate(certificate) && !certificate.IsCA &&
+		certificate.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature) == nil
+}
+
 func (c *Chain) getVerification() *verification {
 	if last := c.last.Load(); c.isCurrent(last) {
 		return last
@@ -91,12 +98,15 @@ func (c *Chain) getVerification() *verification {
 	return result
 }
 
-// WaitUntilUntrusted returns the error of Check once there is one, or nil once done is closed.
+// WaitUntilUntrusted returns the error of Check once there is one, an error once the chain has expired by the majority's time, or nil once done is closed.
 func (c *Chain) WaitUntilUntrusted(done <-chan struct{}) error {
 	for {
 		current := c.getVerification()
 		if current.err != nil {
 			return current.err
+		}
+		if err := c.identity.checkMajorityTime(current.validUntil); err != nil {
+			return err
 		}
 		select {
 		case <-done:
@@ -113,15 +123,32 @@ func getExpiry(certificates []*x509.Certificate) time.Time {
 }
 
 func (m *material) verifyClientChain(presented []*x509.Certificate) ([]*x509.Certificate, error) {
-	return verifyChain(presented, m.clientRoots, x509.ExtKeyUsageClientAuth)
+	return verifyChain(selectIssuedChain(presented, slices.Concat(m.authorities, m.clientAuthorities)), m.clientRoots, x509.ExtKeyUsageClientAuth)
 }
 
 // verifyMemberChain requires both usages in either direction, so a CA that is limited to clientAuth issues no member.
 func (m *memberFiles) verifyMemberChain(presented []*x509.Certificate) ([]*x509.Certificate, error) {
+	presented = selectIssuedChain(presented, m.authorities)
 	if _, err := verifyChain(presented, m.memberRoots, x509.ExtKeyUsageClientAuth); err != nil {
 		return nil, err
 	}
 	return verifyChain(presented, m.memberRoots, x509.ExtKeyUsageServerAuth)
+}
+
+// selectIssuedChain returns the leaf, and the intermediates that descend from one of authorities. Verification
+// starts at the leaf, so it would otherwise check up to 100 signatures with keys that the sender has chosen.
+func selectIssuedChain(presented, authorities []*x509.Certificate) []*x509.Certificate {
+	issuers, remaining := slices.Clone(authorities), slices.Clone(presented[1:])
+	for index := 0; index < len(issuers); index++ {
+		remaining = slices.DeleteFunc(remaining, func(certificate *x509.Certificate) bool {
+			isIssued := bytes.Equal(certificate.RawIssuer, issuers[index].RawSubject) && certificate.CheckSignatureFrom(issuers[index]) == nil
+			if isIssued {
+				issuers = append(issuers, certificate)
+			}
+			return isIssued
+		})
+	}
+	return slices.Concat(presented[:1], issuers[len(authorities):])
 }
 
 // verifyChain returns the chain that expires last.

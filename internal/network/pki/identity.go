@@ -49,6 +49,8 @@ type Identity struct {
 	current   atomic.Pointer[material]
 	// peerChains maps a ledger.NodeID to the verified []*x509.Certificate of the last dial.
 	peerChains sync.Map
+	// members is nil unless RequireMembers was called.
+	members *memberVerifier
 
 	reloadMutex sync.Mutex
 	reloadedAt  time.Time

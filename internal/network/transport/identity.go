@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"hubbard.example/ledgerkv/internal/model/linkmeter"
+	"hubbard.example/ledgerkv/internal/network/pki"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -107,6 +108,13 @@ func (t *Transport) checkSenderCertificate(request *http.Request, senderID ledge
 	if err := t.options.Identity.CheckNodeName(request.TLS.PeerCertificates[0], senderID); err != nil {
 		return fmt.Errorf("request is from node %d, but its %w", senderID, err)
 	}
+	// A retired node only learns of its removal.
+	if t.isRetired(senderID) {
+		return nil
+	}
+	if err := t.options.Identity.CheckCallingMember(request.Context(), senderID, request.TLS.PeerCertificates); err != nil {
+		return fmt.Errorf("request is from node %d, but %w", senderID, err)
+	}
 	return nil
 }
 
@@ -126,7 +134,11 @@ func (t *Transport) refuseRequest(writer http.ResponseWriter, request *http.Requ
 		t.options.Logger.Log(request.Context(), level, "refused a peer request", "remote_address", request.RemoteAddr, "error", cause)
 	})
 	writer.Header().Set("Connection", "close")
-	http.Error(writer, cause.Error(), refusalStatus)
+	status := refusalStatus
+	if errors.Is(cause, pki.ErrUnprovenMember) {
+		status = http.StatusForbidden
+	}
+	http.Error(writer, cause.Error(), status)
 }
 
 // checkResponseIdentity returns ErrIdentityMismatch, with the server's reason,
@@ -136,7 +148,7 @@ func checkResponseIdentity(response *http.Response) error {
 		return fmt.Errorf("%w: the server answered with HTTP status %d and is not a ledgerkv peer port",
 			ErrIdentityMismatch, response.StatusCode)
 	}
-	// Release 0.2.0 refuses with status 403 on an empty disk that does not know the CA of this node.
+	// Status 403 refuses a certificate that the peer cannot tie to this member.
 	if response.StatusCode != refusalStatus && response.StatusCode != http.StatusForbidden {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -62,7 +63,7 @@ func (n *Node) handleRemoval() {
 	}
 }
 
-// addReadinessRoute serves this node's readiness, connections and declarations to the other members, and passes the rest to routes.
+// addReadinessRoute serves this node's readiness, connections, declarations and unused CAs to the other members, and passes the rest to routes.
 func (n *Node) addReadinessRoute(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
@@ -70,6 +71,8 @@ func (n *Node) addReadinessRoute(routes http.Handler) http.Handler {
 			n.peers.ServeConnectionState(writer, request)
 		case request.URL.Path == copies.DeclarationPath:
 			n.copies.ServeDeclaration(writer, request)
+		case request.URL.Path == peerset.UnusedAuthoritiesPath:
+			_ = json.NewEncoder(writer).Encode(n.GetStatus().UnusedAuthorities) // The peer detects a truncated body.
 		case request.URL.Path != peerset.ReadinessPath:
 			routes.ServeHTTP(writer, request)
 		case n.GetStatus().Ready:

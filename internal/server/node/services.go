@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/server/backupsource"
@@ -29,6 +31,7 @@ func (n *Node) createSharedServices() {
 
 // createMemberServices follows the creation of n.archive.
 func (n *Node) createMemberServices() {
+	n.peers.RequireMemberKeys(n.security.Identity, func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime })
 	n.copies = &copies.Service{Config: n.config, Logger: n.logger, Disk: n.disk, Peers: n.peers, Replicas: n.replicas}
 	n.sourceRoute.Absence = catchup.NewAbsenceHandler(n.disk.FS, n.disk.GetPath(datadir.LedgerDirectoryName), n.config.Genesis)
 	options := supervisor.Options{

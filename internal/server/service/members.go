@@ -38,6 +38,8 @@ type MemberBackend interface {
 	GetRejoinPlan(ctx context.Context, principalName string) (cluster.RejoinPlan, []transaction.Item, error)
 	// ListLoggedAdmins returns, on a node that waits to rejoin, the changes of admins in the voters' logs that may be committed.
 	ListLoggedAdmins(ctx context.Context) []transaction.Item
+	// FetchUnusedAuthorities returns the Status.UnusedAuthorities of each other member that answers.
+	FetchUnusedAuthorities(ctx context.Context) map[ledger.NodeID][]string
 	// ConfirmDisks confirms the disks of the waiting nodes in plan, and returns plan with their new states.
 	ConfirmDisks(ctx context.Context, plan cluster.RejoinPlan) (cluster.RejoinPlan, error)
 }
@@ -73,10 +75,26 @@ func (s *Service) FinalizeUpgrade(call *Call, target ledger.ClusterVersion) (Mem
 		return MemberList{}, failure
 	} else if list.ClusterVersion > target {
 		return MemberList{}, NewError(CodeChangeRefused, "the cluster version is %d, and cannot go back to %d", list.ClusterVersion, target)
-	} else if status := s.GetStatus(); list.ClusterVersion < target && len(status.UnusedAuthorities) > 0 {
-		return MemberList{}, NewError(CodeChangeRefused, "%s", cluster.DescribeUnusedAuthorities(status.NodeID, status.UnusedAuthorities))
+	} else if list.ClusterVersion < target {
+		if failure := s.checkAuthorities(call, list.Members); failure != nil {
+			return MemberList{}, failure
+		}
 	}
 	return s.submitChange(call, membership.Change{Kind: membership.FinalizeUpgrade, ClusterVersion: target})
+}
+
+// checkAuthorities refuses while the ca.crt of one of members has a CA that no member needs.
+func (s *Service) checkAuthorities(call *Call, members []ledger.Node) *Error {
+	if status := s.GetStatus(); len(status.UnusedAuthorities) > 0 {
+		return NewError(CodeChangeRefused, "%s", cluster.DescribeUnusedAuthorities(status.NodeID, status.UnusedAuthorities))
+	}
+	subjectsByID := s.members.FetchUnusedAuthorities(call)
+	for _, member := range members {
+		if subjects := subjectsByID[member.ID]; len(subjects) > 0 {
+			return NewError(CodeChangeRefused, "%s", cluster.DescribeUnusedAuthorities(member.ID, subjects))
+		}
+	}
+	return nil
 }
 
 func (s *Service) submitChange(call *Call, change membership.Change) (MemberList, *Error) {
