@@ -41,7 +41,10 @@ type Connection struct {
 	state  atomic.Int32
 	socket socket
 	// secured is unused unless the port has TLS.
-	secured tlsSocket
+	secured         tlsSocket
+	isAuthenticated atomic.Bool
+	// pacedCount counts the calls of PaceRequest.
+	pacedCount uint
 }
 
 // WaitForRequest states that no request is in progress, and returns nil once another has begun within timeout.

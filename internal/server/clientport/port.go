@@ -7,7 +7,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +44,7 @@ type Port struct {
 	// from a complete ClientHello to the response, never while waiting for a client.
 	handshakes      handshakeQueue
 	unauthenticated pki.AdmissionLimit
+	anonymous       anonymousShare
 	logLimit        rate.Sometimes
 	// shutdownContext is canceled, under mutex, when Shutdown starts.
 	shutdownContext context.Context
@@ -59,6 +62,7 @@ func New(options Options) *Port {
 	p := &Port{
 		options:     options,
 		handshakes:  handshakeQueue{freeSlotCount: options.TLSLimits.HandshakeCount, overloadDelay: handshakeOverloadDelay},
+		anonymous:   newAnonymousShare(),
 		logLimit:    rate.Sometimes{Interval: 10 * time.Second},
 		connections: map[*Connection]struct{}{},
 	}
@@ -140,7 +144,7 @@ func (p *Port) removeConnection(connection *Connection) {
 	delete(p.connections, connection)
 }
 
-// Shutdown closes the listeners and the idle connections, and waits until the others have ended or ctx is done.
+// Shutdown closes the listeners and the idle connections, and waits until the others have ended. It closes those too once ctx is done.
 func (p *Port) Shutdown(ctx context.Context) error {
 	p.mutex.Lock()
 	p.startShutdown()
@@ -162,6 +166,12 @@ func (p *Port) Shutdown(ctx context.Context) error {
 	case <-drained:
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	p.mutex.Lock()
+	remaining := slices.Collect(maps.Keys(p.connections))
+	p.mutex.Unlock()
+	for _, connection := range remaining {
+		connection.Abort()
+	}
+	return ctx.Err()
 }

@@ -31,6 +31,9 @@ func newTLSConfig(identity *pki.Identity) *tls.Config {
 	config := identity.NewClientPortConfig()
 	config.NextProtos = []string{"http/1.1", "http/1.0"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := pki.CheckClientHello(hello); err != nil {
+			return nil, err
+		}
 		return nil, hello.Conn.(*tlsSocket).acquireSlot(hello.Context())
 	}
 	return config
@@ -123,9 +126,10 @@ func (c *Connection) GetPeerCertificates() []*x509.Certificate {
 	return c.secured.tls.ConnectionState().PeerCertificates
 }
 
-// MarkAuthenticated keeps the connection from being closed in favour of a newer one.
+// MarkAuthenticated keeps the connection from being closed in favour of a newer one, and takes it out of the anonymous share.
 func (c *Connection) MarkAuthenticated() {
-	if c.secured.tls != nil {
+	if c.secured.tls != nil && !c.isAuthenticated.Load() {
+		c.isAuthenticated.Store(true)
 		c.secured.limited.MarkAuthenticated()
 	}
 }

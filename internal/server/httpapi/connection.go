@@ -38,6 +38,11 @@ func (s *Server) serveConnection(accepted *clientport.Connection) {
 		e := acquireExchange(c)
 		err := s.serveRequest(e)
 		isLast, hasUnreadInput, unreadBytes := e.response.IsLast, e.hasUnreadInput, e.request.Body.CountUnreadBytes()
+		isAcceptedWrite := e.call.GetPrincipal() != nil && !e.isGetOrHead() && e.response.StatusCode == http.StatusOK
+		bodyBytes := max(e.request.ContentLength, 0)
+		if e.request.ContentLength == http1.Chunked {
+			bodyBytes = exemptBodyBytes
+		}
 		e.releaseExchange()
 		if hasUnreadInput {
 			c.DiscardInput()
@@ -47,6 +52,9 @@ func (s *Server) serveConnection(accepted *clientport.Connection) {
 		}
 		if _, err := c.Input.Discard(unreadBytes); err != nil {
 			return
+		}
+		if !isAcceptedWrite {
+			c.PaceRequest(bodyBytes)
 		}
 	}
 }

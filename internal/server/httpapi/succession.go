@@ -10,6 +10,8 @@ import (
 
 const (
 	maxSuccessionBodyBytes = 64 << 10
+	// maxStatementBodyBytes needs no reservation, which a caller without a credential must not hold. It holds 14 addresses of the greatest length.
+	maxStatementBodyBytes = exemptBodyBytes - 1
 	// maxPromotionBodyBytes holds the largest trust.json.
 	maxPromotionBodyBytes = 8 << 20
 )
@@ -19,7 +21,7 @@ func newSuccessionRoutes() []*route {
 	timeoutParameters := []string{parameterTimeout}
 	return []*route{
 		{method: http.MethodGet, pattern: succession.StatementsPath, operation: service.OperationCheckHealth, handle: (*Server).handleListStatements},
-		{method: http.MethodPut, pattern: succession.StatementsPath, maxBodyBytes: maxSuccessionBodyBytes, isWrite: true, operation: service.OperationCheckHealth, handle: (*Server).handleStatement},
+		{method: http.MethodPut, pattern: succession.StatementsPath, maxBodyBytes: maxStatementBodyBytes, isWrite: true, operation: service.OperationCheckHealth, handle: (*Server).handleStatement},
 		{method: http.MethodGet, pattern: "/v1/succession/settings", parameters: timeoutParameters, operation: service.OperationChangeSuccession, handle: (*Server).handleGetSuccession},
 		{method: http.MethodPut, pattern: "/v1/succession/settings", parameters: timeoutParameters, maxBodyBytes: maxSuccessionBodyBytes, isWrite: true, operation: service.OperationChangeSuccession, handle: (*Server).handleChangeSuccession},
 		{method: http.MethodPut, pattern: "/v1/succession/fence", parameters: timeoutParameters, maxBodyBytes: maxSuccessionBodyBytes, isWrite: true, operation: service.OperationChangeSuccession, handle: (*Server).handleFence},

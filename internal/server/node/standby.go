@@ -139,17 +139,28 @@ func (s *standbyNode) serveClients(ctx context.Context) (*standby.Follower, erro
 			host.ObserveLoad(time.Now())
 		}
 	})
+	isPromoted := false
 	select {
 	case err = <-serverErrors:
 		err = fmt.Errorf("serve clients: %w", err)
 	case <-s.promoted:
+		isPromoted = true
 	case <-ctx.Done():
 	}
 	s.stopping.Store(true)
 	stopWorkers()
 	workers.Wait()
+	if isPromoted {
+		drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), promotionDrainTimeout)
+		defer cancel()
+		_ = server.Shutdown(drainContext) // It fails only at the timeout, and has then closed the remaining connections.
+		return follower, nil
+	}
 	return follower, errors.Join(err, s.drainClients(server))
 }
+
+// promotionDrainTimeout lets the promotion's last step send its response. No cluster accepts writes meanwhile, and a standby has none to finish.
+const promotionDrainTimeout = 250 * time.Millisecond
 
 const loadSampleInterval = 50 * time.Millisecond
 
