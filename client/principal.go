@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -172,11 +173,24 @@ func (c *Client) mergePrincipalPages(ctx context.Context, changedAfter Transacti
 // PutPrincipal adds principal or, if its TransactionID is set, replaces that
 // version of it. The call may be repeated. Any other existing version gives ErrPrincipalConflict.
 func (c *Client) PutPrincipal(ctx context.Context, principal Principal) (TransactionID, error) {
+	// A node keeps the current limit if the field is absent.
+	id, err := c.putPrincipalBody(ctx, principal.Name, struct {
+		Principal
+		RateLimit RateLimit `json:"rate_limit"`
+	}{principal, principal.RateLimit})
+	// Release 0.2.0 refuses the field, and no principal has a limit while it is a member.
+	if principal.RateLimit == (RateLimit{}) && errors.Is(err, ErrInvalidRequest) && strings.Contains(err.Error(), "rate_limit") {
+		return c.putPrincipalBody(ctx, principal.Name, principal)
+	}
+	return id, err
+}
+
+func (c *Client) putPrincipalBody(ctx context.Context, name string, principal any) (TransactionID, error) {
 	body, err := json.Marshal(principal)
 	if err != nil {
 		return TransactionID{}, newError(ErrInvalidRequest, "encode principal: %v", err).attributeToWrite(RequestID{}, false)
 	}
-	return c.changePrincipal(ctx, principal.Name, request{method: http.MethodPut, contentType: contentTypeJSON, body: body})
+	return c.changePrincipal(ctx, name, request{method: http.MethodPut, contentType: contentTypeJSON, body: body})
 }
 
 // RevokePrincipal ends a principal's access permanently. The call may be repeated.

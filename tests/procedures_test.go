@@ -79,7 +79,7 @@ func TestMemberIsReplacedAfterAChangeOfAuthority(t *testing.T) {
 	for _, trustedPath := range trustedPaths {
 		require.NoError(t, os.WriteFile(trustedPath, authority.EncodeCertificates(), 0o600))
 	}
-	runCommand(c.ctx, t, append([]string{"renew-certificate", "--cluster-dir", c.GetConfigDirectory(), "--node=1,2,3"}, authorityFlags...)...)
+	runCommand(c.ctx, t, append([]string{"renew-certificate", "--cluster-dir", c.GetConfigDirectory(), "--node=1,2,3", "--skip-member-check"}, authorityFlags...)...)
 	for _, node := range c.Nodes {
 		waitUntil(c.ctx, t, "the node presents the new certificate", func() bool {
 			return exec.Command(binaryPath, "principal", "whoami", "--credentials", c.AdminDirectory, "--endpoints", node.Endpoint).Run() == nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -21,9 +22,11 @@ import (
 
 const (
 	maxValidityDays = 36500
-	// memberQueryTimeout is short, because a renewal must work while the cluster is down.
-	memberQueryTimeout = 2 * time.Second
+	// memberQueryTimeout outlasts an election.
+	memberQueryTimeout = 10 * time.Second
 )
+
+var errNoAdminCredentials = errors.New("there is no credential")
 
 // validityFlag is a duration in whole days. Zero stands for pki.DefaultValidity.
 type validityFlag time.Duration
@@ -68,6 +71,7 @@ func addCertificateFlags(command *cobra.Command, options *provision.CertificateO
 func NewRenewCertificateCommand() *cobra.Command {
 	var clusterDirectory string
 	var nodeIDs []uint
+	var skipsMemberCheck bool
 	var options provision.CertificateOptions
 	command := &cobra.Command{
 		Use:   "renew-certificate --cluster-dir DIR --node ID[,ID...]",
@@ -75,11 +79,12 @@ func NewRenewCertificateCommand() *cobra.Command {
 		Long: `Replace node.crt and node.key in DIR/node-ID. Copy both files to the node's
 host; the node uses them for new connections, without a restart. The host names
 stay, unless --tls-host replaces them, and so does client-ca.crt without --client-ca.
-A node that was removed gets no certificate.`,
+A node that was removed gets no certificate. The command asks the cluster for its
+members, so it needs --skip-member-check while the cluster is down.`,
 		Example: "  ledgerkv renew-certificate --cluster-dir cluster --node 1,2,3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := refuseRemovedNodes(command.Context(), clusterDirectory, nodeIDs); err != nil {
+			if err := refuseRemovedNodes(command, clusterDirectory, nodeIDs, skipsMemberCheck); err != nil {
 				return err
 			}
 			unlock, err := provision.LockClusterDirectory(command.Context(), clusterDirectory)
@@ -109,6 +114,7 @@ A node that was removed gets no certificate.`,
 	}
 	command.Flags().StringVar(&clusterDirectory, "cluster-dir", "", "`DIR` that init wrote")
 	command.Flags().UintSliceVar(&nodeIDs, "node", nil, "`IDs` of the nodes")
+	command.Flags().BoolVar(&skipsMemberCheck, "skip-member-check", false, "do not ask the cluster whether the nodes are still members")
 	addCertificateFlags(command, &options)
 	_ = command.MarkFlagRequired("cluster-dir")
 	_ = command.MarkFlagRequired("node")
@@ -116,10 +122,14 @@ A node that was removed gets no certificate.`,
 }
 
 // refuseRemovedNodes first lets clusterDirectory learn of the removals that no command with --cluster-dir has seen.
-func refuseRemovedNodes(ctx context.Context, clusterDirectory string, nodeIDs []uint) error {
-	if list, err := queryMembers(ctx, clusterDirectory); err == nil {
-		if err := provision.RecordMembers(ctx, clusterDirectory, list); err != nil {
-			return err
+func refuseRemovedNodes(command *cobra.Command, clusterDirectory string, nodeIDs []uint, skipsMemberCheck bool) error {
+	var queryErr error
+	if !skipsMemberCheck && !provision.IsInsecureCluster(clusterDirectory) {
+		var list client.MemberList
+		if list, queryErr = queryMembers(command.Context(), clusterDirectory); queryErr == nil {
+			if err := provision.RecordMembers(command.Context(), clusterDirectory, list); err != nil {
+				return err
+			}
 		}
 	}
 	for _, id := range nodeIDs {
@@ -127,12 +137,24 @@ func refuseRemovedNodes(ctx context.Context, clusterDirectory string, nodeIDs []
 			return fmt.Errorf("node %d was removed from the cluster, so it gets no certificate; nothing was renewed", id)
 		}
 	}
+	// The manual advises deleting admin/, and a scheduled renewal that stopped for that reason would let every certificate expire.
+	if errors.Is(queryErr, errNoAdminCredentials) {
+		fmt.Fprintf(command.ErrOrStderr(), "The cluster was not asked whether the nodes are still members: %v.\n", queryErr)
+	} else if queryErr != nil {
+		return fmt.Errorf("cannot ask the cluster whether the nodes are still members, so nothing was renewed; if they are, add --skip-member-check: %w", queryErr)
+	}
 	return nil
 }
 
 func queryMembers(ctx context.Context, clusterDirectory string) (client.MemberList, error) {
 	genesis, genesisErr := config.LoadGenesis(clusterDirectory)
-	options, err := client.LoadCredentials(cmp.Or(os.Getenv(cmdline.GetFlagVariable("credentials")), provision.GetAdminDirectory(clusterDirectory)))
+	variable := cmdline.GetFlagVariable("credentials")
+	directory := cmp.Or(os.Getenv(variable), provision.GetAdminDirectory(clusterDirectory))
+	options, err := client.LoadCredentials(directory)
+	if _, tokenErr := os.Stat(filepath.Join(directory, "token")); os.Getenv(variable) == "" && errors.Is(tokenErr, os.ErrNotExist) &&
+		(err != nil || options.TLSConfig == nil || options.TLSConfig.GetClientCertificate == nil) {
+		return client.MemberList{}, fmt.Errorf("%w in %s, and %s is not set", errNoAdminCredentials, directory, variable)
+	}
 	if err := cmp.Or(genesisErr, err); err != nil {
 		return client.MemberList{}, err
 	}

@@ -25,6 +25,8 @@ const (
 
 	// AllRights allows everything, and is valid at every cluster version.
 	AllRights = Read | Write | Audit | Admin
+	// AnyRight is the requirement that every grant meets.
+	AnyRight = AllRights | Create
 )
 
 var rightNames = []string{"read", "write", "audit", "admin", "create"}

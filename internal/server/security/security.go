@@ -47,6 +47,9 @@ type Authority struct {
 
 // Load reads the TLS files and the saved principals.
 func Load(nodeConfig *config.Config, dataDirectory string, logger *slog.Logger) (Authority, error) {
+	if err := nodeConfig.CheckArchiveCredentialsMode(logger); err != nil {
+		return Authority{}, err
+	}
 	if nodeConfig.Insecure {
 		return Authority{}, nodeConfig.CheckSigningKeyMode()
 	}

@@ -52,6 +52,10 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 	switch {
 	case request.IsLegacyOutboxEntry && (!hasIndex || !hasFirstLedger || request.Order.IsOrdered):
 		return NewError(CodeInvalidRequest, "the entry of an outbox of release 0.2.0 needs a client_id that ends in a dot and an index, and first_ledger, and takes no after").SetPart(PartHeader)
+	// The outcomes of such an entry are shared by all principals, and finalizing has copied those of every chosen ID that ends in an index.
+	case request.IsLegacyOutboxEntry && !mayBeRandomEntryID(opening, request.Number):
+		return NewError(CodeInvalidRequest, "client_id %.80q with request_number %d is a chosen ID, and no entry of an outbox of release 0.2.0, whose ID is random and whose number holds the time",
+			request.ClientID, request.Number).SetPart(PartHeader)
 	case hasOutboxForm && !hasFirstLedger && request.Number >= minTimeBasedNumber && earlierOpeningPattern.Match(opening):
 		return NewError(CodeUpgradeRequired, "client_id %.80q has the form of an outbox entry from before release 0.2.0; "+
 			"upgrade the client and send the entry again or, if it is a chosen ID, give first_ledger", request.ClientID)
@@ -76,6 +80,13 @@ func (s *Service) resolveIdentity(call *Call, request *transaction.Request) *Err
 		request.ClientID = transaction.AppendLegacySessionID(nil, opening)
 	}
 	return nil
+}
+
+// mayBeRandomEntryID reports whether an outbox of release 0.2.0 can have generated the request ID. Its clock may have shown 1970.
+func mayBeRandomEntryID(opening []byte, number uint64) bool {
+	const minRandomBytes = 16
+	randomPart := opening[bytes.LastIndexByte(opening, '.')+1:]
+	return number >= minTimeBasedNumber || number>>outboxNumberTimeShift > 0 && len(randomPart) >= minRandomBytes
 }
 
 func (s *Service) isRestored() bool {

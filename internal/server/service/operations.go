@@ -39,11 +39,11 @@ var (
 	OperationCheckHealth      = &Operation{Scope: ScopePublic}
 	OperationInspectNode      = &Operation{Scope: ScopeLocal}
 	OperationReadOwnPrincipal = &Operation{Scope: ScopeLocal}
-	OperationInspectCluster   = &Operation{Scope: ScopeAnyPrefix, Rights: access.AllRights | access.Create}
+	OperationInspectCluster   = &Operation{Scope: ScopeAnyPrefix, Rights: access.AnyRight}
 	OperationRead             = &Operation{Scope: ScopeKeys, Rights: access.Read}
 	OperationWrite            = &Operation{Scope: ScopeKeys, Rights: access.Write | access.Create}
 	OperationReadLedger       = &Operation{Scope: ScopeKeys, Rights: ledgerReadRights}
-	OperationGetReceipt       = &Operation{Scope: ScopeKeys, Rights: access.AllRights}
+	OperationGetReceipt       = &Operation{Scope: ScopeKeys, Rights: access.AnyRight}
 	OperationManagePrincipals = &Operation{Scope: ScopeAnyPrefix, Rights: access.Admin}
 	OperationReadRules        = &Operation{Scope: ScopeAllKeys, Rights: access.Audit | access.Admin}
 	OperationChangeRules      = &Operation{Scope: ScopeAllKeys, Rights: access.Admin}

@@ -24,6 +24,8 @@ type PrincipalChange struct {
 	VersionedPrincipal
 	// Certificates holds pinned certificates in DER, for checkPins and planPinWrites. They are not stored.
 	Certificates [][]byte `json:"certificates"`
+	// RequestedRateLimit hides Record.RateLimit. Nil keeps the current limit, since the clients of release 0.2.0 drop the field.
+	RequestedRateLimit *access.RateLimit `json:"rate_limit"`
 }
 
 // PrincipalPage is one page of principals, in name order.
@@ -130,6 +132,9 @@ func newUnknownPrincipalError(name string) *Error {
 
 // PutPrincipal creates or replaces the principal name, and returns the ID of its record.
 func (s *Service) PutPrincipal(call *Call, name string, body *PrincipalChange) (ledger.TransactionID, *Error) {
+	if body.RequestedRateLimit != nil {
+		body.RateLimit = *body.RequestedRateLimit
+	}
 	var err error
 	switch {
 	case body.Name != name:
@@ -190,11 +195,19 @@ func (s *Service) attemptChange(call *Call, change *PrincipalChange) (result tra
 		return result, failure
 	}
 	previous := s.principals.GetPrincipal(change.Name)
+	keepsRateLimit := previous != nil && !change.Revoked && change.RequestedRateLimit == nil
+	if keepsRateLimit {
+		change.RateLimit = previous.RateLimit
+	}
 	var previousID ledger.TransactionID
 	switch {
 	case previous == nil && change.Revoked:
 		return result, newUnknownPrincipalError(change.Name)
 	case previous != nil && previous.IsEqual(&change.Record) && (change.Revoked || call.principal.CanManage(&change.Record)):
+		// The clients of release 0.3.0 send this request to remove the limit, so it must not seem to succeed.
+		if keepsRateLimit && previous.RateLimit != (access.RateLimit{}) && change.TransactionID == previous.ID {
+			return result, NewError(CodeInvalidRequest, `body: changes nothing, since principal %q keeps its limit if rate_limit is absent; to remove the limit, send "rate_limit": {} or upgrade the client`, change.Name)
+		}
 		return transaction.Result{Code: transaction.Committed, ID: previous.ID}, nil
 	case previous != nil:
 		previousID = previous.ID
@@ -212,6 +225,9 @@ func (s *Service) attemptChange(call *Call, change *PrincipalChange) (result tra
 		return result, NewError(CodePrincipalConflict, "transaction_id is %s, but that is not the current version of principal %q", change.TransactionID, change.Name)
 	}
 	if failure := s.checkPins(call.principal, previous, change); failure != nil {
+		return result, failure
+	}
+	if failure := s.checkAdminAccess(call, change); failure != nil {
 		return result, failure
 	}
 	if failure := s.planPinWrites(call, &request, previous, change); failure != nil {

@@ -14,7 +14,7 @@ import (
 const maxStreamDelay = time.Second
 
 // OperationInspectUsage is open to every principal with a right, which sees at least its own row.
-var OperationInspectUsage = &Operation{Scope: ScopeAnyPrefix, Rights: access.AllRights}
+var OperationInspectUsage = &Operation{Scope: ScopeAnyPrefix, Rights: access.AnyRight}
 
 // UsageReport is the busiest principals and keys of one node.
 type UsageReport struct {
