@@ -94,6 +94,14 @@ func (c *LimitedConnection) FinishHandshake() {
 	c.isUnlimited.Store(true)
 }
 
+// AllowLargeInput removes the limit on bytes from a connection that has not authenticated, which then counts weight times.
+func (c *LimitedConnection) AllowLargeInput(weight int) {
+	c.isUnlimited.Store(true)
+	if element := c.element.Load(); element != nil {
+		c.limit.setWeight(element, weight, c.maxCount)
+	}
+}
+
 // MarkAuthenticated exempts the connection from its AdmissionLimit.
 func (c *LimitedConnection) MarkAuthenticated() {
 	c.releaseSlot()

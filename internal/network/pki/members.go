@@ -51,7 +51,7 @@ type MemberOptions struct {
 //   - it has answered at that member's address, since releases up to 0.3.0 send no proof. If the member has
 //     ever sent one, the CA must also be that of this node or of an admitted key.
 //
-// A node whose key and address are unknown needs such a CA too. It may only announce a membership.
+// A node whose key and address are unknown needs such a CA, or AdmitProvenMember. It may only announce a membership.
 type memberVerifier struct {
 	MemberOptions
 	ownCertificate atomic.Pointer[provenCertificate]
@@ -149,6 +149,18 @@ func (i *Identity) CheckCallingMember(ctx context.Context, id ledger.NodeID, pre
 		return ErrUnprovenMember
 	}
 	return i.checkMemberAuthority(chain)
+}
+
+// AdmitProvenMember makes CheckCallingMember accept the presented key if member, whom FindMember need not know, has signed it.
+func (i *Identity) AdmitProvenMember(member ledger.Member, presented []*x509.Certificate) error {
+	if i.members == nil || !hasValidProof(member, presented) {
+		return ErrUnprovenMember
+	}
+	chain, err := i.current.Load().verifyMemberChain(presented)
+	if err == nil {
+		i.members.recordPeerKey(member.ID, chain, true)
+	}
+	return err
 }
 
 // confirmKeyAtAddress makes at most one handshake with member id at a time.

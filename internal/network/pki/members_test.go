@@ -175,6 +175,17 @@ func TestOnlyTheHolderOfAMemberKeyIsAdmitted(t *testing.T) {
 	}
 }
 
+func TestUnknownMemberIsAdmittedOnlyWithItsProof(t *testing.T) {
+	f := newMemberFixture(t)
+	member := f.getPresented(f.withSigner(f.createIdentity(3, f.authorities[1]), f.signers[3]))
+	impostor := append(f.getPresented(f.createIdentity(3, f.authorities[2])), member[1:]...)
+	require.ErrorIs(t, f.checkCaller(3, member), ErrUnprovenMember)
+	require.ErrorIs(t, f.node.AdmitProvenMember(f.genesis.Members[2], impostor), ErrUnprovenMember)
+	require.NoError(t, f.node.AdmitProvenMember(f.genesis.Members[2], member))
+	require.NoError(t, f.checkCaller(3, member))
+	require.ErrorIs(t, f.checkCaller(3, impostor), ErrUnprovenMember)
+}
+
 func TestPeerCertificateExpiresAtTheMajorityTime(t *testing.T) {
 	f := newMemberFixture(t)
 	presented := f.getPresented(f.withSigner(f.createIdentity(2, f.authorities[0]), f.signers[2]))

@@ -101,6 +101,9 @@ func (t *Transport) dialUpgraded(ctx context.Context, peer *peerState, path stri
 	}
 	if err != nil {
 		connection.Close()
+		if errors.Is(err, errNotAdmitted) && path == getStreamPath(linkmeter.Control) {
+			t.sendMemberChain(peer)
+		}
 		return upgradedConnection{}, err
 	}
 	return upgradedConnection{

@@ -157,6 +157,9 @@ func checkResponseIdentity(response *http.Response) error {
 	}
 	// A truncated reason is still the best available description.
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
+	if response.StatusCode == http.StatusForbidden {
+		return fmt.Errorf("%w: %w: %s", ErrIdentityMismatch, errNotAdmitted, strings.Map(dropUnprintable, string(reason)))
+	}
 	return fmt.Errorf("%w: %s", ErrIdentityMismatch, strings.Map(dropUnprintable, string(reason)))
 }
 

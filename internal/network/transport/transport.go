@@ -90,6 +90,8 @@ type Options struct {
 	Listener net.Listener
 	// Identity gives both directions mutual TLS. It is nil in an insecure cluster.
 	Identity *pki.Identity
+	// Chains, unless nil, lets a member that a peer does not know show its key.
+	Chains MemberChains
 	// Peers applies until SetPeers.
 	Peers Peers
 	// OnRemoved, unless nil, is called whenever a peer refuses this node as retired.
@@ -114,7 +116,9 @@ type Transport struct {
 	peers  atomic.Pointer[peerTable]
 	server *http.Server
 
-	unknownPeerLog rate.Sometimes
+	unknownPeerLog, memberChainLog rate.Sometimes
+	// memberChainMutex lets one history be verified at a time.
+	memberChainMutex sync.Mutex
 
 	// ctx is cancelled by Close, while it holds closeMutex.
 	ctx        context.Context
@@ -134,6 +138,7 @@ func Start(options Options) *Transport {
 	t := &Transport{
 		options:        options,
 		instanceID:     rand.Text(),
+		memberChainLog: rate.Sometimes{Interval: logInterval},
 		unknownPeerLog: rate.Sometimes{Interval: logInterval},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -233,6 +238,10 @@ func (t *Transport) serveRequest(writer http.ResponseWriter, request *http.Reque
 
 	writer.Header().Set(instanceHeader, t.instanceID)
 	senderID, err := t.identifySender(request.Header)
+	if err == nil && request.URL.Path == memberChainPath {
+		t.serveMemberChain(writer, request, senderID)
+		return
+	}
 	if err == nil {
 		err = t.checkSenderCertificate(request, senderID)
 	}

@@ -26,8 +26,9 @@ func (f *fixture) storeRecord(record access.Record) {
 	f.applyRecord(record)
 	f.backend.inspectState(func() {
 		clear(f.backend.items)
-		for _, item := range f.principals.GetItems() {
-			f.backend.items[string(item.Key)] = item
+		for _, principal := range f.principals.ListPrincipals() {
+			key := transaction.GetPrincipalKey(principal.Name)
+			f.backend.items[string(key)] = transaction.Item{Key: key, Value: principal.Encode(), ID: principal.ID}
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/statereview"
 	"hubbard.example/ledgerkv/internal/server/supervisor"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // createSharedServices connects the services that a member and a standby node both have.
@@ -31,7 +32,8 @@ func (n *Node) createSharedServices() {
 
 // createMemberServices follows the creation of n.archive.
 func (n *Node) createMemberServices() {
-	n.peers.RequireMemberKeys(n.security.Identity, func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime })
+	n.peers.RequireMemberKeys(n.security.Identity, func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
+		func() []ledger.Handover { return n.replicas.GetStatus().Chain })
 	n.copies = &copies.Service{Config: n.config, Logger: n.logger, Disk: n.disk, Peers: n.peers, Replicas: n.replicas}
 	n.sourceRoute.Absence = catchup.NewAbsenceHandler(n.disk.FS, n.disk.GetPath(datadir.LedgerDirectoryName), n.config.Genesis)
 	options := supervisor.Options{

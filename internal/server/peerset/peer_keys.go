@@ -25,10 +25,11 @@ type peerKeysFile struct {
 }
 
 // RequireMemberKeys makes identity, unless it is nil, admit only the known members. It precedes Start.
-func (s *Set) RequireMemberKeys(identity *pki.Identity, getMajorityTime func() time.Time) {
+func (s *Set) RequireMemberKeys(identity *pki.Identity, getMajorityTime func() time.Time, getChain func() []ledger.Handover) {
 	if identity == nil {
 		return
 	}
+	s.getChain = getChain
 	path := filepath.Join(s.config.Directory, peerKeysFileName)
 	var saved peerKeysFile
 	content, err := os.ReadFile(path)

@@ -27,6 +27,8 @@ type Set struct {
 	config     *config.Config
 	peerRoutes map[ledger.NodeID]string
 	logger     *slog.Logger
+	// getChain is set by RequireMemberKeys, and so nil in an insecure cluster.
+	getChain func() []ledger.Handover
 	// setPeers is assigned under updateMutex, when the transport starts.
 	setPeers func(transport.Peers)
 
@@ -95,6 +97,9 @@ func (s *Set) Start(getOptions func() transport.Options) {
 	s.Sites = s.newSiteCoordinator()
 	options := getOptions()
 	options.Peers = s.GetPeers()
+	if s.getChain != nil {
+		options.Chains = s
+	}
 	s.Transport = transport.Start(options)
 	s.setPeers = s.Transport.SetPeers
 }
