@@ -255,6 +255,7 @@ class Call:
                 self._next_attempt_time = now + multiplier * self._hedge_delay
             self._is_retry_due, self._last_start_time = False, now
             self._attempt_counts[endpoint] += 1
+            self._request.attempt_count += 1
             self._in_flight.append(Attempt(self._transport, endpoint, self._request))
 
     def _schedule_retry(self, source: Endpoint, failure: LedgerError) -> None:

@@ -28,6 +28,7 @@ from ._model import (
     Item,
     Page,
     Position,
+    PrefixDeleteResult,
     Progress,
     Put,
     RequestId,
@@ -360,30 +361,37 @@ class Client:
         return self._send_change("PUT", "/v1/retention", body, _codec.decode_transaction_id)
 
     def delete_prefix(self, prefix: str, *, confirm: str, through: TransactionId | None = None, start_after: str = "") -> int:
+        """Is delete_prefix_with_result for a caller that needs only a lower bound of the count."""
+        return self.delete_prefix_with_result(prefix, confirm=confirm, through=through, start_after=start_after).deleted_count
+
+    def delete_prefix_with_result(self, prefix: str, *, confirm: str, through: TransactionId | None = None, start_after: str = "") -> PrefixDeleteResult:
         """Deletes the keys under prefix in many transactions, and keeps those that were put after through, or after the start of the call.
 
-        confirm must equal prefix. The call may be repeated. The count omits the keys of an attempt whose response was lost or overtaken.
+        confirm must equal prefix. The call may be repeated.
         """
         query = self._build_scan_query(prefix, "", "", False, None) | {"count_only": "true", "limit": 1}
         through = through or self._read_json("/v1/kv", query, _codec.decode_page, is_bulk=True).read_at
         body: JsonObject = {"prefix": prefix, "confirm": _codec.check_string("confirm", confirm), "through": _codec.format_transaction_id(through)}
-        total_count = 0
+        total_count, is_lower_bound = 0, False
         next_key: str | None = _codec.check_string("start_after", start_after)
         while next_key is not None:
+            request = Request("/v1/delete-prefix", LatencyClass.BULK, _codec.encode_json(body | {"start_after": next_key}), is_write=True)
             try:
-                deleted_count, next_key, last_id = self._send_change("POST", "/v1/delete-prefix", body | {"start_after": next_key}, _codec.decode_prefix_deletion)
+                deleted_count, next_key, last_id = self._execute_change(request, _codec.decode_prefix_deletion)
             except LedgerError as failure:
                 if total_count > 0:  # The outcome covers the call.
                     failure.outcome = "unknown"
                 raise attribute_to_write(failure, None) from None
-            total_count += deleted_count
+            total_count, is_lower_bound = total_count + deleted_count, is_lower_bound or request.attempt_count > 1
             if last_id is not None:
                 self.advance_session_token(last_id)
-        return total_count
+        return PrefixDeleteResult(total_count, is_lower_bound)
 
     def _send_change(self, method: str, path: str, body: JsonObject, decode: Callable[[JsonObject], T]) -> T:
         """Sends a change that needs no request ID, because it may be repeated."""
-        request = Request(path, LatencyClass.BULK, _codec.encode_json(body), is_write=True, method=method)
+        return self._execute_change(Request(path, LatencyClass.BULK, _codec.encode_json(body), is_write=True, method=method), decode)
+
+    def _execute_change(self, request: Request, decode: Callable[[JsonObject], T]) -> T:
         try:
             return _codec.decode_json(Call(self._transport, request, time.monotonic() + self._timeout).execute_request().body, decode)
         except LedgerError as failure:

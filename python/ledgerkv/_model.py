@@ -228,6 +228,14 @@ class RetentionPolicy:
 
 
 @dataclass(frozen=True)
+class PrefixDeleteResult:
+    """is_lower_bound is set if a request was repeated, since an attempt without a response can have deleted further keys."""
+
+    deleted_count: int
+    is_lower_bound: bool
+
+
+@dataclass(frozen=True)
 class Retention:
     """All retention policies. transaction_id is their last change, and None if the ledger has never had one."""
 

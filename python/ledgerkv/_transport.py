@@ -46,6 +46,7 @@ class Request:
     """Is set if the body has a field that release 0.2.0 rejects."""
     method: str = "POST"
     """Applies only with a body. Without one, the request is a GET."""
+    attempt_count: int = 0
     pinned_ledger_id: str | None = None
     """Ends the call with wrong_ledger, where it would continue in a successor of that ledger."""
 

@@ -152,7 +152,8 @@ class Driver:
                     print_message(key=policy.prefix, sequence=policy.seconds)
             case "delete_prefix":
                 through = TransactionId.parse_text(command["position"]) if command["position"] else None
-                print_message(sequence=client.delete_prefix(key, confirm=command["confirm"], through=through, start_after=command["scan"]["start_after"]))
+                deleted = client.delete_prefix_with_result(key, confirm=command["confirm"], through=through, start_after=command["scan"]["start_after"])
+                print_message(sequence=deleted.deleted_count, reference="lower bound" if deleted.is_lower_bound else "")
             case "open_outbox":
                 self.outbox = Outbox(client, key)
                 status = self.outbox.get_status()
