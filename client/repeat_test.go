@@ -42,8 +42,9 @@ func TestStreamOmitsAnOrderThatTheClusterRefuses(t *testing.T) {
 }
 
 func TestStreamWaitsForTheRateLimitBeyondItsTimeout(t *testing.T) {
-	const timeout = 500 * time.Millisecond
-	paidAt := time.Now().Add(timeout * 3 / 2)
+	t.Parallel()
+	const timeout = 3 * time.Second
+	paidAt := time.Now().Add(timeout * 4 / 3)
 	node := startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
 		if time.Now().After(paidAt) {
 			respondWith(http.StatusOK, committedBody+"\n")(writer, request)

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/server/config"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
 	"hubbard.example/ledgerkv/ledger"
@@ -56,6 +59,32 @@ func TestIdempotencyKeyFollowsItsCredential(t *testing.T) {
 	require.Equal(t, holder.Name, history.Entries[0].Principal, "record of the last holder")
 	stranger := newWireClient(ctx, t, addWriter(ctx, t, c, "stranger"), c.Nodes[0])
 	require.Equal(t, "5", stranger.sendTransaction(line, "Idempotency-Key", "stream").Sums["count"], "sum under another credential")
+}
+
+func TestOnlyARetryUnderAMovedCredentialWaitsForTheArchive(t *testing.T) {
+	t.Parallel()
+	ctx, location := newContext(t), filepath.Join(t.TempDir(), "archive")
+	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true, ChunkSizeBytes: 16 << 10, SnapshotInterval: 20, Archive: config.ArchiveOptions{Location: location, LocalRetention: "0"}})
+	admin, line := connectToCluster(t, c.GetClientOptions()), formatAddition("count", "")
+	w := newWireClient(ctx, t, addWriter(ctx, t, c, "former"), c.Nodes[0])
+	first := w.sendTransaction(line, "Idempotency-Key", "first")
+	former, err := admin.GetPrincipal(ctx, "former")
+	require.NoError(t, err)
+	_, err = admin.RevokePrincipal(ctx, "former")
+	require.NoError(t, err)
+	moveID, err := admin.PutPrincipal(ctx, client.Principal{Name: "current", Grants: former.Grants, Credentials: former.Credentials})
+	require.NoError(t, err)
+	waitUntil(ctx, t, "the move is pruned", func() bool {
+		_, err := admin.Put(ctx, "padding", make([]byte, 1<<10))
+		require.NoError(t, err)
+		status, err := c.Nodes[0].GetStatus(ctx)
+		return err == nil && status.Archive != nil && status.Archive.PrunedVersion > moveID.Version
+	})
+	require.NoError(t, errors.Join(c.Nodes[0].Terminate(ctx), os.Rename(location, location+".offline"), c.Nodes[0].Start(), c.WaitUntilReady(ctx)))
+	require.Nil(t, w.sendOnce(transactionsPath, line, "Idempotency-Key", "first"), "final result of a retry without the archive")
+	require.Equal(t, "2", w.sendTransaction(line, "Idempotency-Key", "second").Sums["count"])
+	require.NoError(t, os.Rename(location+".offline", location))
+	require.Equal(t, first, w.sendTransaction(line, "Idempotency-Key", "first"))
 }
 
 func TestRequestOfAnUnrelatedLedgerNeverExecutes(t *testing.T) {

@@ -8,6 +8,6 @@ Case: `idempotency_key_repeats_after_credential_moves`. Found by a model tester 
 
 **Fix.** For 48 hours after a credential has left a principal, the entry node first asks the leader for the outcome under that principal. [403](../decisions/403-a-key-follows-its-credential.md) has the options.
 
-**Test.** `tests/TestIdempotencyKeyFollowsItsCredential`.
+**Test.** `tests/TestIdempotencyKeyFollowsItsCredential` and `tests/TestOnlyARetryUnderAMovedCredentialWaitsForTheArchive`.
 
-**Cost.** After its start, and after a change of the caller's principal, a node reads the recent changes of principals before it serves such a request. If those records are pruned and the archive is down, it answers 503.
+**Cost.** After its start, and after a change of the caller's principal, a node reads the recent changes of principals before it serves such a request. If those records are pruned and the archive is down, a key that another principal used before the change gets 503.

@@ -24,4 +24,5 @@ On one node of a heavily loaded machine, the repeat of 500,000 rows took 2.8 and
 
 - A row whose record a restore lacked counts as unknown. So do the remaining expired rows after three failed searches, such as on nodes of 0.3.0 or with the archive down.
 - The first row needs a walk through its key's whole later history. If that exceeds the timeout of an attempt, the search fails.
+- Each row that did not commit costs a walk of its own. The repeat of 20,000 refused rows took 11.5 s, and their first run 2.7 s.
 - A row that was not found counts as unknown, not as refused, because a missing record looks the same. Its line is printed.

@@ -13,5 +13,9 @@ It so needs no new message, and works with a leader of 0.3.0.
 
 A request whose credential never moved costs two read locks. A moved one costs a round trip per former holder, for 48 hours.
 The read happens at a node's first such request and after a change of the caller's principal, in steps of 64 changes that a timeout does not discard.
-If it needs an archive that is down, the request gets 503 and the node logs the cause. Executing it instead could repeat it.
+
+The first version answered 503 whenever that read failed. With pruned records and the archive down, a restarted node so refused every keyed request, although no commit may wait for the archive.
+Now a request waits 250 ms for the read at most. The node then looks its key up under every principal in its own store, and executes it unless one has an outcome from before the change.
+That costs a lookup per principal and request during such an outage. Only a request with such an outcome gets 503, since executing it could repeat it.
+
 A key that the former holder used with another credential also counts as used.

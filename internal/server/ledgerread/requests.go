@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/instance"
+	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -32,6 +34,25 @@ func (s *Service) VisitRecords(ctx context.Context, first, last ledger.Version, 
 		return nil
 	}
 	return err
+}
+
+// HasOutcomeBefore implements service.LedgerBackend.
+func (s *Service) HasOutcomeBefore(ctx context.Context, clientKeys [][]byte, number uint64, version ledger.Version) (bool, error) {
+	current, err := s.Replicas.GetInstance()
+	if err == nil {
+		err = current.WaitUntilReadable(ctx, service.Consistency{})
+	}
+	if err != nil {
+		return false, err
+	}
+	return instance.QueryStore(ctx, current, func(committed *store.Store) (bool, error) {
+		for _, clientKey := range clientKeys {
+			if state, outcome, err := committed.GetOutcome(clientKey, number); err != nil || state == transaction.RequestDecided && outcome.ID.Version < version {
+				return err == nil, err
+			}
+		}
+		return false, nil
+	})
 }
 
 // SelectClients implements service.LedgerBackend.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +26,8 @@ const (
 	formerHolderRetention = 48 * time.Hour
 	// maxChangesPerRead bounds the work that a timeout discards.
 	maxChangesPerRead = 64
+	// A request that is no retry waits maxChangeReadDelay for those changes at most, and not at all for changeReadBackoff after a failure.
+	maxChangeReadDelay, changeReadBackoff = 250 * time.Millisecond, 2 * time.Second
 )
 
 // formerHolder is a principal that lost a credential. name is empty if a certificate was pinned, and so left the holder of its common name.
@@ -40,6 +43,8 @@ type formerHolders struct {
 	byCredential    map[access.Credential][]formerHolder
 	completeVersion ledger.Version
 	warnings        rate.Sometimes
+	// failedAt is nil until a read has failed.
+	failedAt atomic.Pointer[time.Time]
 
 	// reading admits one reader, which owns the fields below.
 	reading chan struct{}
@@ -60,10 +65,10 @@ func (h *formerHolders) getCompleteVersion() ledger.Version {
 
 // submitAfterFormerHolders is submitWithinBudget, except that a request keeps an outcome that it has under a former holder of its credential.
 func (s *Service) submitAfterFormerHolders(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
-	names, err := s.listFormerHolders(call)
+	names, err := s.listFormerHolders(call, requests)
 	if err != nil {
 		s.formerHolders.warnings.Do(func() {
-			s.logger.Warn("requests with an Idempotency-Key are unavailable, because the recent changes of principals cannot be read", "error", err)
+			s.logger.Warn("a request with an Idempotency-Key may be a retry under another principal, and the recent changes of principals cannot be read", "error", err)
 		})
 		for index := range results {
 			results[index] = transaction.Result{Code: transaction.Unavailable}
@@ -114,15 +119,20 @@ func (s *Service) submitUnanswered(call *Call, requests []transaction.Request, r
 	return isComplete
 }
 
-// listFormerHolders returns the other principals as which the credentials of call were recently accepted.
-func (s *Service) listFormerHolders(call *Call) (names []string, _ error) {
+// listFormerHolders returns the other principals as which the credentials of call were recently accepted. It may omit those without an outcome of requests.
+func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) (names []string, _ error) {
 	// A credential reaches a principal by a change of that principal, except for a certificate that another one no longer pins.
 	requiredVersion := call.principal.ID.Version
 	if s.GetAuthentication(call).CertificateSHA256 != "" {
 		requiredVersion = s.principals.GetRevision()
 	}
-	if err := s.readFormerHolders(call, requiredVersion); err != nil {
-		return nil, err
+	if s.formerHolders.getCompleteVersion() < requiredVersion && len(requests) > 0 && !s.tryReadFormerHolders(call, requiredVersion) {
+		// No commit waits for an archive, unless it may be a retry.
+		if mayBeRetry, err := s.hasOutcomeUnderAnyPrincipal(call, requests, requiredVersion); err != nil || !mayBeRetry {
+			return nil, err
+		} else if err := s.readFormerHolders(call, requiredVersion); err != nil {
+			return nil, err
+		}
 	}
 	s.formerHolders.mutex.RLock()
 	defer s.formerHolders.mutex.RUnlock()
@@ -146,21 +156,44 @@ func (s *Service) getFormerHolderCutoff() time.Time {
 	return cmp.Or(s.GetMajorityTime(), time.Now()).Add(-formerHolderRetention)
 }
 
-// readFormerHolders returns once the recent changes through requiredVersion are known.
-func (s *Service) readFormerHolders(call *Call, requiredVersion ledger.Version) error {
-	h := s.formerHolders
-	if h.getCompleteVersion() >= requiredVersion {
-		return nil
-	}
+// tryReadFormerHolders reports whether readFormerHolders has succeeded without much delay.
+func (s *Service) tryReadFormerHolders(call *Call, requiredVersion ledger.Version) bool {
 	call.detachTask()
+	if failedAt := s.formerHolders.failedAt.Load(); failedAt != nil && time.Since(*failedAt) < changeReadBackoff {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(call, maxChangeReadDelay)
+	defer cancel()
+	err := s.readFormerHolders(ctx, requiredVersion)
+	if err != nil {
+		s.formerHolders.failedAt.Store(new(time.Now()))
+	}
+	return err == nil
+}
+
+// hasOutcomeUnderAnyPrincipal reports whether one of requests may have been decided under another principal before version. It
+// looks up the first one only, since lines are decided in order. The caller's own outcome of that one may precede a later line's.
+func (s *Service) hasOutcomeUnderAnyPrincipal(call *Call, requests []transaction.Request, version ledger.Version) (bool, error) {
+	var clientKeys [][]byte
+	for _, principal := range s.principals.ListPrincipals() {
+		if principal.Name != call.principal.Name || len(requests) > 1 {
+			clientKeys = append(clientKeys, transaction.AppendClientKey(nil, ledger.ClusterVersion3, principal.GetNameBytes(), requests[0].ClientID))
+		}
+	}
+	return s.ledger.HasOutcomeBefore(call, clientKeys, requests[0].Number, version)
+}
+
+// readFormerHolders returns once the recent changes through requiredVersion are known.
+func (s *Service) readFormerHolders(ctx context.Context, requiredVersion ledger.Version) error {
+	h := s.formerHolders
 	select {
 	case h.reading <- struct{}{}:
 		defer func() { <-h.reading }()
-	case <-call.Done():
+	case <-ctx.Done():
 		return cluster.ErrTimeout
 	}
 	for h.getCompleteVersion() < requiredVersion {
-		if err := s.readPrincipalChanges(call); err != nil {
+		if err := s.readPrincipalChanges(ctx); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,8 @@ type LedgerBackend interface {
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// VisitRecords passes the committed versions from first through last to visit, until that reports false. A record is valid only during its call.
 	VisitRecords(ctx context.Context, first, last ledger.Version, visit func(*ledger.Record) bool) error
+	// HasOutcomeBefore reports whether number has, under one of clientKeys, a refusal or a commit before version. It is linearizable.
+	HasOutcomeBefore(ctx context.Context, clientKeys [][]byte, number uint64, version ledger.Version) (bool, error)
 	// SelectClients reads all keys of this node's request table, and returns those that isSelected accepts, some possibly twice.
 	SelectClients(ctx context.Context, isSelected func(clientKey []byte) bool) ([]string, error)
 	// ReadRelayedRecord is ReadRecord on the peer that relays this node's writes. The body is only as trusted as a relayed reply.
