@@ -2118,6 +2118,7 @@ components:
             base_version: {$ref: "#/components/schemas/Version"}
             lag_seconds: {type: number, description: An upper bound on the age of the oldest write that the node lacks.}
             failure: {type: string, description: Why the node does not read its cluster.}
+            unregistered: {type: boolean, description: True if the cluster's succession settings no longer name this node.}
             unreachable_peer_ids: {type: array, items: {type: integer, format: int64}, description: The running nodes of the standby whose peer ports this one does not reach.}
         successor:
           type: object

@@ -113,6 +113,9 @@ func (r *ClusterReport) checkFinalization(options FinalizeOptions) error {
 			reasons = append(reasons, err.Error())
 		}
 	}
+	if r.ClusterVersion < options.Target && options.IsDryRun {
+		reasons = append(reasons, r.describeUnreadyMembers(options.Target)...)
+	}
 	if r.ClusterVersion < options.Target {
 		reasons = append(reasons, r.DescribeUnusedAuthorities()...)
 	}
@@ -120,6 +123,23 @@ func (r *ClusterReport) checkFinalization(options FinalizeOptions) error {
 		return errors.New(strings.Join(reasons, "; "))
 	}
 	return nil
+}
+
+// describeUnreadyMembers has a sentence for each member that the leader would refuse, although it may answer on its client port.
+func (r *ClusterReport) describeUnreadyMembers(target ledger.ClusterVersion) (sentences []string) {
+	for _, node := range r.Nodes {
+		if node.Status == nil || node.NodeID != r.LeaderID {
+			continue
+		}
+		for _, member := range node.Status.Members {
+			if member.ID != r.LeaderID && !member.Connected {
+				sentences = append(sentences, fmt.Sprintf("node %d has no link to the leader", member.ID))
+			} else if member.IsLearner && target >= ledger.ClusterVersion3 {
+				sentences = append(sentences, fmt.Sprintf("node %d is a learner, so wait for its promotion", member.ID))
+			}
+		}
+	}
+	return sentences
 }
 
 // DescribeUnusedAuthorities has a sentence for each node whose peer port trusts a CA that no member needs.

@@ -22,7 +22,7 @@ func newVersionReport(active, minimum ledger.ClusterVersion, maxVersions ...ledg
 			node.Status.ClusterVersion, node.Status.MinClusterVersion, node.Status.MaxClusterVersion = active, minimum, maxVersion
 		}
 		nodes = append(nodes, node)
-		nodes[0].Status.Role, nodes[0].Status.Members = "leader", append(nodes[0].Status.Members, client.Member{ID: node.NodeID})
+		nodes[0].Status.Role, nodes[0].Status.Members = "leader", append(nodes[0].Status.Members, client.Member{ID: node.NodeID, Connected: maxVersion > 0})
 	}
 	removed := NodeReport{NodeID: 9, Status: &client.NodeStatusWithRoot{NodeStatus: client.NodeStatus{NodeID: 9, Role: "removed"}}}
 	return newClusterReport(append(nodes, removed, NodeReport{Endpoint: "outdated"}), DefaultMaxLag)
@@ -48,5 +48,16 @@ func TestUpgradeStateCountsMembersOnly(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, test.expectedError)
 		}
+	}
+}
+
+func TestDryRunFindsLearnersAndCutLinks(t *testing.T) {
+	for expectedError, member := range map[string]client.Member{
+		"node 3 is a learner":              {ID: 3, IsLearner: true, Connected: true},
+		"node 3 has no link to the leader": {ID: 3},
+	} {
+		report := newVersionReport(2, 2, 3, 3, 3)
+		report.Nodes[0].Status.Members[2] = member
+		require.ErrorContains(t, report.checkFinalization(FinalizeOptions{Target: 3, IsDryRun: true}), expectedError)
 	}
 }

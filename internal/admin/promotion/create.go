@@ -61,6 +61,11 @@ func Create(ctx context.Context, options CreateOptions) (_ *Created, err error) 
 				"or give --other-standbys-stopped if it is stopped for good and has no directory, as after an interrupted init", member.ClientAddress)
 		}
 	}
+	current, err := connection.ListMembers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the cluster's members: %w", err)
+	}
+	options.ClusterMembers = current.Members
 	settings := config.Standby{Endpoints: target.endpoints, PublicKey: state.PublicKey, Followed: followed}
 	if !options.OmitsArchive {
 		if settings.BaseVersion, err = findBaseVersion(ctx, connection); err != nil {
@@ -129,9 +134,15 @@ func findBaseVersion(ctx context.Context, connection *client.Client) (version le
 // Remove makes the cluster forget a standby that is gone for good. It lifts that standby's fence, and revokes its principal.
 // The caller must have the operator's word for that: a standby that is only cut off does not learn of its removal, and can still be promoted.
 func (s *Standby) Remove(ctx context.Context, options client.Options) error {
+	if recorded, _ := s.readDecisionFile(); recorded != nil && recorded.IsDecided || s.hasTrustFile() { // A damaged file proves no promotion.
+		return fmt.Errorf("this standby was promoted to ledger %s, so the cluster must never serve again; if its nodes are lost, use `ledgerkv restore` or `recover`", s.settings.Successor.LedgerID)
+	}
+	var reusedAddresses []string
 	for _, result := range s.ListStatuses(ctx) {
 		if result.Err == nil {
 			return fmt.Errorf("node %d still runs, as a %s; stop every node of the standby first", result.ID, result.Value.Role)
+		} else if other, isOther := errors.AsType[*otherNodeError](result.Err); isOther && other.followedID == s.GetFollowedLedgerID() && other.ledgerID != s.settings.Successor.LedgerID {
+			reusedAddresses = append(reusedAddresses, result.ClientAddress)
 		}
 	}
 	target := NewCluster(options, s.GetFollowedLedgerID())
@@ -139,7 +150,12 @@ func (s *Standby) Remove(ctx context.Context, options client.Options) error {
 	if err := target.liftFence(ctx, succession.FenceChange{SuccessorID: s.settings.Successor.LedgerID, IsStandbyStopped: true}); err != nil {
 		return err
 	}
-	if _, err := target.ChangeSettings(ctx, succession.SettingsChange{RemovedAddresses: s.listAddresses()}); err != nil || s.scheme == "http://" {
+	if _, err := target.changeSettings(ctx, func(base succession.Settings) succession.SettingsChange {
+		// Release 0.3.0 registers an address without its standby, so only a running node can show that another has taken it over.
+		return succession.SettingsChange{RemovedAddresses: slices.DeleteFunc(base.SelectStandbyAddresses(s.settings.Successor.LedgerID, s.listAddresses()), func(address string) bool {
+			return base.StandbyLedgers[address] == "" && slices.Contains(reusedAddresses, address)
+		})}
+	}); err != nil || s.scheme == "http://" {
 		return err
 	}
 	connection, err := client.New(options)

@@ -93,6 +93,11 @@ func (p *promoter) findDecision(ctx context.Context) (*decision, error) {
 	if err != nil || recorded != nil && recorded.IsDecided {
 		return recorded, err
 	}
+	// Release 0.3.0 wrote trust.json once the promotion had served.
+	if served, err := config.LoadGenesis(p.directory); err == nil && recorded != nil && served.ComputeHash() == recorded.Promotion.Genesis.ComputeHash() {
+		recorded.IsDecided = true
+		return recorded, nil
+	}
 	p.voters = p.sendStep(ctx, p.members, standby.StepQuery, standby.StepRequest{}, queryTimeout)
 	var refusal error
 	for _, result := range p.voters {
@@ -112,6 +117,10 @@ func (p *promoter) findDecision(ctx context.Context) (*decision, error) {
 					"repeat the command with that key, in the copy of the standby's directory that has its %s", result.ID, decisionFileName)
 			}
 		}
+	}
+	if p.hasTrustFile() {
+		p.voters, refusal = nil, fmt.Errorf("%s shows that this standby was promoted, but neither %s nor a node that answers has that promotion; start a promoted node, and repeat this command",
+			config.GetTrustPath(p.directory), decisionFileName)
 	}
 	return nil, refusal
 }

@@ -106,7 +106,7 @@ func (s *Standby) Promote(ctx context.Context, options Options) (*Result, error)
 		return nil, err
 	}
 	// The nodes hold the decision, so a directory that cannot be written must not stop it.
-	if err := errors.Join(p.writeDecisionFile(decided), p.deliverPromotion(ctx, decided)); err != nil {
+	if err := errors.Join(p.writeDecisionFile(decided), provision.WriteTrustFile(p.directory, decided.Promotion.Genesis), p.deliverPromotion(ctx, decided)); err != nil {
 		return nil, fmt.Errorf("the promotion is decided, and cannot be undone; repeat this command to complete it: %w", err)
 	}
 	if isEarlier {
@@ -276,7 +276,7 @@ func (p *promoter) checkPeerLinks() error {
 // checkRightToSucceed admits only the oldest standby, also to a planned switch. A fence does not
 // restrain an older standby that is cut off: that one may already be promoted, or be promoted later.
 func (p *promoter) checkRightToSucceed(settings succession.Settings) error {
-	if p.AreOtherStandbysStopped || settings.IsOldestStandby(p.listAddresses()) {
+	if p.AreOtherStandbysStopped || settings.IsOldestStandby(settings.SelectStandbyAddresses(p.result.LedgerID, p.listAddresses())) {
 		return nil
 	}
 	return fmt.Errorf("this is not the oldest of the cluster's standbys, whose addresses are %q in order of age; promote the oldest, "+
@@ -359,6 +359,9 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	if err := p.checkRightToSucceed(report.Succession); err != nil {
 		return nil, err
 	}
+	if len(report.Succession.SelectStandbyAddresses(p.result.LedgerID, p.listAddresses())) == 0 {
+		p.result.Warnings = append(p.result.Warnings, "this standby is not registered, so neither the old nodes nor the clients ask it; stop the old nodes, or send each the statement")
+	}
 	parent.Genesis, parent.FirstTerm, parent.IsComplete = followed, ledger.DrawFirstTerm(max(parent.TransactionID.Term, p.result.LastSeenID.Term)), p.result.IsPlanned
 	if earlier := followed.Parent; earlier != nil {
 		parent.FirstVersion, parent.FirstChunkHeader = earlier.FirstVersion, earlier.FirstChunkHeader
@@ -431,9 +434,6 @@ func (p *promoter) deliverPromotion(ctx context.Context, decided *decision) erro
 	}
 	if err != nil {
 		return err
-	}
-	if len(decided.PendingIDs) > 0 {
-		return provision.WriteTrustFile(p.directory, decided.Promotion.Genesis)
 	}
 	// A node that runs in this directory must write its own trust.json, which completes its promotion.
 	var promotedIDs []ledger.NodeID

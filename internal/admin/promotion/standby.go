@@ -20,6 +20,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -111,6 +112,18 @@ func (e *responseError) Error() string {
 	return fmt.Sprintf("status %d: %s", e.status, e.message)
 }
 
+// otherNodeError is the status of another node than the one that the standby has at that address.
+type otherNodeError struct {
+	address string
+	nodeID  ledger.NodeID
+	// ledgerID is that of a member, or the one that a standby node would start. followedID is empty on a member.
+	ledgerID, followedID, expectedID string
+}
+
+func (e *otherNodeError) Error() string {
+	return fmt.Sprintf("%s is node %d of ledger %.64q, expected a node of ledger %s", e.address, e.nodeID, e.ledgerID, e.expectedID)
+}
+
 func getStatusCode(err error) int {
 	if response, isResponse := errors.AsType[*responseError](err); isResponse {
 		return response.status
@@ -198,7 +211,11 @@ func (s *Standby) listStatuses(ctx context.Context, members []config.Member) []N
 			ledgerID = status.Standby.SuccessorID
 		}
 		if expected := s.settings.Successor.LedgerID; ledgerID != expected || status.NodeID != member.ID {
-			return fmt.Errorf("%s is node %d of ledger %.64q, expected a node of ledger %s", member.ClientAddress, status.NodeID, ledgerID, expected)
+			other := &otherNodeError{address: member.ClientAddress, nodeID: status.NodeID, ledgerID: ledgerID, expectedID: expected}
+			if status.Standby != nil {
+				other.followedID = status.LedgerID
+			}
+			return other
 		}
 		return nil
 	})
@@ -289,8 +306,14 @@ func (c *Cluster) changeCurrentState(ctx context.Context, send func(base success
 
 // ChangeSettings sets change.BaseVersion.
 func (c *Cluster) ChangeSettings(ctx context.Context, change succession.SettingsChange) (succession.State, error) {
-	former := succession.SettingsChange{PublicKey: change.PublicKey, AddedAddresses: change.AddedAddresses, RemovedAddresses: change.RemovedAddresses}
+	return c.changeSettings(ctx, func(succession.Settings) succession.SettingsChange { return change })
+}
+
+// changeSettings applies the result of planChange only to the settings from which that was computed.
+func (c *Cluster) changeSettings(ctx context.Context, planChange func(base succession.Settings) succession.SettingsChange) (succession.State, error) {
 	return c.changeCurrentState(ctx, func(base succession.State) (succession.State, error) {
+		change := planChange(base.Settings)
+		former := succession.SettingsChange{PublicKey: change.PublicKey, AddedAddresses: change.AddedAddresses, RemovedAddresses: change.RemovedAddresses}
 		change.BaseVersion = &base.SettingsVersion
 		return c.exchangeState(ctx, "/v1/succession/settings", change, former)
 	})
@@ -333,6 +356,12 @@ func (c *Cluster) announceSuccessor(ctx context.Context, statement succession.Si
 
 func getPrincipalName(successor *ledger.Genesis) string {
 	return "standby-" + strings.TrimPrefix(ledger.GetClientTag(successor.LedgerID), "@")
+}
+
+// hasTrustFile reports whether a decided promotion has made this the directory of a cluster.
+func (s *Standby) hasTrustFile() bool {
+	_, err := os.Stat(config.GetTrustPath(s.directory))
+	return err == nil
 }
 
 func (s *Standby) getDecisionPath() string {

@@ -78,15 +78,22 @@ func copyArchiveCredentials(node *config.Config, sources []string) error {
 	return nil
 }
 
-// FindClientAuthorities returns the client CAs of the cluster directory or node directory that holds trustPath, or nil.
+// FindClientAuthorities returns the client CAs of the cluster directory or node directory that holds trustPath, or nil. A removed node has no effect.
 func FindClientAuthorities(trustPath string) ([]byte, error) {
 	directory := filepath.Dir(trustPath)
 	// A directory that cannot be listed, such as that of a pipe, has no nodes.
 	ids, _ := listNodeIDs(directory)
 	var sources []string
 	for _, id := range ids {
-		sources = append(sources, config.GetNodeDirectory(directory, id))
+		if !IsNodeRemoved(directory, id) {
+			sources = append(sources, config.GetNodeDirectory(directory, id))
+		}
 	}
+	return readClientAuthorities(directory, sources)
+}
+
+// readClientAuthorities returns the client CAs that all of sources trust, or those of directory if there is no source.
+func readClientAuthorities(directory string, sources []string) ([]byte, error) {
 	if sources == nil {
 		sources = []string{directory}
 	}

@@ -34,6 +34,8 @@ type StandbyOptions struct {
 	ClusterDirectory, OutputDirectory string
 	Members                           []config.Member
 	Certificates                      CertificateOptions
+	// ClusterMembers are the cluster's current members. Only their directories supply settings, since that of a removed node is not maintained.
+	ClusterMembers []ledger.Node
 	// OmitsArchive makes the nodes read only the cluster, and keep every chunk.
 	OmitsArchive bool
 }
@@ -51,14 +53,16 @@ func WriteStandby(options StandbyOptions, settings *config.Standby, register fun
 		Name: followed.Name, ChunkSizeBytes: followed.ChunkSizeBytes, SnapshotInterval: followed.SnapshotInterval, Members: options.Members,
 		Insecure: IsInsecureCluster(source), Certificates: options.Certificates, ExpectsParent: true,
 	}
-	nodes, err := LoadNodes(source)
-	if err != nil {
-		return err
-	}
 	var members []config.Member
-	for _, node := range slices.DeleteFunc(nodes, func(node *config.Config) bool { return node.IsRemoved }) {
-		own, _ := node.GetMember(node.NodeID)
-		members = append(members, own)
+	for _, node := range options.ClusterMembers {
+		member := config.Member{ID: node.ID, ClientAddress: node.ClientAddress}
+		// The ledger has no address of a first member.
+		if local, err := config.LoadWithoutSigner(config.GetConfigPath(source, node.ID)); err == nil {
+			member, _ = local.GetMember(node.ID)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		members = append(members, member)
 	}
 	for _, added := range options.Members {
 		if slices.ContainsFunc(members, func(member config.Member) bool { return member.ClientAddress == added.ClientAddress }) {
@@ -75,7 +79,7 @@ func WriteStandby(options StandbyOptions, settings *config.Standby, register fun
 		certificates.AuthorityPath = cmp.Or(certificates.AuthorityPath, filepath.Join(source, pki.AuthorityFileName))
 		certificates.AuthorityKeyPath = cmp.Or(certificates.AuthorityKeyPath, filepath.Join(source, pki.AuthorityKeyFileName))
 		if certificates.ClientAuthorities == nil {
-			if certificates.ClientAuthorities, err = FindClientAuthorities(config.GetTrustPath(source)); err != nil {
+			if certificates.ClientAuthorities, err = readClientAuthorities(source, sources); err != nil {
 				return err
 			}
 		}
@@ -129,7 +133,7 @@ func WriteTrustFile(directory string, genesis *ledger.Genesis) error {
 	return durable.ReplaceFile(vfs.Default, config.GetTrustPath(directory), append(trust, '\n'))
 }
 
-// ConvertStandbyDirectory gives a standby's directory, and its copies of the promoted nodes' directories, the trust.json of the new ledger.
+// ConvertStandbyDirectory gives a standby's copies of the promoted nodes' directories the trust.json of the new ledger.
 func ConvertStandbyDirectory(directory string, genesis *ledger.Genesis, promotedIDs []ledger.NodeID) error {
 	for _, id := range promotedIDs {
 		nodeDirectory := config.GetNodeDirectory(directory, id)
@@ -140,7 +144,7 @@ func ConvertStandbyDirectory(directory string, genesis *ledger.Genesis, promoted
 			return err
 		}
 	}
-	return WriteTrustFile(directory, genesis)
+	return nil
 }
 
 // LoadSuccessionKey reads an Ed25519 key in the PEM form of PKCS #8, as `openssl genpkey -algorithm ed25519` writes it.

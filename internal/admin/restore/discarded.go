@@ -28,7 +28,7 @@ func (p *ParentState) ObserveDiscarded(frames []byte) (err error) {
 			return err
 		}
 		for _, write := range record.Writes {
-			p.discarded.AddWrite(record.ID, write.Key, write.Value)
+			p.addDiscardedWrite(record.ID, write.Key, write.Value)
 		}
 	}
 	return nil
@@ -86,7 +86,7 @@ func (r *replay) examineSnapshot(ctx context.Context, version ledger.Version, di
 	page, err := later.ScanItems(transaction.ScanRange{Prefix: []byte(transaction.SystemKeyPrefix), Limit: math.MaxInt, MaxBytes: math.MaxInt})
 	for _, item := range page.Items {
 		if item.ID.Version > r.keptVersion {
-			r.parent.discarded.AddWrite(item.ID, item.Key, item.Value)
+			r.parent.addDiscardedWrite(item.ID, item.Key, item.Value)
 		}
 	}
 	return errors.Join(err, later.Close())

@@ -57,6 +57,8 @@ type Target struct {
 	AcceptUnsignedState bool
 	// SuccessionKey, unless nil, signs the statement with which the old clients follow. The new cluster needs the old CA for that.
 	SuccessionKey ed25519.PrivateKey
+	// IgnoreSuccessor continues a ledger although its source shows that a standby was promoted.
+	IgnoreSuccessor bool
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
 	DryRun bool
 }
@@ -91,6 +93,7 @@ type ParentState struct {
 	HighestTerm ledger.Term
 	discarded   continuation.DiscardedSettings
 	merged      continuation.MergedSettings
+	evidence    successionEvidence
 	// ArchiveBucket is the new cluster's archive, which is often the old one's too, or nil.
 	ArchiveBucket   objectstore.Bucket
 	ArchiveLocation string
@@ -149,6 +152,9 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	}
 	result, err := parent.describeState(genesis)
 	if err != nil {
+		return nil, err
+	}
+	if err := t.checkSuccessors(ctx, genesis, parent); err != nil {
 		return nil, err
 	}
 	if err := ledgercopy.CheckChainFits(result.Parent.Genesis, result.Parent.Chain); err != nil {
@@ -270,7 +276,7 @@ func (t Target) writeCluster(ctx context.Context, directory string, parent *Pare
 		transactions = append(transactions, t.signSuccession(parent.merged.Succession, parent.replaced, starter.Genesis, result))
 	} else if settings := parent.merged.Succession; len(settings.StandbyAddresses) > 0 || len(parent.merged.ReplacedSuccessionKeys) > 0 {
 		// The parent's standbys do not follow this ledger, and would count as older than its own.
-		settings.StandbyAddresses = nil
+		settings.StandbyAddresses, settings.StandbyLedgers = nil, nil
 		transactions = append(transactions, []transaction.Write{{Key: []byte(succession.SettingsKey), Value: settings.Encode()}})
 	}
 	if err := writeDataDirectory(starter, data, transactions); err != nil {

@@ -29,6 +29,7 @@ type newLedgerFlags struct {
 	skipHistory          bool
 	acceptUnsignedState  bool
 	acceptMissingHistory bool
+	ignoreSuccessor      bool
 	checkpointPath       string
 	successionKeyPath    string
 	historyLocations     []string
@@ -55,6 +56,7 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	command.Flags().BoolVar(&f.acceptUnsignedState, "accept-unsigned-state", false,
 		"use a snapshot or a store that no majority signed, instead of replaying the records; whoever could write to it may have changed it")
 	command.Flags().StringVar(&f.successionKeyPath, "succession-key", "", "`FILE` with the old cluster's succession key, so that its clients follow; it needs the old --ca-cert and --ca-key")
+	command.Flags().BoolVar(&f.ignoreSuccessor, "ignore-successor", false, "continue this ledger although a standby of it was promoted, and lose that successor's writes and revocations")
 	f.credentialsPath = cmdline.AddStorageCredentialsFlag(command)
 	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
@@ -63,7 +65,7 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target restore.Target, genesis *ledger.Genesis, err error) {
 	target = restore.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
-	target.AcceptUnsignedState, target.AcceptMissingHistory = f.acceptUnsignedState, f.acceptMissingHistory
+	target.AcceptUnsignedState, target.AcceptMissingHistory, target.IgnoreSuccessor = f.acceptUnsignedState, f.acceptMissingHistory, f.ignoreSuccessor
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}

@@ -173,8 +173,8 @@ func newStandbyStatusCommand() *cobra.Command {
 		Use:   "status STANDBY_DIR",
 		Short: "Show how far each node of a standby has come",
 		Long: `Show how far each node of a standby has come. LAG bounds the age of the oldest write
-that a node lacks. The exit status is 0 if every node is ready and reaches the peer ports
-of the others, and all have one base.`,
+that a node lacks. The exit status is 0 if every node is ready, is registered and reaches
+the peer ports of the others, and all have one base.`,
 		Example: "  ledgerkv standby status standby",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -198,6 +198,9 @@ of the others, and all have one base.`,
 			}
 			if state := status.Standby; state != nil && state.Failure != "" && !status.Ready {
 				failures = errors.Join(failures, fmt.Errorf("node %d: %.1000q", result.ID, state.Failure))
+			}
+			if state := status.Standby; state != nil && state.IsUnregistered {
+				failures = errors.Join(failures, fmt.Errorf("node %d is not registered with the cluster, whose nodes and clients would not learn of its promotion; create a new standby", result.ID))
 			}
 			if state := status.Standby; state != nil && len(state.UnreachablePeerIDs) > 0 {
 				failures = errors.Join(failures, fmt.Errorf("node %d does not reach the peer ports of nodes %v, which it needs after a promotion; a node of release 0.3.0 opens its port once it is upgraded", result.ID, state.UnreachablePeerIDs))

@@ -53,6 +53,8 @@ type StandbyStatus struct {
 	LagSeconds float64 `json:"lag_seconds"`
 	// Failure is why the node does not read its cluster, or empty.
 	Failure string `json:"failure,omitempty"`
+	// IsUnregistered is set if the cluster's settings no longer name this node, so that neither a member nor a client would ask it for a successor.
+	IsUnregistered bool `json:"unregistered,omitempty"`
 	// UnreachablePeerIDs are the running siblings whose peer ports the node does not reach.
 	UnreachablePeerIDs []ledger.NodeID `json:"unreachable_peer_ids,omitempty"`
 }

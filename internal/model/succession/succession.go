@@ -208,6 +208,14 @@ func (s Settings) IsOldestStandby(addresses []string) bool {
 	return len(s.StandbyAddresses) > 0 && slices.Contains(addresses, s.StandbyAddresses[0])
 }
 
+// SelectStandbyAddresses returns those of addresses that are registered, and not for another standby than the one that would start ledgerID.
+func (s Settings) SelectStandbyAddresses(ledgerID string, addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		ownerID := s.StandbyLedgers[address]
+		return !slices.Contains(s.StandbyAddresses, address) || ownerID != "" && ownerID != ledgerID
+	})
+}
+
 // AddStatement returns the settings with which the successor in signed starts. It has no standby yet.
 func (s Settings) AddStatement(signed SignedStatement) Settings {
 	kept := s.Statements[max(len(s.Statements)-MaxStatementCount+1, 0):]

@@ -70,7 +70,10 @@ func (f *Follower) openFiles(ctx context.Context, genesis *ledger.Genesis, last 
 		ledgers = append(ledgers, ancestor)
 	}
 	options := f.options.Store
-	for _, options.Genesis = range slices.Backward(ledgers) {
+	for index, candidate := range slices.Backward(ledgers) {
+		if options.Genesis, options.NextGenesis = candidate, nil; index > 0 {
+			options.NextGenesis = ledgers[index-1]
+		}
 		if f.writer.Store, err = store.Open(options); !errors.Is(err, store.ErrIncompatible) {
 			break
 		}

@@ -53,6 +53,10 @@ func (s *standbyNode) GetStatus() cluster.Status {
 	if current := s.replicas.Load(); current != nil {
 		status.Standby.BaseVersion = current.Follower.GetBaseVersion()
 	}
+	if view := s.succession.GetView(); view.SettingsVersion >= s.settings.SettingsVersion {
+		own, _ := s.config.GetMember(s.config.NodeID)
+		status.Standby.IsUnregistered = len(view.SelectStandbyAddresses(s.settings.Successor.LedgerID, []string{own.ClientAddress})) == 0
+	}
 	if failures := s.peerFailures.Load(); failures != nil {
 		status.Standby.UnreachablePeerIDs = slices.Sorted(maps.Keys(*failures))
 	}

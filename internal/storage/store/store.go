@@ -49,6 +49,9 @@ type Options struct {
 	FS            vfs.FS
 	DataDirectory string
 	Genesis       *ledger.Genesis
+	// NextGenesis, unless nil, continues the ledger of Genesis. Open discards the delta of a StartLedger for it that a crash
+	// interrupted, which neither genesis could open. The caller repeats that call.
+	NextGenesis *ledger.Genesis
 	// CacheBytes bounds the tables' indexes and Bloom filters in memory.
 	// Zero selects 512 MiB.
 	CacheBytes int64
@@ -281,6 +284,12 @@ func (s *Store) ingestPendingDelta() error {
 	}
 	path := s.snapshots.GetPath(snapshot.FormatDeltaName(pending[0]))
 	delta, err := verifyDeltaFile(s.options, path, nil)
+	if next := s.options; errors.Is(err, ErrIncompatible) && next.NextGenesis != nil && len(pending) == 1 {
+		next.Genesis = next.NextGenesis
+		if started, nextErr := verifyDeltaFile(next, path, nil); nextErr == nil && started.previousIndex == s.durable.Log.Index {
+			return errors.Join(s.options.FS.Remove(path), s.snapshots.Sync())
+		}
+	}
 	if err != nil {
 		return err
 	}
