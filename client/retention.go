@@ -105,6 +105,7 @@ func (c *Client) DeletePrefixWithResult(ctx context.Context, selection PrefixDel
 		}
 		selection.Through = page.ReadAt
 	}
+	ledgerID, firstStartAfter := c.getLedgerID(), selection.StartAfter
 	for mayHaveDeleted := false; ; {
 		var page struct {
 			DeletedCount   *int64        `json:"deleted_count"`
@@ -120,6 +121,12 @@ func (c *Client) DeletePrefixWithResult(ctx context.Context, selection PrefixDel
 			result.failure = newError(ErrInvalidResponse, "response has no deleted_count, or has_more without a later next_start_after")
 		}
 		total.IsLowerBound = total.IsLowerBound || result.attemptCount > 1
+		// A successor may lack the deletes of the earlier pages.
+		previousID := ledgerID
+		if ledgerID = c.getLedgerID(); previousID != "" && previousID != ledgerID && (result.failure == nil || result.failure.Code == ErrWrongLedger) {
+			total, selection.StartAfter, mayHaveDeleted = PrefixDeleteResult{IsLowerBound: true}, firstStartAfter, true
+			continue
+		}
 		if result.failure != nil {
 			failure := result.failure.attributeToWrite(RequestID{}, result.maybeSubmitted)
 			// The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.

@@ -144,18 +144,25 @@ export class Client {
   async deletePrefixWithResult(prefix: string, options: DeletePrefixOptions): Promise<PrefixDeleteResult> {
     checkPrefix(prefix);
     const through = options.through ?? getTransactionId((await this.#readPath("/v1/kv", { prefix, keys_only: true, limit: 1 }, options)).json, "read_at");
-    let attemptCount = 0;
+    let attemptCount = 0, hasRestarted = false, { ledgerId } = this.#transport;
     const target = { path: "/v1/delete-prefix", onAttempt: (): void => { attemptCount++; } };
     for (let deletedCount = 0, requestCount = 1, { startAfter } = options; ; requestCount++) {
-      const mayHaveDeleted = deletedCount > 0 || attemptCount >= requestCount;
+      const mayHaveDeleted = hasRestarted || deletedCount > 0 || attemptCount >= requestCount;
       const page = await this.#sendChange(target, { prefix, confirm: options.confirm, through, start_after: startAfter }, options).catch((error: unknown) => {
         // The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.
         const isPartial = error instanceof LedgerError && (mayHaveDeleted || (attemptCount > requestCount && error.code === "rule_violated"));
         throw isPartial ? Object.assign(error, { outcome: "unknown" }) : error;
       });
+      const previousId = ledgerId;
+      ledgerId = this.#transport.ledgerId;
+      if (previousId !== undefined && previousId !== ledgerId) {
+        // A successor may lack the deletes of the earlier pages.
+        [deletedCount, startAfter, hasRestarted] = [0, options.startAfter, true];
+        continue;
+      }
       deletedCount += Number(page.deleted_count);
       if (page.has_more !== true) {
-        return { deletedCount, isLowerBound: attemptCount > requestCount };
+        return { deletedCount, isLowerBound: hasRestarted || attemptCount > requestCount };
       }
       startAfter = getString(page, "next_start_after");
     }

@@ -168,6 +168,7 @@ public final class Client implements Closeable {
     String lastId = through != null ? through : Codec.getTransactionId(readPath(scanPath, null, false, null).json, "read_at");
     JsonObject body = Codec.createObject("prefix", prefix, "confirm", confirm, "through", lastId, "start_after", startAfter == null ? "" : startAfter);
     boolean isLowerBound = false;
+    String ledgerId = transport.getLedgerId();
     for (long deletedCount = 0; ;) {
       Request request = new Request(Request.Kind.WRITE, "/v1/delete-prefix", body.toString());
       JsonObject page;
@@ -176,6 +177,15 @@ public final class Client implements Closeable {
       } catch (LedgerException error) {
         // The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.
         throw deletedCount > 0 || isLowerBound || request.attemptCount > 1 && error.hasCode("rule_violated") ? error.withOutcome(Outcome.UNKNOWN) : error;
+      }
+      String previousId = ledgerId;
+      ledgerId = transport.getLedgerId();
+      if (previousId != null && !previousId.equals(ledgerId)) {
+        // A successor may lack the deletes of the earlier pages.
+        body.addProperty("start_after", startAfter == null ? "" : startAfter);
+        deletedCount = 0;
+        isLowerBound = true;
+        continue;
       }
       isLowerBound |= request.attemptCount > 1;
       deletedCount += Codec.getLong(page, "deleted_count");
