@@ -755,7 +755,7 @@ paths:
       operationId: putRules
       tags: [principals]
       summary: Replace all rules
-      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure. The removal of a policy that did not exist gives 404.
       requestBody:
         required: true
         content:
@@ -812,7 +812,7 @@ paths:
       operationId: putRetention
       tags: [principals]
       summary: Set or remove the retention policy of one prefix
-      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure. The removal of a policy that did not exist gives 404.
       requestBody:
         required: true
         content:
@@ -1223,7 +1223,7 @@ paths:
       operationId: changeSuccessionSettings
       tags: [succession]
       summary: Change the succession key or the standbys' addresses
-      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure. The removal of a policy that did not exist gives 404.
       requestBody:
         required: true
         content:
@@ -1565,7 +1565,7 @@ components:
           schema: {$ref: "#/components/schemas/Error"}
           example: {error: {code: condition_failed, message: condition 0 does not hold, condition_index: 0}, outcome: refused}
     TransactionInvalid:
-      description: "`transaction_invalid`. A transaction ID of the request can never commit. Or `time_uncertain`: its time is within the wide error bound of a record."
+      description: "`transaction_invalid`. A transaction ID of the request can never commit. Or `time_uncertain`: its time is within the wide error bound of a record, or in a period that a jump of the clocks has spoiled."
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
