@@ -755,7 +755,7 @@ paths:
       operationId: putRules
       tags: [principals]
       summary: Replace all rules
-      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure. The removal of a policy that did not exist gives 404.
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
       requestBody:
         required: true
         content:
@@ -1223,7 +1223,7 @@ paths:
       operationId: changeSuccessionSettings
       tags: [succession]
       summary: Change the succession key or the standbys' addresses
-      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure. The removal of a policy that did not exist gives 404.
+      description: Needs `admin` on the empty prefix, and cluster version 3. It may be repeated after any failure.
       requestBody:
         required: true
         content:
