@@ -379,7 +379,8 @@ class Client:
             try:
                 deleted_count, next_key, last_id = self._execute_change(request, _codec.decode_prefix_deletion)
             except LedgerError as failure:
-                if total_count > 0:  # The outcome covers the call.
+                # The outcome covers the call. An attempt without a response may have deleted the keys before a protected one.
+                if total_count > 0 or is_lower_bound or request.attempt_count > 1 and failure.code == "rule_violated":
                     failure.outcome = "unknown"
                 raise attribute_to_write(failure, None) from None
             total_count, is_lower_bound = total_count + deleted_count, is_lower_bound or request.attempt_count > 1
