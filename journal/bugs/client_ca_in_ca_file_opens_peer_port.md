@@ -1,17 +1,17 @@
-# A CA for clients in ca.crt opens the peer port of a new cluster (open)
+# A CA for clients in ca.crt opened the peer port
 
-Case: `client_ca_in_ca_file_opens_peer_port`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `client_ca_in_ca_file_opens_peer_port`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** A certificate of that CA with a member's URI read a record from the peer port, while the member kept running.
 
-**Trigger:** plain use with a documented setting, and a holder who gets a certificate with a member's URI from that CA. The CA is appended to `ca.crt` of a running cluster of this release.
+**Cause.** The port accepted any chain to `ca.crt`. Only a finalize step checked the CAs, and a new cluster takes none.
 
-**Promise:** ACCESS-1 and ACCESS-2. docs/reference/guarantees.md excludes this from the fault model, but the table in docs/operations/security.md#credentials offers `ca.crt` for clients' CAs.
+**Fix.** [A node signs its TLS key with its signing key](../decisions/410-proof-of-the-member-key.md). A key without that proof must answer at the member's address.
 
-**Observed:** the certificate reads a record's value from the peer port, while the node that it names keeps running. `ledgerkv status` exits 0 and does not mention `ca.crt` (3 of 3 runs). The control, with `client-ca.crt`, passes.
+**Test.** `pki/TestOnlyTheHolderOfAMemberKeyIsAdmitted`, and five mutations under `guards/`.
 
-**Cause:** internal/network/pki/chain.go:120 accepts any chain to `ca.crt` with the URI. The CAs are checked only at a finalize step (internal/server/service/members.go:76), which a new cluster never takes.
+**Cost.** One more certificate in a peer handshake, one Ed25519 verification for a new key, and the file `peer-keys.json`.
 
-**Elsewhere:** `http_finalize_ignores_client_ca_of_other_nodes`.
+**A failed attempt.** The first version refused every unknown node of an unknown CA. Three older cases then failed, in which a wiped node must accept the successors of all members that it knows. Such a node now sends its handovers.
 
-**Fix hint:** require a proof of the member's signing key on the peer port. Meanwhile raise an alarm for `unused_cas`.
+**What remains** is listed in the decision.

@@ -1,17 +1,13 @@
-# A principal with only `create` gets no receipt for its own event (open)
+# A principal with only `create` got no receipt for its own event
 
-Case: `create_right_gets_no_receipt`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `create_right_gets_no_receipt`. Found by a model tester on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed.** The receipt and `GET /v1/usage` got 403.
 
-**Trigger:** plain use. A scanner has only `create` on `event/`. It puts a new key, and requests that transaction's receipt. It also requests `GET /v1/usage`.
+**Cause.** `access.AllRights` omits `create`, because a record must be valid at every cluster version, and two operations used it for "any right".
 
-**Promise:** ACCESS-3 (docs/reference/api.md#proofs): the author needs no right to read a key that it wrote for the first time, "such as a new event". USAGE-3 (docs/operations/usage.md) and docs/operations/security.md#rights: any principal with a grant sees its own row.
+**Fix.** `access.AnyRight` is that requirement.
 
-**Observed:** both get 403 `lacks the right read or write or audit or admin`, as do `ledgerkv receipt get` and `ledgerkv top`. A standby answers the same. 3 of 3 runs failed. The control, with `write` instead, passed 3 of 3.
+**Test.** `httpapi/TestEveryRouteForAnyRightAcceptsCreate`, mutation `guards/create-is-no-right`.
 
-**Cause:** `access.AllRights` omits `Create` (internal/model/access/rights.go:27). `OperationInspectCluster` adds it, but `OperationGetReceipt` (internal/server/service/operations.go:45) and `OperationInspectUsage` (internal/server/service/usage.go:17) do not.
-
-**Elsewhere:** a matrix of 55 requests and nine kinds of callers showed no other such route.
-
-**Fix hint:** define one constant for "any right", and use it in all three operations.
+**Cost.** None.

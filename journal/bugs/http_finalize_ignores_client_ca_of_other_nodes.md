@@ -1,17 +1,15 @@
-# PUT /v1/cluster-version ignores a CA for clients on the other nodes (open)
+# PUT /v1/cluster-version ignored a CA for clients on the other nodes
 
-Case: `http_finalize_ignores_client_ca_of_other_nodes`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `http_finalize_ignores_client_ca_of_other_nodes`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** Node 1 finalized an upgrade while node 2 reported the CA in `unused_cas`.
 
-**Trigger:** plain use. Only node 2 has a CA for clients in `ca.crt`. After the upgrade from 0.2.0, node 1 gets the finalize request.
+**Cause.** Only the command asked every node.
 
-**Promise:** UPGRADE-3 (finalizing changes nothing while `ca.crt` has an unused CA). journal/bugs/upgrade_keeps_client_ca_on_peer_port.md admits it.
+**Fix.** The node that receives the request asks each member on the peer port.
 
-**Observed:** status 200, while node 2 reports the CA in `unused_cas` (3 of 3 runs). The control, which asks node 2, is refused. `upgrade finalize` refused too.
+**Test.** The case.
 
-**Cause:** internal/server/service/members.go:76 reads only the receiving node's status.
+**Cost.** One request to each member, of at most 2 s.
 
-**Elsewhere:** by the manual, the command also skips a node that it cannot reach.
-
-**Fix hint:** have each member report its unused CAs to the leader with its supported versions.
+**What remains.** A member of 0.3.0 has no such route, and one that does not answer is skipped. [The peer port](../decisions/410-proof-of-the-member-key.md) no longer depends on this check.

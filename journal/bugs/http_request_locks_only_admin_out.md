@@ -1,17 +1,15 @@
-# Through the HTTP API, the only admin can lock itself out (open)
+# Through the HTTP API, the only admin could lock itself out
 
-Case: `http_request_locks_only_admin_out`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `http_request_locks_only_admin_out`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** A `PUT` with a mistyped common name, or a `DELETE` beside such an admin, left nobody who could administer the cluster.
 
-**Trigger:** plain use with a typing mistake. The admin sends `PUT /v1/principals/admin` with a common name that nobody holds, or adds such an admin and sends `DELETE` for itself.
+**Cause.** The check was in the command.
 
-**Promise:** ACCESS-8 (the removal of the last admin gets 409). ACCESS-17 covers only the commands, and docs/operations/security.md states the limit.
+**Fix.** [The node refuses a change](../decisions/412-guards-in-the-node.md) unless the request's credential stays an admin's, an admin has a token, or the request pins a valid self-signed certificate to an admin.
 
-**Observed:** both requests get 200, and the only token with the right `admin` then gets 401 (3 of 3 runs). The control, with the commands, passes.
+**Test.** `httpapi/TestNoChangeOfPrincipalsLocksTheAdminsOut`, mutation `guards/admin-locks-itself-out`.
 
-**Cause:** the check is in the command line (internal/cli/operatorcmd/principal_issue.go:115). internal/server/service/principals.go:132 counts any credential as access.
+**Cost.** An admin that moves to a common name needs two requests.
 
-**Elsewhere:** by the code, the Go client's `PutPrincipal` and `RevokePrincipal`, and an expired pin.
-
-**Fix hint:** move the check into the service, with an explicit override.
+**What remains.** A request that replaces the last token by a wrong hash equals the last request of `principal rotate` of every release, so the node accepts it.

@@ -1,17 +1,15 @@
-# A node accepts an archive credentials file that every user can read and write (open)
+# A node accepted archive credentials that every user could write
 
-Case: `node_accepts_exposed_archive_credentials`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `node_accepts_exposed_archive_credentials`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** With mode 0666 on `credentials_file`, the node became ready and named no file.
 
-**Trigger:** plain use with a wrong file mode. `credentials_file` has mode 0666.
+**Cause.** Only the keys had a check of their mode.
 
-**Promise:** ACCESS-11 (secrets have mode 0600, and a node refuses exposed keys). journal/bugs/insecure_node_accepts_exposed_signing_key.md admits it.
+**Fix.** A member or standby node refuses a file that its group or other users can write, since its `credential_process` runs as the node.
 
-**Observed:** the node becomes ready, and no warning names the file (3 of 3 runs). The control, with that mode on `signing.key`, passes.
+**Test.** The case.
 
-**Cause:** internal/server/config/archive.go:228 passes the path on without the check of the keys' modes.
+**Cost.** A node with such a file does not start until `chmod 600`.
 
-**Elsewhere:** not run: `--s3-credentials`. The format supports `credential_process`, so write access may allow running a command as the node.
-
-**Fix hint:** apply the check of `signing.key` to this file.
+**What remains.** A file that others can only read gets a warning. A refusal would stop the rolling upgrade of every node with mode 0644, and an existing case runs such a node. `~/.aws` and `--s3-credentials` are not checked.

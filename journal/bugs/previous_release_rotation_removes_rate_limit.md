@@ -1,17 +1,13 @@
-# A rotation with the command of 0.2.0 removes the principal's rate limit (open)
+# A rotation with the command of 0.2.0 removed the rate limit
 
-Case: `previous_release_rotation_removes_rate_limit`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `previous_release_rotation_removes_rate_limit`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** `principal rotate` exited with status 0, and the principal had no limit.
 
-**Trigger:** plain use. A job that still has the binary of 0.2.0 runs `principal rotate` against a finalized cluster.
+**Cause.** The node took an absent `rate_limit` for a removal.
 
-**Promise:** UPGRADE-4 (clients of 0.2.0 keep working) and USAGE-4. docs/operations/usage.md states the limit.
+**Fix.** [An absent field keeps the limit](../decisions/412-guards-in-the-node.md). The Go client always sends the field, and repeats the request without it if a node of 0.2.0 refuses it.
 
-**Observed:** exit status 0, and the principal has no `rate_limit` (3 of 3 runs). The control, with the current binary, passes.
+**Test.** `httpapi/TestAbsentRateLimitIsKept`, mutation `guards/absent-rate-limit-is-removed`.
 
-**Cause:** internal/server/service/principals.go:132 takes an absent field for a removal.
-
-**Elsewhere:** by the manual, `principal update` of 0.2.0 and any `PUT` without the field.
-
-**Fix hint:** keep the limit if the field is absent, and remove it only for explicit zeros.
+**Cost.** A client of 0.3.0 cannot remove a limit. It gets 400 if that is its only change, and otherwise the limit stays.

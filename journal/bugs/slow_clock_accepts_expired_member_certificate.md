@@ -1,17 +1,15 @@
-# A node with a slow clock accepts an expired member certificate on its peer port (open)
+# A node with a slow clock accepted an expired member certificate
 
-Case: `slow_clock_accepts_expired_member_certificate`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `slow_clock_accepts_expired_member_certificate`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** With its clock an hour behind, a node gave a record to a certificate that had expired ten minutes ago.
 
-**Trigger:** one ordinary fault, and a holder of an expired node certificate. One clock of three falls an hour behind. A certificate that expired ten minutes ago asks that node's peer port for a record.
+**Cause.** The peer port verified by the local clock alone.
 
-**Promise:** ACCESS-9 and ACCESS-16 (docs/operations/security.md#certificates: an expired certificate stops working). journal/bugs/slow_clock_accepts_expired_certificate.md admits it.
+**Fix.** Both ends of a peer handshake also compare the chain's expiry with the majority's time, and an open connection does so every 5 s.
 
-**Observed:** status 200 with the record's value, although the node already has the alarm for its clock (3 of 3 runs). The control, which asks a node with a right clock, is refused.
+**Test.** `pki/TestPeerCertificateExpiresAtTheMajorityTime`, mutation `guards/peer-expires-by-one-clock`.
 
-**Cause:** internal/network/pki/chain.go:129 verifies by the local clock alone.
+**Cost.** While a majority's clocks are past an expiry, no node accepts that certificate.
 
-**Elsewhere:** by the journal, the client port of a node that knows no majority's time.
-
-**Fix hint:** also require validity by the majority's time when the node knows it, as the client port does.
+**What remains.** A node that knows no majority's time has only its own clock. It must accept peers by that clock, since it learns the time from them.

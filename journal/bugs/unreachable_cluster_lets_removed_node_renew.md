@@ -1,17 +1,15 @@
-# renew-certificate silently renews a removed node while the cluster is unreachable (open)
+# renew-certificate renewed a removed node while the cluster was unreachable
 
-Case: `unreachable_cluster_lets_removed_node_renew`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `unreachable_cluster_lets_removed_node_renew`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** The command exited with status 0, and with the output of a checked renewal.
 
-**Trigger:** one ordinary fault. A node is removed with `--credentials`, so the operator's cluster directory has no record of it. `renew-certificate` runs there while the cluster does not answer.
+**Cause.** It discarded the error of its query for the members.
 
-**Promise:** MEMBER-5 and docs/operations/security.md#certificates ("refuses a removed node"), which also says how the command learns of a removal.
+**Fix.** It renews nothing unless the cluster answers within 10 s, or the operator gives `--skip-member-check`.
 
-**Observed:** exit status 0 and a new certificate, with the same output as a checked renewal (3 of 3 runs). The control, with a reachable cluster, is refused. By the manual, curl and proxies trust that certificate.
+**Test.** The case.
 
-**Cause:** internal/cli/operatorcmd/certificate.go:120 discards the error of `queryMembers`.
+**Cost.** A renewal while the cluster is down, or with outdated credentials in `admin/`, needs the flag.
 
-**Elsewhere:** by the code, missing or revoked credentials in `admin/` disable the check too.
-
-**Fix hint:** print a warning, or require a flag for a renewal without the cluster.
+**What remains.** Without any credential, the command renews and says that it did not ask. The manual advises deleting `admin/`, and a scheduled renewal that stopped for that reason would let all certificates expire.

@@ -1,17 +1,17 @@
-# After an upgrade, a writer without `read` confirms guesses of another principal's values (open)
+# After an upgrade, a writer confirmed guesses of another principal's values
 
-Case: `upgraded_chosen_id_confirms_guessed_value`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `upgraded_chosen_id_confirms_guessed_value`. Found by a model tester on release 0.3.0.
 
-**Class:** security
+**How it showed.** With `"legacy_outbox": true` and the chosen ID `desk.7` of another principal, wrong guesses got 422 and the right one got the transaction ID.
 
-**Trigger:** plain use by a hostile principal. On 0.2.0, a principal writes under a chosen ID that ends in a dot and one or two digits, such as `desk.7` or an IP address. The cluster is upgraded and finalized. Another principal with only `write` sends guesses under that request ID, with `"legacy_outbox": true` and `first_ledger`.
+**Cause.** Finalizing copies the outcomes of every ID that ends in an index into a session without a principal, and any caller could address that session.
 
-**Promise:** ACCESS-5 (docs/reference/api.md#request-ids): chosen IDs are scoped to the principal. ACCESS-2: no right implies `read`. Journal 150 rejects a shared key because it "would disclose A's content to a guess".
+**Fix.** The copy is replicated state and cannot change at cluster version 3. The entry node now accepts the statement only for a request ID that an outbox of 0.2.0 can have generated: a number of at least 2⁶⁰ or, for a clock before 2004, a number of at least 2²⁰ with an opening of 16 characters.
 
-**Observed:** wrong guesses get 422, and the right one gets 200 with the other principal's transaction ID. No guess leaves a record. 5 of 5 runs failed. The control, with the first write after the upgrade, passed 3 of 3.
+**Test.** `httpapi/TestChosenIDIsNoEntryOfAnEarlierOutbox`, mutation `guards/chosen-id-reads-legacy-session`.
 
-**Cause:** finalizing copies the outcomes of every such ID into a legacy session (internal/storage/requesttable/rekey.go:46), which "does no harm, since only a stated outbox entry reads it". But any caller may state that (internal/server/service/identity.go:78), and the session has no principal scope. Chosen IDs and their numbers are guessable.
+**Cost.** An outbox of 0.2.0 whose clock was not past 1970-01-01 00:00:00.001 at an append gets 400 for that entry.
 
-**Elsewhere:** by reading, the same works for a real 0.2.0 outbox, whose ID and number appear in the history of any one key of its transaction.
+**A wrong guess.** Requiring the opening's form of the shipped clients would refuse a documented outbox whose ID is a UUID.
 
-**Fix hint:** copy and accept only openings and numbers of a 0.2.0 outbox's form. Require `read` before comparing content for a principal other than the session's owner.
+**What remains.** A writer who knows the exact ID and number of an entry from before the upgrade, or of a chosen ID of that form, can still confirm a guess of its content. A terminal with new credentials sends the same bytes and needs that answer. Telling them apart needs the session's owner at the leader's decision, and a `read` check there; that was not attempted. A node of 0.3.0 still accepts any ID.
