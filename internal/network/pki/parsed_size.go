@@ -37,8 +37,8 @@ func checkParsedSize(presented []*x509.Certificate) error {
 func countListBytes(value reflect.Value) (sizeBytes int) {
 	switch value.Kind() {
 	case reflect.Struct:
-		for index := range value.NumField() {
-			sizeBytes += countListBytes(value.Field(index))
+		for _, field := range value.Fields() {
+			sizeBytes += countListBytes(field)
 		}
 	case reflect.Slice:
 		element := value.Type().Elem()

@@ -145,7 +145,7 @@ func TestRequestsWithoutACredentialShareOneRate(t *testing.T) {
 		startTime := time.Now()
 		for _, connection := range connections {
 			senders.Go(func() {
-				defer connection.Close()
+				defer connection.NetConn().Close()
 				_, err := io.WriteString(connection, strings.Repeat(request+" HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n", requestCount))
 				for index, input := 0, bufio.NewReader(connection); index < requestCount && err == nil; index++ {
 					var response *http.Response
