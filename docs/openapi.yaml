@@ -1912,7 +1912,7 @@ components:
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
     PrincipalChange:
       type: object
-      description: To replace a principal, give its current `transaction_id`. A modified Principal is a valid body.
+      description: To replace a principal, give its current `transaction_id`. A modified Principal is a valid body. Without `rate_limit`, the current limit stays, and an empty object removes it.
       additionalProperties: false
       properties:
         certificates:
