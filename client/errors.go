@@ -117,6 +117,8 @@ type Error struct {
 	Message string
 	// Outcome covers every attempt of a write. It is empty for a read.
 	Outcome Outcome
+	// DependsOnEarlierCall is set if Outcome is OutcomeUnknown although no attempt of this call entered a log.
+	DependsOnEarlierCall bool
 	// RequestID is zero for a read and for a write that was assigned none.
 	RequestID RequestID
 	// Transaction is set if Commit, or a method that calls it, has OutcomeUnknown. It includes the RequestID, so committing it resolves the outcome.
@@ -189,7 +191,7 @@ func (c Code) isRetryable() bool {
 // A conflict stays as it is, since it proves that no call has executed this content.
 func (e *Error) includeEarlierCalls() *Error {
 	if e.Outcome == OutcomeNotSubmitted && e.Code != ErrRequestConflict {
-		e.Outcome = OutcomeUnknown
+		e.Outcome, e.DependsOnEarlierCall = OutcomeUnknown, true
 	}
 	return e
 }

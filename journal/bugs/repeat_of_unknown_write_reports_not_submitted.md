@@ -10,4 +10,4 @@ Case: `repeat_of_unknown_write_reports_not_submitted`. Found by a model tester o
 
 **Test.** `client/TestRepeatUnderACallersIDIsNeverNotSubmitted`. Only the case covers Python.
 
-**Cost.** The first attempt under a chosen ID also reports `unknown`, since the client cannot know that it is the first.
+**Cost.** The first attempt under a chosen ID also reports `unknown`, since the client cannot know that it is the first. Go's `Error.DependsOnEarlierCall` keeps the distinction, which the chaos run needs to check that an unsubmitted write never commits.

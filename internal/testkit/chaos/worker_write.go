@@ -88,7 +88,7 @@ func (o *operation) convertResult(result client.Result, err error) answer {
 	switch {
 	case err == nil:
 		return answer{Outcome: outcomeSuccess, ID: result.TransactionID}
-	case failure == nil || failure.Outcome == client.OutcomeUnknown:
+	case failure == nil || failure.Outcome == client.OutcomeUnknown && !failure.DependsOnEarlierCall:
 		return answer{Outcome: outcomeUnknown}
 	case failure.Code == client.ErrConditionFailed:
 		return answer{Outcome: outcomeConditionFailed, ConditionIndex: failure.ConditionIndex}
