@@ -20,6 +20,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // decision is a promotion and its description. It is the content of decisionFileName.
@@ -187,6 +188,29 @@ func (p *promoter) checkContinuation(ctx context.Context, earlier *decision) err
 	return nil
 }
 
+// checkForgottenPromotion fails if the silent nodes and those whose vote may be an older copy are a majority, which could have served.
+// If every node answers, one of such a majority would have reported its decision, since only a minority of the disks may be old or empty.
+func (p *promoter) checkForgottenPromotion(ctx context.Context) error {
+	var doubtfulIDs []ledger.NodeID
+	for _, voter := range p.voters {
+		if voter.Value.MayHaveBeenMember {
+			doubtfulIDs = append(doubtfulIDs, voter.ID)
+		}
+	}
+	silentCount := len(p.members) - len(p.voters)
+	if p.HasNeverServed || silentCount == 0 || silentCount+len(doubtfulIDs) < cluster.GetMajority(len(p.members)) {
+		return nil
+	}
+	if p.Cluster != nil {
+		// A cluster that serves without a final fence knows of no successor.
+		if state, err := p.Cluster.GetState(ctx); err == nil && state.FinalVersion == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("nodes %v have not seen the cluster serve since their hosts booted, so their disks may lack an earlier promotion that a silent node knows; "+
+		"start every node of the standby, or give --confirm-never-served if ledger %s has never served", doubtfulIDs, p.result.LedgerID)
+}
+
 // decidePromotion returns once a node has decided a promotion: that of an earlier run, if it must or can be continued, and otherwise a new one.
 func (p *promoter) decidePromotion(ctx context.Context) (*decision, error) {
 	if err := p.keepParticipants("answered", p.voters); err != nil {
@@ -194,6 +218,9 @@ func (p *promoter) decidePromotion(ctx context.Context) (*decision, error) {
 	}
 	// The checks precede the ballot, so that a run that is refused disturbs no other.
 	p.voters = p.participants
+	if err := p.checkForgottenPromotion(ctx); err != nil {
+		return nil, err
+	}
 	expected, _ := p.findProposal()
 	if expected == nil || !expected.IsPlanned {
 		if expected != nil && p.Cluster != nil {

@@ -45,6 +45,8 @@ type Options struct {
 	Cluster *Cluster
 	// AreOtherStandbysStopped is the operator's word that neither an older standby nor the target of a fence is, or will be, promoted.
 	AreOtherStandbysStopped bool
+	// HasNeverServed is the operator's word that no earlier promotion of this standby has served.
+	HasNeverServed bool
 	// Report receives each step that the operator should see at once.
 	Report func(message string)
 }

@@ -219,7 +219,7 @@ the peer ports of the others, and all have one base.`,
 }
 
 func newStandbyPromoteCommand() *cobra.Command {
-	var acceptsLoss, areOtherStandbysStopped, outputJSON bool
+	var acceptsLoss, areOtherStandbysStopped, hasNeverServed, outputJSON bool
 	command := &cobra.Command{
 		Use:   "promote STANDBY_DIR",
 		Short: "Turn the standby into the cluster",
@@ -237,13 +237,14 @@ promoted, unless you confirm that the older ones are stopped for good.`,
 	flags := addStandbyFlags(command).addKeyFlag(command)
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "promote without the cluster, and lose the writes that the standby has not received")
 	command.Flags().BoolVar(&areOtherStandbysStopped, "other-standbys-stopped", false, "confirm that each older standby, and the target of an earlier planned switch, is stopped for good")
+	command.Flags().BoolVar(&hasNeverServed, "confirm-never-served", false, "confirm that no earlier promotion of this standby has served, if a node is down and others have rebooted since the cluster's loss")
 	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, directory string) error {
 		options, err := flags.loadPromotionOptions(command, target, !acceptsLoss)
 		if err != nil {
 			return err
 		}
-		options.AreOtherStandbysStopped = areOtherStandbysStopped
+		options.AreOtherStandbysStopped, options.HasNeverServed = areOtherStandbysStopped, hasNeverServed
 		result, err := target.Promote(command.Context(), options)
 		if err != nil {
 			return err

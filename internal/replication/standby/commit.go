@@ -50,8 +50,8 @@ func (p *Promotion) Verify(key succession.PublicKey, predecessor, template *ledg
 }
 
 // CompletePromotion turns the data directory into that of a member of the decided ledger. It can be repeated after a crash at any point.
-// stopped, unless nil, is the Follower of the directory, whose Run has ended; it is closed. syncMarker is that of continuation.WriteLog.
-func CompletePromotion(ctx context.Context, options Options, promotion *Promotion, stopped *Follower, syncMarker *rejoin.SyncMarker) (err error) {
+// stopped, unless nil, is the Follower of the directory, whose Run has ended; it is closed.
+func CompletePromotion(ctx context.Context, options Options, promotion *Promotion, stopped *Follower) (err error) {
 	f := stopped
 	if f == nil {
 		f = &Follower{options: options, files: Directory(options.Store.DataDirectory)}
@@ -82,6 +82,13 @@ func CompletePromotion(ctx context.Context, options Options, promotion *Promotio
 	}
 	if err != nil {
 		return err
+	}
+	// Any other node may have made promises as a member before its disk was replaced, so it must rejoin.
+	syncMarker := options.SyncMarker
+	if mark, err := syncMarker.ReadStandbyMark(); err != nil {
+		return err
+	} else if mark != rejoin.MarkUnclaimed {
+		syncMarker = nil
 	}
 	return continuation.WriteLog(f.files.getPath(datadir.WALDirectoryName), f.writer.Store.GetPosition().Log, syncMarker)
 }

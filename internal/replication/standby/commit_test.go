@@ -16,9 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
+	"hubbard.example/ledgerkv/internal/storage/datadir"
 	"hubbard.example/ledgerkv/internal/storage/statewriter"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
+	"hubbard.example/ledgerkv/internal/storage/wal"
 	"hubbard.example/ledgerkv/internal/testkit/ledgerfixture"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -60,9 +63,12 @@ func (r *crashRecorder) setEnabled(isEnabled bool) {
 	r.isEnabled = isEnabled
 }
 
-func newFollowerOptions(directory string, genesis *ledger.Genesis) Options {
+func newFollowerOptions(t *testing.T, directory string, genesis *ledger.Genesis) Options {
+	syncMarker, err := rejoin.OpenSyncMarker(vfs.NewMem(), "marker", "boot")
+	require.NoError(t, err)
 	options := Options{
-		Store: statewriter.GetStoreOptions(directory, genesis), NodeDirectory: Directory(directory),
+		SyncMarker: syncMarker,
+		Store:      statewriter.GetStoreOptions(directory, genesis), NodeDirectory: Directory(directory),
 		Cluster: transfer.NewCluster(http.DefaultClient, []string{"http://127.0.0.1:1"}, 1), Logger: slog.New(slog.DiscardHandler),
 	}
 	options.Store.FS, options.Store.Deterministic = vfs.Default, true
@@ -107,11 +113,11 @@ func TestPromotionSurvivesACrashAtEachWrite(t *testing.T) {
 	for seed := range uint64(2) {
 		random, directory, recorder := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), new(crashRecorder)
 		source := ledgerfixture.New(t).ExtendLedger(2+random.IntN(3), 'a')
-		options := newFollowerOptions(directory, source.Genesis)
+		options := newFollowerOptions(t, directory, source.Genesis)
 		options.Store.FS = recorder.wrapFileSystem(directory)
 		follower, promotion := preparePromotion(t, options, source, random)
 		recorder.setEnabled(true)
-		require.NoError(t, CompletePromotion(t.Context(), options, promotion, follower, nil))
+		require.NoError(t, CompletePromotion(t.Context(), options, promotion, follower))
 		recorder.setEnabled(false)
 		expected, visited := describeMember(t, directory, promotion.Genesis), map[string]bool{}
 		for index, image := range recorder.images {
@@ -125,11 +131,40 @@ func TestPromotionSurvivesACrashAtEachWrite(t *testing.T) {
 				path := filepath.Join(crashed, name)
 				require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
 			}
-			err := CompletePromotion(t.Context(), newFollowerOptions(crashed, source.Genesis), promotion, nil, nil)
+			err := CompletePromotion(t.Context(), newFollowerOptions(t, crashed, source.Genesis), promotion, nil)
 			require.NoError(t, err, "a crash prevents the promotion: seed %d, write %d", seed, index)
 			require.Equal(t, expected, describeMember(t, crashed, promotion.Genesis), "seed %d, write %d", seed, index)
 		}
 		require.Greater(t, len(visited), 20)
 		t.Logf("seed %d has %d crash states", seed, len(visited))
+	}
+}
+
+// Each completion follows a restart, and is repeated as after a crash before the node's trust.json.
+func TestOnlyAnUnclaimedMarkerSparesThePromotedNodeItsRejoin(t *testing.T) {
+	for mark, expected := range map[rejoin.StandbyMark]rejoin.DiskCheckResult{
+		rejoin.MarkUnclaimed: rejoin.DiskIsCurrent, rejoin.MarkAbsent: rejoin.DiskUnverified, rejoin.MarkClaimed: rejoin.DiskIsOutdated,
+	} {
+		source := ledgerfixture.New(t).ExtendLedger(2, 'a')
+		options := newFollowerOptions(t, t.TempDir(), source.Genesis)
+		follower, promotion := preparePromotion(t, options, source, rand.New(rand.NewPCG(0, 0)))
+		if mark == rejoin.MarkClaimed {
+			require.NoError(t, options.SyncMarker.RecordSync(7, 7))
+		}
+		if mark != rejoin.MarkAbsent {
+			actual, err := options.SyncMarker.RecordUnclaimed()
+			require.NoError(t, err)
+			require.Equal(t, mark, actual)
+		}
+		require.NoError(t, follower.Close())
+		for range 2 {
+			require.NoError(t, CompletePromotion(t.Context(), options, promotion, nil))
+			log, recovery, err := wal.Open(wal.Options{FS: vfs.Default, Directory: follower.files.getPath(datadir.WALDirectoryName)})
+			require.NoError(t, err)
+			require.NoError(t, log.Close())
+			actual, err := options.SyncMarker.CheckDisk(0, 0, recovery.Sequence)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual, "the verdict on the promoted disk, with mark %d", mark)
+		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/statewriter"
@@ -69,7 +70,9 @@ type Options struct {
 	RetentionBytes int64
 	// BaseVersion names the archived snapshot from which an empty data directory starts. With 0 it replays every record.
 	BaseVersion ledger.Version
-	Logger      *slog.Logger
+	// SyncMarker is that of the member which the node would become. It outlasts a restart, but neither a reboot nor a new installation.
+	SyncMarker *rejoin.SyncMarker
+	Logger     *slog.Logger
 }
 
 // Follower is an open data directory of a standby node. Its methods are safe for concurrent use, apart from Close.
@@ -230,6 +233,10 @@ func (f *Follower) confirmClaims() error {
 		return err
 	} else if root.String() != claim.Root {
 		return fmt.Errorf("%w: the cluster has root %.64q at %s, and this node %s", transfer.ErrNotAuthentic, claim.Root, claim.LastID, root)
+	}
+	// A cluster that serves without a fence knows of no successor.
+	if _, err := f.options.SyncMarker.RecordUnclaimed(); err != nil {
+		return err
 	}
 	f.progress.recordCurrent(claim.requestedAt)
 	return nil

@@ -16,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -131,6 +132,8 @@ type Report struct {
 	Promotion *Promotion           `json:"promotion,omitempty"`
 	PublicKey succession.PublicKey `json:"succession_key,omitempty"`
 	Summary   string               `json:"summary,omitempty"`
+	// MayHaveBeenMember is set unless the node's sync marker excludes that. Its vote may then be an older copy.
+	MayHaveBeenMember bool `json:"may_have_been_member,omitempty"`
 	// Successor is nil unless the node knows one of the followed ledger.
 	Successor *succession.Statement `json:"successor,omitempty"`
 
@@ -303,6 +306,12 @@ func (f *Follower) drainArchive(ctx context.Context) error {
 func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof string) (*Report, error) {
 	if version := f.records.Tree.GetSize(); !f.isHeld.Load() || version > request.Version {
 		return nil, fmt.Errorf("%w: the node is at version %d, expected it to be held at or before version %d", ErrRefused, version, request.Version)
+	}
+	// The command has excluded an earlier decision.
+	if mark, err := f.options.SyncMarker.RecordUnclaimed(); err != nil {
+		return nil, err
+	} else if mark == rejoin.MarkClaimed {
+		return nil, fmt.Errorf("%w: the node has been a member of the promoted ledger since its host booted, and its directories are older copies", ErrRefused)
 	}
 	if err := f.copySiblingRecords(ctx, request, proof); err != nil {
 		return nil, fmt.Errorf("copy the records through version %d from %s: %w", request.Version, request.SourceAddress, err)

@@ -17,7 +17,6 @@ import (
 	"hubbard.example/ledgerkv/internal/base/host"
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/model/transaction"
-	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/replication/standby"
@@ -75,14 +74,11 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 	if err != nil {
 		return false, err
 	}
-	// Only the process that accepted the promotion knows that its disk is no older copy.
 	var follower *standby.Follower
-	var syncMarker *rejoin.SyncMarker
 	if promotion == nil {
 		if follower, err = s.serveClients(ctx); err == nil {
 			promotion, err = s.acceptor.ReadDecision()
 		}
-		syncMarker = n.directory.SyncMarker
 	}
 	if promotion == nil {
 		if follower != nil {
@@ -91,7 +87,7 @@ func runStandby(ctx context.Context, options Options, base vfs.FS) (isPromoted b
 		return false, err
 	}
 	n.logger.Info("promoted", "ledger_id", promotion.Genesis.LedgerID, "last_kept_transaction_id", promotion.Genesis.Parent.TransactionID)
-	if err := standby.CompletePromotion(context.WithoutCancel(ctx), s.getFollowerOptions(), promotion, follower, syncMarker); err != nil {
+	if err := standby.CompletePromotion(context.WithoutCancel(ctx), s.getFollowerOptions(), promotion, follower); err != nil {
 		return false, fmt.Errorf("complete the promotion: %w", err)
 	}
 	if err := config.ReplaceStandbyFile(n.config.Directory, promotion.Genesis); err != nil {
@@ -222,7 +218,7 @@ func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Followe
 }
 
 func (s *standbyNode) getFollowerOptions() standby.Options {
-	options := standby.Options{Store: s.getStoreOptions(), NodeDirectory: s.acceptor.NodeDirectory, BaseVersion: s.settings.BaseVersion, Logger: s.logger}
+	options := standby.Options{Store: s.getStoreOptions(), NodeDirectory: s.acceptor.NodeDirectory, BaseVersion: s.settings.BaseVersion, SyncMarker: s.directory.SyncMarker, Logger: s.logger}
 	options.Store.SystemObserver = func(items []transaction.Item, version ledger.Version) {
 		s.security.ApplySystemItems(items, version)
 		s.succession.ApplyItems(items)

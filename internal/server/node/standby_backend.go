@@ -17,6 +17,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/membership"
+	"hubbard.example/ledgerkv/internal/replication/rejoin"
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/health"
 	"hubbard.example/ledgerkv/internal/server/instance"
@@ -126,8 +127,9 @@ func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, reques
 		s.markPromoted()
 		return report, nil
 	case step == standby.StepQuery, step == standby.StepPromise, step == standby.StepCommit:
-		report.NodeID, report.Successor = s.config.NodeID, view.Successor
-		return report, nil
+		mark, err := s.directory.SyncMarker.ReadStandbyMark()
+		report.NodeID, report.Successor, report.MayHaveBeenMember = s.config.NodeID, view.Successor, mark != rejoin.MarkUnclaimed
+		return report, err
 	}
 	return s.executeFollowerStep(ctx, step, request, proof)
 }

@@ -10,6 +10,10 @@ func init() {
 	registerMutations(
 		newMutation("pending-delta-of-the-successor", "./internal/replication/standby", "TestPromotionSurvivesACrashAtEachWrite", "a crash prevents the promotion",
 			replaceText("replication/standby/open.go", "options.NextGenesis = ledgers[index-1]", "options.NextGenesis = nil")),
+		newMutation("old-disk-skips-its-rejoin", "./internal/replication/standby", "TestOnlyAnUnclaimedMarkerSparesThePromotedNodeItsRejoin", "the verdict on the promoted disk",
+			replaceText("replication/standby/commit.go", "mark != rejoin.MarkUnclaimed {", "mark == rejoin.MarkClaimed {")),
+		newMutation("forgotten-promotion-decided-again", "./tests", "TestReinstalledNodeStartsNoSecondHistory", "a second promotion was not refused",
+			replaceText("admin/promotion/decision.go", "p.HasNeverServed || silentCount == 0", "true || silentCount == 0")),
 		newMutation("restore-ignores-the-final-fence", restores, successors, "a restore passed over a successor",
 			replaceText(checkPath, "promotedID = fence.FencedFor", "")),
 		newMutation("restore-ignores-a-later-ledger", restores, successors, "a restore passed over a successor",
