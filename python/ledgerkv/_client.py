@@ -372,7 +372,7 @@ class Client:
         query = self._build_scan_query(prefix, "", "", False, None) | {"count_only": "true", "limit": 1}
         through = through or self._read_json("/v1/kv", query, _codec.decode_page, is_bulk=True).read_at
         body: JsonObject = {"prefix": prefix, "confirm": _codec.check_string("confirm", confirm), "through": _codec.format_transaction_id(through)}
-        total_count, is_lower_bound = 0, False
+        total_count, is_lower_bound, ledger_id = 0, False, self._transport.ledger_id
         next_key: str | None = _codec.check_string("start_after", start_after)
         while next_key is not None:
             request = Request("/v1/delete-prefix", LatencyClass.BULK, _codec.encode_json(body | {"start_after": next_key}), is_write=True)
@@ -384,7 +384,10 @@ class Client:
                     failure.outcome = "unknown"
                 raise attribute_to_write(failure, None) from None
             total_count, is_lower_bound = total_count + deleted_count, is_lower_bound or request.attempt_count > 1
-            if last_id is not None:
+            previous_id, ledger_id = ledger_id, self._transport.ledger_id
+            if previous_id and previous_id != ledger_id:  # A successor may lack the deletes of the earlier pages.
+                total_count, is_lower_bound, next_key = 0, True, start_after
+            elif last_id is not None:
                 self.advance_session_token(last_id)
         return PrefixDeleteResult(total_count, is_lower_bound)
 
