@@ -121,11 +121,11 @@ func TestPromotionSurvivesACrashAtEachWrite(t *testing.T) {
 		recorder.setEnabled(false)
 		expected, visited := describeMember(t, directory, promotion.Genesis), map[string]bool{}
 		for index, image := range recorder.images {
-			if content := fmt.Sprint(image); visited[content] {
+			imageText := fmt.Sprint(image)
+			if visited[imageText] {
 				continue
-			} else {
-				visited[content] = true
 			}
+			visited[imageText] = true
 			crashed := t.TempDir()
 			for name, content := range image {
 				path := filepath.Join(crashed, name)
