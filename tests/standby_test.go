@@ -986,7 +986,7 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 	cluster := startCluster(ctx, t, localcluster.Options{NodeCount: 1})
 	first, second := startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1}), startStandby(ctx, t, cluster, localcluster.Options{NodeCount: 1})
 	writer := newClient(t, cluster.GetEndpoints()...)
-	written, err := writer.Put(ctx, "key", []byte("value to damage"))
+	written, err := writer.Put(ctx, "key", []byte("value"))
 	require.NoError(t, err)
 	waitForStandby(ctx, t, written.TransactionID, first.Nodes[0], second.Nodes[0])
 
@@ -1007,16 +1007,6 @@ func TestUnsafePromotionsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(first.GetConfigDirectory(), "promotion.json"), decision, 0o600))
 
-	paths, err := filepath.Glob(filepath.Join(second.Nodes[0].GetLedgerDirectory(), "*"))
-	require.NoError(t, err)
-	for _, path := range paths {
-		editFile(t, path, func(content []byte) []byte {
-			return bytes.Replace(content, []byte("to damage"), []byte("is broken"), 1)
-		})
-	}
-	waitUntil(ctx, t, "the damaged node is refused", func() bool {
-		return strings.Contains(runFailingCommand(ctx, t, 1, append(listSwitchArguments(cluster, second), "--other-standbys-stopped")...), "verify the open chunk")
-	})
 	_, err = writer.Put(ctx, "key", nil)
 	require.NoError(t, err)
 

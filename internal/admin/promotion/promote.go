@@ -203,7 +203,7 @@ func (p *promoter) keepParticipants(step string, results []NodeResult[standby.Re
 func (p *promoter) advanceParticipants(ctx context.Context, step standby.Step, request *standby.StepRequest) error {
 	timeout := stepTimeout
 	if request.IsPlanned {
-		timeout = plannedStepTimeout
+		timeout = p.getPlannedTimeout(step)
 	}
 	startTime := time.Now()
 	results := p.sendStep(ctx, p.listParticipants(), step, *request, timeout)
@@ -229,7 +229,7 @@ func (p *promoter) inspectNodes(ctx context.Context) error {
 		}
 		isFenced, p.baseFenceVersion = state.FencedFor != "", state.FenceVersion
 	}
-	results := p.sendStep(ctx, p.listParticipants(), standby.StepInspect, standby.StepRequest{IsPlanned: p.Cluster != nil}, inspectTimeout)
+	results := p.repeatInspection(ctx)
 	for index, result := range results {
 		switch report := result.Value; {
 		case report == nil:

@@ -173,7 +173,7 @@ func newStandbyStatusCommand() *cobra.Command {
 		Use:   "status STANDBY_DIR",
 		Short: "Show how far each node of a standby has come",
 		Long: `Show how far each node of a standby has come. LAG bounds the age of the oldest write
-that a node lacks. The exit status is 0 if every node is ready, is registered and reaches
+that a node lacks. The exit status is 0 if every node is ready, is registered, has no alarm and reaches
 the peer ports of the others, and all have one base.`,
 		Example: "  ledgerkv standby status standby",
 		Args:    cobra.ExactArgs(1),
@@ -192,6 +192,9 @@ the peer ports of the others, and all have one base.`,
 			}
 			if statuses = append(statuses, status); !status.Ready {
 				failures = errors.Join(failures, fmt.Errorf("node %d: %.1000q", result.ID, status.Detail))
+			}
+			for _, alarm := range status.Alarms {
+				failures = errors.Join(failures, fmt.Errorf("node %d: %.1000q", result.ID, alarm))
 			}
 			if state := status.Standby; state != nil && !status.Committed.IsZero() {
 				lag, base, baseVersions[state.BaseVersion] = fmt.Sprintf("%.1fs", state.LagSeconds), fmt.Sprint(state.BaseVersion), true

@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -102,6 +103,9 @@ type Follower struct {
 	failure                error
 	// failedRoundCount counts the rounds since the last that read the cluster. Each asks another endpoint.
 	failedRoundCount int
+	selector         memberSelector
+	// refusalSource is nil, or starts with the member that answered the last planned StepInspect.
+	refusalSource *transfer.Cluster
 	// savedEndpoints is the content of endpointsFileName.
 	savedEndpoints endpointsFile
 	// lastArchivedVersion is the last record that came from the archive. Whoever can write there may have altered an unsigned one.
@@ -136,7 +140,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer f.options.Cluster.HTTPClient.CloseIdleConnections()
 	group, ctx := errgroup.WithContext(ctx)
 	if f.options.Archive != nil {
-		group.Go(func() error { return f.maintainChunks(ctx) })
+		group.Go(func() error { return f.maintainChunks(ctx, f.writer.Store.GetLastPrunableVersion) })
 	}
 	group.Go(func() error {
 		for startTime := (time.Time{}); timing.SleepContext(ctx, roundInterval-time.Since(startTime)); {
@@ -160,6 +164,9 @@ func (f *Follower) runRound(ctx context.Context) error {
 		return f.failure
 	}
 	err := f.readCluster(ctx)
+	if f.selector.finishRound(err, len(f.options.Cluster.Endpoints)) {
+		f.options.Cluster.SelectNextNode()
+	}
 	if err == nil {
 		f.failedRoundCount = 0
 		f.lastSource.Store(f.options.Cluster.CloneSource())
@@ -187,7 +194,7 @@ func (f *Follower) runRound(ctx context.Context) error {
 // readCluster applies what the cluster has committed and signed by now.
 func (f *Follower) readCluster(ctx context.Context) error {
 	claim, err := readPosition(ctx, f.options.Cluster)
-	if err != nil {
+	if f.selector.waitDuration = time.Since(claim.requestedAt); err != nil {
 		return err
 	}
 	if claim.LastID.Version > f.records.GetLastVersion()+maxRoundVersions {
@@ -196,7 +203,9 @@ func (f *Follower) readCluster(ctx context.Context) error {
 		}
 	}
 	last := min(claim.LastID.Version, f.records.GetLastVersion()+maxRoundVersions)
-	if err := f.readMember(ctx, f.options.Cluster, last); err != nil {
+	if err := f.readMember(func(first ledger.Version) iter.Seq2[[][]byte, error] {
+		return f.selector.iteratePages(ctx, f.options.Cluster, first, last)
+	}); err != nil {
 		return err
 	}
 	if last == claim.LastID.Version && !claim.IsFenced {
@@ -242,14 +251,14 @@ func (f *Follower) confirmClaims() error {
 	return nil
 }
 
-// readMember adds the records through version last from a node that TLS has authenticated.
-func (f *Follower) readMember(ctx context.Context, source *transfer.Cluster, last ledger.Version) error {
+// readMember adds the pages of records from a node that TLS has authenticated.
+func (f *Follower) readMember(iteratePages func(first ledger.Version) iter.Seq2[[][]byte, error]) error {
 	if f.lastArchivedVersion > f.records.Tree.GetSize() {
 		if f.failure = f.resetAuthenticator(f.records.Tree); f.failure != nil {
 			return f.failure
 		}
 	}
-	for frames, err := range source.IterateRecordPages(ctx, f.records.GetLastVersion()+1, last, last) {
+	for frames, err := range iteratePages(f.records.GetLastVersion() + 1) {
 		for index := 0; index < len(frames) && err == nil; index++ {
 			err = f.addFrame(frames[index])
 		}

@@ -28,9 +28,7 @@ const replayPageBytes = 4 << 20
 
 // Open recovers the data directory, or fills an empty one from the base snapshot.
 func Open(ctx context.Context, options Options) (*Follower, error) {
-	f := &Follower{options: options, genesis: options.Store.Genesis, files: Directory(options.Store.DataDirectory)}
-	f.loadMemberEndpoints()
-	f.lastSource.Store(options.Cluster.CloneSource())
+	f := newClosedFollower(options)
 	var base baseFile
 	if exists, err := f.files.readFile(baseFileName, &base); err != nil {
 		return nil, err
@@ -61,8 +59,8 @@ func Open(ctx context.Context, options Options) (*Follower, error) {
 
 // openFiles opens the ledger of genesis, and applies its local records through version last to the store.
 func (f *Follower) openFiles(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (err error) {
-	if f.writer.Chunks, err = chunkstore.Open(f.options.Store.FS, f.files.getPath(datadir.LedgerDirectoryName), genesis); err != nil {
-		return fmt.Errorf("open the ledger: %w", err)
+	if err := f.openLedger(genesis); err != nil {
+		return err
 	}
 	// The store belongs to the ledger of its last record, and an empty one to the oldest.
 	var ledgers []*ledger.Genesis
@@ -83,6 +81,9 @@ func (f *Follower) openFiles(ctx context.Context, genesis *ledger.Genesis, last 
 	}
 	chunks, lastID := f.writer.Chunks, f.writer.Store.GetPosition().LastID
 	if version, expected, isFlushed := f.writer.Store.GetDurableRoot(); isFlushed {
+		if err := f.refetchRecords(ctx, version); err != nil {
+			return err
+		}
 		if root, err := chunks.GetRootHash(version); err != nil || root != expected {
 			return errors.Join(fmt.Errorf("%w: the ledger lacks the records through version %d that the store has", store.ErrDamaged, version), err)
 		}

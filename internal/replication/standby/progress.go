@@ -33,16 +33,8 @@ type Progress struct {
 	// Failure is why the last round did not read the cluster, or nil.
 	Failure error
 
+	origin    lagOrigin
 	isStopped bool
-}
-
-// GetLag bounds the age of the oldest write that the node may lack. Without the cluster's word, only the time of the last record does.
-func (p Progress) GetLag() time.Duration {
-	lag := max(time.Since(p.Time.GetTime()), 0)
-	if !p.CurrentAt.IsZero() && (p.Failure == nil || time.Since(p.CurrentAt) < lag) {
-		return time.Since(p.CurrentAt)
-	}
-	return lag
 }
 
 // CheckCurrent fails unless the cluster has confirmed the store within MaxReadyLag.
@@ -81,6 +73,7 @@ func (t *progressTracker) getProgress() Progress {
 
 func (t *progressTracker) recordPosition(genesis *ledger.Genesis, position store.Position, records *transfer.Authenticator) {
 	t.updateProgress(func(progress *Progress) {
+		progress.advanceOrigin(position.LastID.Version, position.Time)
 		progress.Position, progress.Membership = position, records.Verifier.GetMembership()
 		for _, note := range [][]byte{position.CheckpointNote, records.SignedNote} {
 			if checkpoint, err := genesis.ParseNote(note); err == nil && checkpoint.Version > progress.Checkpoint.Version {
@@ -91,7 +84,9 @@ func (t *progressTracker) recordPosition(genesis *ledger.Genesis, position store
 }
 
 func (t *progressTracker) recordCurrent(requestedAt time.Time) {
-	t.updateProgress(func(progress *Progress) { progress.CurrentAt = requestedAt })
+	t.updateProgress(func(progress *Progress) {
+		progress.CurrentAt, progress.origin = requestedAt, lagOrigin{startedAt: requestedAt}
+	})
 }
 
 // setFailure reports whether err ends a series of successes.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 	"time"
@@ -124,6 +125,11 @@ type Report struct {
 	// PeerFailures is set by StepInspect. It has each sibling whose peer port the node does not reach.
 	PeerFailures map[ledger.NodeID]string `json:"peer_failures,omitempty"`
 
+	// IsPending answers a planned StepInspect that must be repeated: the node still verifies its files, or the cluster still reads its request table.
+	IsPending bool `json:"pending,omitempty"`
+	// ExportSeconds is the time that a planned StepInspect has taken to copy the refusals.
+	ExportSeconds float64 `json:"export_seconds,omitempty"`
+
 	// IsPreempted is the whole answer to a step that the node has refused with succession.ErrPreempted.
 	IsPreempted bool `json:"preempted,omitempty"`
 	// These and StateID answer StepQuery, StepPromise and StepCommit. Promotion is that of Vote, and PublicKey has signed it.
@@ -239,10 +245,16 @@ func (f *Follower) inspectState(ctx context.Context, isPlanned bool) (*Report, e
 	}
 	if isPlanned {
 		// The rounds continue meanwhile.
-		source := f.options.Cluster.CloneSource()
+		source, startTime := f.getRefusalSource(), time.Now()
 		f.turn.Unlock()
 		_, _, err = readRefusals(ctx, source)
 		f.turn.Lock()
+		if report.ExportSeconds, report.IsPending = time.Since(startTime).Seconds(), errors.Is(err, errExportPending); report.IsPending {
+			err = nil
+		}
+		if f.refusalSource = nil; err == nil {
+			f.refusalSource = source
+		}
 		return report, err
 	}
 	// Any member may be the one that is down.
@@ -347,7 +359,7 @@ func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof
 	}
 	// The promotion reopens that chunk, which would cut it at any damage.
 	if err := f.writer.Chunks.VerifyOpenChunk(func(int) error { return ctx.Err() }); err != nil {
-		return nil, fmt.Errorf("verify the open chunk; if it is damaged, restart the node with an empty data directory: %w", err)
+		return nil, fmt.Errorf("verify the open chunk: %w", err)
 	}
 	return report, f.files.writeFile(holdFileName, report)
 }
@@ -361,15 +373,28 @@ func (f *Follower) copySiblingRecords(ctx context.Context, request *StepRequest,
 	defer sibling.HTTPClient.CloseIdleConnections()
 	sibling.RecordsPath = RecordsPath
 	sibling.Header.Set(ProofHeader, proof)
-	if err := f.readMember(ctx, sibling, request.Version); err != nil {
+	if err := f.readMember(func(first ledger.Version) iter.Seq2[[][]byte, error] {
+		return sibling.IterateRecordPages(ctx, first, request.Version, request.Version)
+	}); err != nil {
 		return err
 	}
 	return f.finishFrames(f.records.ReleaseThrough(ledger.Checkpoint{Version: request.Version, Root: ledger.Hash(request.Root)}))
 }
 
-// EncodeRefusals puts the version of the fence that is in force, or 0, before a result of store.ExportRefusals.
+// EncodeRefusals puts the version of the fence that is in force, or 0, before a result of store.ExportRefusals, which is empty while that is incomplete.
 func EncodeRefusals(fenceVersion ledger.Version, refusals []byte) []byte {
 	return append(codec.AppendUvarint(nil, fenceVersion), refusals...)
+}
+
+var errExportPending = errors.New("the member has not yet read its whole request table")
+
+// getRefusalSource prefers the member of the last StepInspect, which has indexed its refusals.
+func (f *Follower) getRefusalSource() *transfer.Cluster {
+	source := f.options.Cluster.CloneSource()
+	for f.refusalSource != nil && source.Endpoints[0] != f.refusalSource.Endpoints[0] {
+		source.RotateEndpoints() // No endpoint is ever removed.
+	}
+	return source
 }
 
 func readRefusals(ctx context.Context, source *transfer.Cluster) (fenceVersion ledger.Version, refusals []byte, err error) {
@@ -385,7 +410,9 @@ func readRefusals(ctx context.Context, source *transfer.Cluster) (fenceVersion l
 	}
 	decoder := codec.NewDecoder(content)
 	fenceVersion, refusals = ledger.Version(decoder.ReadUvarint()), decoder.ReadRemainder()
-	if err = decoder.Finish(); err == nil {
+	if err = decoder.Finish(); err == nil && len(refusals) == 0 {
+		err = errExportPending
+	} else if err == nil {
 		_, err = store.DecodeRefusals(refusals)
 	}
 	return fenceVersion, refusals, err
@@ -393,7 +420,7 @@ func readRefusals(ctx context.Context, source *transfer.Cluster) (fenceVersion l
 
 // copyRefusals fails unless the cluster has been fenced since before this node's last record, so that it has decided nothing later.
 func (f *Follower) copyRefusals(ctx context.Context) (Hash, error) {
-	fenceVersion, refusals, err := readRefusals(ctx, f.options.Cluster)
+	fenceVersion, refusals, err := readRefusals(ctx, f.getRefusalSource())
 	if err != nil {
 		return Hash{}, err
 	}

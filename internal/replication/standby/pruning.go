@@ -10,6 +10,7 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/timing"
 	"hubbard.example/ledgerkv/internal/storage/archiveaudit"
+	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -17,15 +18,42 @@ import (
 const inspectionInterval = 2 * time.Second
 
 // maintainChunks keeps sharedVersion current, so that a promotion lists nothing, and prunes. It outlasts every failure.
-func (f *Follower) maintainChunks(ctx context.Context) error {
+func (f *Follower) maintainChunks(ctx context.Context, getLastPrunableVersion func() ledger.Version) error {
 	for hasFailed := false; timing.SleepUntilTick(ctx, inspectionInterval); {
-		err := errors.Join(f.advanceSharedVersion(ctx), f.pruneChunks(ctx))
+		err := errors.Join(f.advanceSharedVersion(ctx), f.pruneChunks(ctx, getLastPrunableVersion()))
 		if err != nil && !hasFailed && ctx.Err() == nil {
 			f.options.Logger.Warn("cannot confirm the archived chunks, so none is pruned", "error", err)
 		}
 		hasFailed = err != nil
 	}
 	return nil
+}
+
+// ReclaimSpace prunes a closed data directory until ctx ends. It does not open the store, and so works on a full disk.
+func ReclaimSpace(ctx context.Context, options Options) (err error) {
+	f := newClosedFollower(options)
+	defer func() { err = errors.Join(err, f.writer.Close()) }()
+	var state store.PruningState
+	// The store belongs to the ledger of its last record.
+	for genesis := f.genesis; genesis != nil; genesis = genesis.GetContinuedGenesis() {
+		options.Store.Genesis = genesis
+		if state, err = store.ReadPruningState(options.Store); !errors.Is(err, store.ErrIncompatible) {
+			break
+		}
+	}
+	isHeld, holdErr := f.files.readFile(holdFileName, new(Report))
+	if err := errors.Join(err, holdErr, f.openLedger(f.genesis)); err != nil {
+		return err
+	}
+	f.isHeld.Store(isHeld)
+	f.sharedVersion.Store(uint64(f.writer.Chunks.GetFirstLocalVersion() - 1))
+	f.progress.updateProgress(func(progress *Progress) { progress.Handovers = state.Chain })
+	return f.maintainChunks(ctx, func() ledger.Version { return state.LastPrunableVersion })
+}
+
+// GetSharedVersion returns the end of the chunks that the archive is known to hold.
+func (f *Follower) GetSharedVersion() ledger.Version {
+	return ledger.Version(f.sharedVersion.Load())
 }
 
 // GetVerifier returns one that knows every member so far.
@@ -61,10 +89,10 @@ func (f *Follower) advanceSharedVersion(ctx context.Context) error {
 }
 
 // pruneChunks deletes the oldest chunks beyond the retention, each after it has authenticated the archived bytes.
-func (f *Follower) pruneChunks(ctx context.Context) error {
+func (f *Follower) pruneChunks(ctx context.Context, lastPrunable ledger.Version) error {
 	chunks := f.writer.Chunks
 	names := chunks.ListSealedChunks()
-	lastPrunable := min(ledger.Version(f.sharedVersion.Load()), f.writer.Store.GetLastPrunableVersion())
+	lastPrunable = min(lastPrunable, f.GetSharedVersion())
 	retainedCount := int(min(f.options.RetentionBytes/f.genesis.ChunkSizeBytes, int64(len(names))))
 	archived := archiveaudit.NewSource(ctx, f.options.Archive, "")
 	for _, name := range names[:len(names)-retainedCount] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/standby"
@@ -30,19 +31,22 @@ func (s *Service) ReadPosition(ctx context.Context) (succession.Position, error)
 	return succession.Position{LastID: id, Root: root.String()}, err
 }
 
-// ReadRefusals implements service.StandbySource.
+// ReadRefusals implements service.StandbySource. The result has no refusals if the export needs another request.
 func (s *Service) ReadRefusals(ctx context.Context) ([]byte, error) {
 	current, err := s.Replicas.WaitUntilCurrent(ctx)
 	if err != nil {
 		return nil, err
 	}
 	fence := s.Succession.GetView().Fence
-	exportContext, cancel := context.WithDeadline(context.Background(), instance.GetDeadline(ctx))
+	// The first export reads the whole request table, which may take several requests.
+	exportContext, cancel := context.WithTimeout(context.Background(), time.Until(instance.GetDeadline(ctx))/2)
 	defer cancel()
 	// One export runs at a time, which bounds the memory.
 	refusals, err := instance.ReadDiskUntilDone(ctx, s.stagings, func() (refusals []byte, err error) {
 		err = current.ReadStore(func(committed *store.Store) (err error) {
-			refusals, err = committed.ExportRefusals(standby.MaxRefusalBytes, exportContext.Err)
+			if refusals, err = committed.ExportRefusals(standby.MaxRefusalBytes, exportContext.Err); errors.Is(err, context.DeadlineExceeded) {
+				return nil
+			}
 			return err
 		})
 		return refusals, err

@@ -13,9 +13,7 @@ func (n *Node) listFileAlarms() (alarms []string) {
 	if n.health.GetState().HasSnapshotDamage {
 		alarms = append(alarms, "a damaged snapshot file waits for its repair")
 	}
-	if identity := n.security.Identity; identity != nil && identity.GetState().IsStale {
-		alarms = append(alarms, "its TLS files are invalid, so it uses the previous ones and cannot restart")
-	}
+	alarms = append(alarms, n.listIdentityAlarms()...)
 	if current := n.replicas.Load(); current != nil && n.archive == nil {
 		chunks := current.Replica.GetChunks()
 		if first := chunks.GetFirstLocalVersion(); !chunks.IsIncomplete() && first > n.config.Genesis.GetFirstAvailableVersion() {
@@ -26,6 +24,13 @@ func (n *Node) listFileAlarms() (alarms []string) {
 		alarms = append(alarms, current.ListStallAlarms(instance.StageStallTimeout)...)
 	}
 	return alarms
+}
+
+func (n *Node) listIdentityAlarms() []string {
+	if identity := n.security.Identity; identity != nil && identity.GetState().IsStale {
+		return []string{"its TLS files are invalid, so it uses the previous ones and cannot restart"}
+	}
+	return nil
 }
 
 // getLastDeferredVersion returns 0 while no replica is open.

@@ -42,10 +42,17 @@ func (s closedArchive) AllocateReserve() error {
 	return nil
 }
 
+func (s closedArchive) releaseReserve() error {
+	if err := os.Remove(s.node.disk.GetPath(datadir.ReserveFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // ReclaimSpace releases the reserve, and archives and prunes until ctx ends. The replica is closed.
 func (s closedArchive) ReclaimSpace(ctx context.Context) error {
 	n := s.node
-	if err := os.Remove(n.disk.GetPath(datadir.ReserveFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.releaseReserve(); err != nil {
 		return err
 	}
 	// The upload of a snapshot retains tables that the store no longer needs.

@@ -49,6 +49,8 @@ type standbyNode struct {
 	stepMutex sync.Mutex
 	// failure is why the data directory was last closed, or nil.
 	failure atomic.Pointer[error]
+	// maintainer is that of the last open Follower.
+	maintainer atomic.Pointer[standbyMaintainer]
 	// peerFailures is the last result of monitorPeers, or nil.
 	peerFailures atomic.Pointer[map[ledger.NodeID]string]
 }
@@ -161,12 +163,10 @@ const promotionDrainTimeout = 250 * time.Millisecond
 const loadSampleInterval = 50 * time.Millisecond
 
 // superviseFollower keeps the data directory open until ctx ends, and returns its stopped Follower, or nil.
-// It never deletes damaged files, since they may be the last copy.
 func (s *standbyNode) superviseFollower(ctx context.Context) *standby.Follower {
 	var retries timing.Backoff
-	for ctx.Err() == nil {
-		s.replicas.SetUnavailableReason("opening its data directory, or copying its base snapshot")
-		follower, err := standby.Open(ctx, s.getFollowerOptions())
+	for repairs := s.newFollowerRepairs(); ctx.Err() == nil; {
+		follower, err := s.openFollower(ctx, repairs)
 		if err == nil {
 			s.failure.Store(nil)
 			if err = s.runFollower(ctx, follower); err == nil {
@@ -176,8 +176,9 @@ func (s *standbyNode) superviseFollower(ctx context.Context) *standby.Follower {
 		}
 		if ctx.Err() == nil {
 			s.failure.Store(&err)
-			s.logger.Error("the standby must reopen its data directory; if that is damaged, restart the node with an empty one", "error", err)
+			s.logger.Error("the standby must reopen its data directory", "error", err)
 			s.replicas.SetUnavailableReason("%v", err)
+			s.handleFault(ctx, repairs, err)
 			timing.SleepContext(ctx, retries.GetNextDelay(repair.MaxRetryDelay))
 		}
 	}
@@ -202,6 +203,8 @@ func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Followe
 		workers.Go(func() { current.Deletions.Maintain(ctx) })
 	}
 	var damage error
+	s.maintainer.Store(s.newStandbyMaintainer(current))
+	workers.Go(func() { s.maintainer.Load().maintainFiles(ctx) })
 	workers.Go(func() { ledgerread.ExpireScans(ctx, current) })
 	workers.Go(func() {
 		damage = current.WaitForError(ctx)
@@ -214,7 +217,7 @@ func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Followe
 	cancel()
 	workers.Wait()
 	current.EndUse()
-	return errors.Join(err, damage)
+	return errors.Join(err, cmp.Or(damage, follower.GetStore().GetDamage()))
 }
 
 func (s *standbyNode) getFollowerOptions() standby.Options {

@@ -46,6 +46,7 @@ func (s *standbyNode) GetStatus() cluster.Status {
 		Detail:            cmp.Or(s.security.DescribeExpiredCertificate(), s.describeSuccession(), local.Detail),
 		Successor:         s.succession.GetView().Successor,
 		CheckpointVersion: local.Checkpoint.Version,
+		Alarms:            s.listAlarms(progress),
 		Standby:           &cluster.StandbyStatus{SuccessorID: s.settings.Successor.LedgerID, LagSeconds: progress.GetLag().Seconds()},
 	}
 	if status.Ready = status.Detail == ""; local.Checkpoint.Version != 0 {
@@ -80,6 +81,7 @@ func (s *standbyNode) newMetricsRegistry() *prometheus.Registry {
 		return metric.ConvertBool(s.replicas.Load() != nil && status.Standby.BaseVersion != s.settings.BaseVersion)
 	})
 	addGauge("applied_version", "Last version in the standby node's store.", func(status cluster.Status) float64 { return float64(status.Committed.Version) })
+	registry.MustRegister(s.health.Metrics.ListCollectors()...)
 	registry.MustRegister(s.fileMetrics...)
 	registry.MustRegister(s.security.ListCollectors()...)
 	registry.MustRegister(s.ledger.ListCollectors()...)
@@ -138,6 +140,9 @@ func (s *standbyNode) executeFollowerStep(ctx context.Context, step standby.Step
 	current, err := s.replicas.GetInstance()
 	if err != nil {
 		return nil, err
+	}
+	if isPending, err := s.checkPlannedStep(step, request); isPending || err != nil {
+		return &standby.Report{IsPending: true}, err
 	}
 	// The step's own requests can outlast ctx, whose memory the next request uses.
 	stepContext, cancel := context.WithDeadline(context.Background(), instance.GetDeadline(ctx))

@@ -71,7 +71,10 @@ func (r *Repairer) runUntilChunkSignal(ctx context.Context, run func(context.Con
 }
 
 func (r *Repairer) repairChunk(ctx context.Context, damage *chunkstore.DamageError, omitsArchive bool, throttle pacing.Throttle) (isRepaired bool) {
-	sources := catchup.ChunkSources{Peers: r.Peers.ListSources(r.Current.GetStatus().LeaderID), Archive: r.Archive, OmitsArchive: omitsArchive}
+	sources := catchup.ChunkSources{Archive: r.Archive, OmitsArchive: omitsArchive}
+	if r.Peers != nil {
+		sources.Peers = r.Peers.ListSources(r.Current.GetStatus().LeaderID)
+	}
 	err := catchup.RepairChunk(ctx, r.Current.Replica.GetChunks(), damage, sources, throttle)
 	if omitsArchive && errors.Is(err, catchup.ErrNoSource) {
 		_, suffixErr := catchup.RepairHeldSuffix(ctx, r.Current.Replica.GetChunks(), damage, sources, throttle)

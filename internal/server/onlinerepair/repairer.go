@@ -56,7 +56,12 @@ func New(options Options) *Repairer {
 
 // ListWorkers returns the tasks that run while the replica is open.
 func (r *Repairer) ListWorkers() []func(context.Context) {
-	return []func(context.Context){r.servePeers, r.releaseLeases, r.requestRebuild, r.reportReadDamage, r.repairChunks, r.repairSnapshots, r.ReportMissingChunks}
+	return append(r.ListChunkWorkers(), r.servePeers, r.releaseLeases, r.requestRebuild, r.repairSnapshots)
+}
+
+// ListChunkWorkers returns those that repair chunks. A standby runs only these, without Options.Peers.
+func (r *Repairer) ListChunkWorkers() []func(context.Context) {
+	return []func(context.Context){r.reportReadDamage, r.repairChunks, r.ReportMissingChunks}
 }
 
 // ReportDamage starts the repair that err calls for, and reports whether there is one.

@@ -61,7 +61,9 @@ func (s *Scrubber) Run(ctx context.Context) {
 	workers.Go(func() { s.adjustScrubRate(ctx) })
 	workers.Go(func() { repeatPass(ctx, &s.Progress.storeDueAt, s.scrubStore) })
 	workers.Go(func() { repeatPass(ctx, &s.Progress.chunksDueAt, s.scrubChunks) })
-	workers.Go(func() { repeatPass(ctx, new(time.Time), s.scrubLog) })
+	if s.Current.Follower == nil { // A standby has no log.
+		workers.Go(func() { repeatPass(ctx, new(time.Time), s.scrubLog) })
+	}
 	for timing.SleepUntilTick(ctx, scrubSaveInterval) {
 		s.saveScrubPosition()
 	}

@@ -39,8 +39,8 @@ func (s *Supervisor) releaseHeldLog() {
 	}
 }
 
-// waitForDiskSpace returns when the disk has enough free space, or ctx ends.
-func (s *Supervisor) waitForDiskSpace(ctx context.Context, cause error) {
+// WaitForDiskSpace returns when the disk has enough free space, or ctx ends. It uses no peer and no log, so a standby calls it too.
+func (s *Supervisor) WaitForDiskSpace(ctx context.Context, cause error) {
 	s.Logger.Error("disk is full; not serving until space is free", "cause", cause)
 	s.Replicas.SetUnavailableReason("disk is full: %v", cause)
 	s.Health.Metrics.DiskFull.Set(1)

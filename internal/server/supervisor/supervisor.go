@@ -153,7 +153,7 @@ func (s *Supervisor) handleFailure(ctx context.Context, cause error) error {
 		s.refuseAfterDivergence(ctx, cause.Error())
 	case repair.ActionWaitForDiskSpace:
 		s.releaseHeldLog()
-		return s.runWithResponder(ctx, func(ctx context.Context) { s.waitForDiskSpace(ctx, cause) })
+		return s.runWithResponder(ctx, func(ctx context.Context) { s.WaitForDiskSpace(ctx, cause) })
 	case repair.ActionHandleFailedWrite:
 		return s.handleFailedWrite(ctx, cause)
 	case repair.ActionHandleUnreadableFile:

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -81,7 +82,11 @@ func (s *Store) ApplyEntry(position cluster.LogPosition, batch *transaction.Batc
 }
 
 func (s *Store) storeInactiveLocked(name string, row requesttable.InactiveClient) {
-	s.active.Rows[string(appendRowKey(nil, keyspaceInactive, name))] = row.Encode()
+	value := row.Encode()
+	s.active.Rows[string(appendRowKey(nil, keyspaceInactive, name))] = value
+	if s.refusalIndex != nil {
+		s.refusalIndex.recordChange(strings.Clone(name), newRefusalRow(row, value))
+	}
 }
 
 // readInactiveClients returns the stored rows of the inactive clients in batch.

@@ -62,6 +62,11 @@ func (e *DigestMismatchError) computeOffset() digestOffset {
 	return digestOffset{Digest: difference.String(), KeyCount: int64(e.expected.KeyCount - e.actual.KeyCount)}
 }
 
+// HasSameOffset reports whether the rows of both passes differ from their digests by the same amount.
+func (e *DigestMismatchError) HasSameOffset(other *DigestMismatchError) bool {
+	return e.computeOffset() == other.computeOffset()
+}
+
 // readDigestOffsets leaves a missing or damaged file to the next comparison with the voters.
 func (o Options) readDigestOffsets() []digestOffset {
 	var stored digestOffsetsFile

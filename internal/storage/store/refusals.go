@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"hubbard.example/ledgerkv/internal/base/codec"
-	"hubbard.example/ledgerkv/internal/storage/engine"
 	"hubbard.example/ledgerkv/internal/storage/requesttable"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -15,69 +14,50 @@ import (
 // ErrTooManyRefusals reports a result of ExportRefusals above its limit.
 var ErrTooManyRefusals = errors.New("the request table has too many refusals and expired request numbers")
 
+var errUpgradePending = errors.New("the upgrade to cluster version 3 is still being flushed")
+
 // ExportRefusals returns what the request table has beyond one that was rebuilt from the records: the forgotten dates,
-// and each client's refusals and expired number. Replicas at one position return equal bytes. checkCanceled is called for each stored row.
+// and each client's refusals and expired number. Replicas at one position return equal bytes.
+// Only the first of a series of calls reads the stored rows. It calls checkCanceled after each, and the next call continues after its error.
 func (s *Store) ExportRefusals(maxBytes int, checkCanceled func() error) ([]byte, error) {
+	s.exportMutex.Lock()
+	defer s.exportMutex.Unlock()
 	s.databaseMutex.RLock()
 	defer s.databaseMutex.RUnlock()
 	if err := s.checkUsable(); err != nil {
 		return nil, err
 	}
+	errTooMany := fmt.Errorf("%w: they exceed %d bytes", ErrTooManyRefusals, maxBytes)
+	index, err := s.completeRefusalIndex(maxBytes, checkCanceled)
+	if errors.Is(err, ErrTooManyRefusals) {
+		return nil, errTooMany
+	} else if err != nil {
+		return nil, err
+	}
 	// rows holds nil for a client in memory that needs no row, since that hides its stored one.
-	rows, unflushed, sizeBytes := map[string][]byte{}, map[string][]byte{}, 0
-	addRow := func(name string, row requesttable.InactiveClient, isNeeded bool) {
+	rows, sizeBytes := map[string][]byte{}, 0
+	s.mutex.RLock()
+	if s.refusalIndex != index || index.rows == nil || index.clusterVersion != s.applied.ClusterVersion {
+		s.mutex.RUnlock()
+		return nil, errors.New("the index of the refusals was discarded during the export")
+	}
+	expiry, inactiveRows := s.applied.Expiry, maps.Clone(index.rows)
+	s.requests.VisitActiveRefusals(func(name string, row requesttable.InactiveClient, isNeeded bool) {
 		if rows[name] = nil; isNeeded {
 			rows[name] = row.Encode()
 			sizeBytes += len(name) + len(rows[name])
 		}
-	}
-	s.mutex.RLock()
-	if s.getVisibleRekeyingLocked() != nil {
-		s.mutex.RUnlock()
-		return nil, errors.New("the upgrade to cluster version 3 is still being flushed")
-	}
-	forgotten := s.applied.Expiry.ForgottenDates
-	s.requests.VisitActiveRefusals(addRow)
-	for _, table := range append(slices.Clone(s.frozen), s.active) {
-		for key, value := range table.Rows {
-			if keyspace(key[0]) == keyspaceInactive {
-				unflushed[key[1:]] = value
-			}
-		}
-	}
-	view := s.database.AcquireView()
-	s.mutex.RUnlock()
-	defer view.Release()
-
-	addInactiveRow := func(name, value []byte) error {
-		if _, isSuperseded := rows[string(name)]; isSuperseded || forgotten.ContainsClient(name) || forgotten.ContainsIdempotencyKey(name, value) {
-			return nil
-		}
-		stored, err := requesttable.DecodeInactiveClient(value)
-		if err != nil {
-			return engine.MarkDamage(err)
-		}
-		if row, isNeeded := stored.ExtractRefusals(); isNeeded {
-			addRow(string(name), row, true)
-		}
-		return nil
-	}
-	err := scanRows(view, keyspaceInactive, engine.KeyRange{}, func(name, value []byte) error {
-		if _, isSuperseded := unflushed[string(name)]; isSuperseded {
-			return nil
-		} else if sizeBytes > maxBytes {
-			return ErrTooManyRefusals
-		}
-		return errors.Join(checkCanceled(), addInactiveRow(name, value))
 	})
-	for name, value := range unflushed {
-		err = errors.Join(err, addInactiveRow([]byte(name), value))
+	s.mutex.RUnlock()
+	for name, row := range inactiveRows {
+		if _, isSuperseded := rows[name]; !isSuperseded && !expiry.isRowExpired(keyspaceInactive, []byte(name), row.stored) {
+			rows[name], sizeBytes = row.exported, sizeBytes+len(name)+len(row.exported)
+		}
 	}
 	if sizeBytes > maxBytes {
-		return nil, fmt.Errorf("%w: they exceed %d bytes", ErrTooManyRefusals, maxBytes)
-	} else if err != nil {
-		return nil, s.database.CheckError(err)
+		return nil, errTooMany
 	}
+	forgotten := expiry.ForgottenDates
 	encoded := codec.AppendUvarint(codec.AppendUvarint(nil, forgotten.Start), forgotten.End)
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
 		if rows[name] != nil {

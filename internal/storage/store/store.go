@@ -144,8 +144,8 @@ type Store struct {
 	largeRows     liverows.LargeRowIndex
 	spareDeltas   spareDeltaCache
 
-	// Lock order: scrubMutex, databaseMutex, fileHashesMutex, that of scanner, mutex.
-	scrubMutex sync.Mutex
+	// Lock order: scrubMutex or exportMutex, databaseMutex, fileHashesMutex, that of scanner, mutex.
+	scrubMutex, exportMutex sync.Mutex
 	// databaseMutex is held shared while database is used, and exclusively to
 	// close it or to move it past the applied position.
 	databaseMutex sync.RWMutex
@@ -180,6 +180,8 @@ type Store struct {
 	requests      *requesttable.Table
 	durable       metadata
 	systemVersion atomic.Uint64
+	// refusalIndex is nil except around the calls of ExportRefusals. It is read and replaced under mutex.
+	refusalIndex *refusalIndex
 	// visible is replaced under mutex, and read without it.
 	visible atomic.Pointer[visibleState]
 	// rekeying is nil except around the upgrade to cluster version 3. It is replaced while mutex is held, also for reading.
@@ -309,7 +311,7 @@ func (s *Store) loadDurableState() error {
 	defer s.mutex.Unlock()
 	s.applied, s.active, s.requests = s.durable.progress, memtable.NewTable(s.durable.LastID.Version, 0), requests
 	s.publishStateLocked()
-	s.lastFlush, s.unflushedBytes = s.durable, 0
+	s.lastFlush, s.unflushedBytes, s.refusalIndex = s.durable, 0, nil
 	s.systemVersion.Store(uint64(s.durable.LastID.Version))
 	return nil
 }
