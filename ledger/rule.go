@@ -39,13 +39,18 @@ type Rule struct {
 	RequiresAbsent string `json:"requires_absent"`
 }
 
+// MatchesKey reports whether the valid rule applies to a write of key.
+func (r *Rule) MatchesKey(key []byte) bool {
+	start := r.Write[:len(r.Write)-len(idPlaceholder)]
+	return len(key) >= len(start) && string(key[:len(start)]) == start
+}
+
 // AppendRequiredPrefix appends the prefix under which no key may exist when key is written, if the valid rule matches key.
 func (r *Rule) AppendRequiredPrefix(buffer, key []byte) (_ []byte, matches bool) {
-	start := r.Write[:len(r.Write)-len(idPlaceholder)]
-	if len(key) < len(start) || string(key[:len(start)]) != start {
+	if !r.MatchesKey(key) {
 		return buffer, false
 	}
-	id, _, _ := bytes.Cut(key[len(start):], []byte("/"))
+	id, _, _ := bytes.Cut(key[len(r.Write)-len(idPlaceholder):], []byte("/"))
 	before, after, _ := strings.Cut(r.RequiresAbsent, idPlaceholder)
 	return append(append(append(buffer, before...), id...), after...), true
 }

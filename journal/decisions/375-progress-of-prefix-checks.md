@@ -24,7 +24,7 @@ Only the last was built. The others were rejected by reasoning, apart from a rev
 - **One submission waits.** It is split from its forwarded message. All its missing prefixes are queued at once, including those of its next stream lines. Each prefix knows its waits, so a load costs the same under any backlog.
   The unapplied writes are passed once for all loads of a round, and no longer once for each load.
 - **Cuts.** Each key has its version, and a lookup compares that with the cuts. A cut therefore discards nothing and blocks no load.
-- **One lookup.** `checkPrefixes` returns the first failed check, and the evaluation uses that result. No later code can take an unknown prefix for an absent one. Each lookup costs 256 in the round's and the bulk governor's accounts.
+- **One lookup.** `checkPrefixes` returns the first failed check, and the evaluation uses that result. No later code can take an unknown prefix for an absent one. Each lookup costs 128 in the round's account. A bulk request's last pass also counts for the governor, and the entry node admits by the same cost.
 - **Memory.** The waits of each priority may reserve 8 MiB. One may exceed that, and the others then wait in order. The reservation assumes keys that are little longer than their prefix, so keys of 1 KiB under short prefixes can take ten times as much.
 - **The cache.** Read-ahead stops at 48 MiB over all segments, and starts only at a segment's eighth miss. A segment evicts another only after as many misses as that one has keys, so the reloaded keys are proportional to the misses.
   Single prefixes have their own 8 MiB, since they would otherwise push a full read-ahead over the limit every few seconds.
@@ -51,11 +51,13 @@ Single runs of the cases on eight shared cores of a host with a load average of 
 ## Cost
 
 - Segments that do not fit together share the cache, and the rest costs one short scan per new prefix. The manual used to give a limit per segment, which two segments already broke.
-- Under a limited bulk budget, writes under rules are paced by their lookups too. Under 32 rules, a transaction of 1,000 puts counts as much as 16 without rules.
+- Under a limited bulk budget, writes under rules are paced by their lookups too. Under 32 rules, a transaction of 1,000 puts counts as much as nine without rules.
 - A transaction is evaluated in one step. At the limits that is 32,000 lookups, for which small writes wait. This was not timed.
 
 ## What failed
 
+- The first version charged 256 per lookup on the leader only, and for every pass. A model tester showed that the leader's queue then held 17 s of admitted work ([the bug](../bugs/ruled_bulk_writes_starve_other_principals.md)).
+  The same tester found that the new test of the cache had lost the exact check of its size, that a window kept up to 512 keys after deleted ones, and that a waiting submission counted as a paced backlog. All are corrected.
 - The seeded test did not notice when a page or a released window missed a later write: with small limits it seldom reaches a page. Both mutations survived until `TestLoadInProgressSeesALaterHold` scripted them.
 - On the busy host, `rule_checks_escape_bulk_pacing` also passed on release 0.3.0, because under one bulk transaction a second got through. `TestRuleChecksCountTowardTheCostOfARound` counts instead of timing.
 - The mutation `prefix/load-ignores-the-fence` survived and was removed. A completion now holds the speculation that started it, so after a rollback it can change only the dropped one, and the fence check merely saves that work.

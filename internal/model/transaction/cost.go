@@ -1,6 +1,9 @@
 package transaction
 
-import "hubbard.example/ledgerkv/internal/base/codec"
+import (
+	"hubbard.example/ledgerkv/internal/base/codec"
+	"hubbard.example/ledgerkv/ledger"
+)
 
 // Cost estimates the memory and the processor time that requests take on their way
 // into the log. Its unit is one byte of a key or a value.
@@ -9,6 +12,8 @@ type Cost int
 const (
 	// OperationCost is that of one condition or write, besides its key and value.
 	OperationCost Cost = 512
+	// PrefixCheckCost is that of the leader's lookup of one prefix, for a condition or for one rule of one write.
+	PrefixCheckCost Cost = 128
 	// maxSmallCost covers a transaction of about 25 operations, or of one 15 KiB value.
 	maxSmallCost Cost = 16 << 10
 )
@@ -21,6 +26,23 @@ func (c Cost) IsBulk() bool {
 // EstimateCost is at least ComputeContentCost of the request's content.
 func (r *Request) EstimateCost() Cost {
 	return Cost(r.EstimateSizeBytes()) + OperationCost*Cost(len(r.Conditions)+len(r.Writes))
+}
+
+// EstimatePrefixCost is at least what the leader charges for the request's prefixes under rules.
+func (r *Request) EstimatePrefixCost(rules []ledger.Rule) (cost Cost) {
+	for index := range r.Conditions {
+		if r.Conditions[index].IsOnPrefix() {
+			cost += PrefixCheckCost
+		}
+	}
+	for ruleIndex := range rules {
+		for index := range r.Writes {
+			if rules[ruleIndex].MatchesKey(r.Writes[index].Key) {
+				cost += PrefixCheckCost
+			}
+		}
+	}
+	return cost
 }
 
 // ComputeContentCost returns the cost of the output of AppendContent, without allocating.

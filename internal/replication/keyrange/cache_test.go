@@ -38,6 +38,22 @@ func (m keyModel) scanKeys(prefix, start string, keyLimit int) (keys []transacti
 	return keys, prefix + "\xff"
 }
 
+func measureCache(cache *Cache) (sizeBytes int) {
+	indexes := []*Index{&cache.recent}
+	for _, loaded := range cache.loaded {
+		indexes, sizeBytes = append(indexes, &loaded.index), sizeBytes+cache.getShareBytes(segmentOverheadShare)
+	}
+	for _, index := range indexes {
+		for key := range index.keys.Scan {
+			sizeBytes += len(key) + ElementOverheadBytes
+		}
+		for start, end := range index.ends.Scan {
+			sizeBytes += measureRange(start, end)
+		}
+	}
+	return sizeBytes
+}
+
 // Each load reads the keys at its start, and misses the writes and cuts until its completion.
 func TestCacheAndWindowsAgreeWithASetOfKeys(t *testing.T) {
 	t.Parallel()
@@ -50,9 +66,12 @@ func TestCacheAndWindowsAgreeWithASetOfKeys(t *testing.T) {
 		startLoad := func(window *Window, add func(*Window)) {
 			keys, end := existing.scanKeys(window.prefix, window.StartLoad(1+random.IntN(6)), 1+random.IntN(4))
 			windows, completions = append(windows, window), append(completions, func() {
-				window.CompleteLoad(keys, end)
+				window.CompleteLoad(keys, end, 1+random.IntN(6))
 				require.LessOrEqual(t, window.keys.Len(), window.capacity)
 				add(window)
+				var index Index
+				index.AddWindow(window)
+				require.GreaterOrEqual(t, index.FindUnknownKey(window.start), window.end)
 			})
 		}
 		checkPresence := func(prefix string, actual Presence) {
@@ -81,6 +100,7 @@ func TestCacheAndWindowsAgreeWithASetOfKeys(t *testing.T) {
 			default:
 				presence, unknownKey := cache.FindPresence(key, cuts)
 				if checkPresence(key, presence); presence == Unknown {
+					require.False(t, cache.recent.HasAllKeys(key), "seed=%d prefix=%q", seed, key)
 					startLoad(NewWindow(key, key, unknownKey), cache.AddPrefix)
 					for range minMissCount {
 						cache.RecordMiss(key)
@@ -96,6 +116,9 @@ func TestCacheAndWindowsAgreeWithASetOfKeys(t *testing.T) {
 				}
 			}
 			require.LessOrEqual(t, cache.GetSizeBytes(), cache.limitBytes)
+			if version%10 == 0 {
+				require.Equal(t, measureCache(cache), cache.GetSizeBytes(), "seed=%d", seed)
+			}
 		}
 	}
 	require.Len(t, presenceCounts, 3)
@@ -126,7 +149,7 @@ func TestReadAheadIsProportionalToMisses(t *testing.T) {
 			cache.RecordMiss(prefix)
 			if page, _ := cache.PlanPage(GetSegment(prefix)); page != nil {
 				keys, end := existing.scanKeys(page.prefix, page.StartLoad(pageKeyCount), pageKeyCount)
-				page.CompleteLoad(keys, end)
+				page.CompleteLoad(keys, end, pageKeyCount)
 				cache.AddPage(page)
 				loadedKeyCount += len(keys)
 			}

@@ -58,8 +58,9 @@ func (w *Window) limitKeyCount() {
 	w.end = min(w.end, w.limit)
 }
 
-// CompleteLoad takes the stored keys from the result of StartLoad up to end.
-func (w *Window) CompleteLoad(stored []transaction.KeyVersion, end string) {
+// CompleteLoad takes the stored keys from the result of StartLoad up to end, and the capacity from now on.
+func (w *Window) CompleteLoad(stored []transaction.KeyVersion, end string, capacity int) {
+	w.capacity = capacity
 	w.end = min(end, w.limit)
 	writes := w.keys
 	w.keys, w.limit = btree.Map[string, ledger.Version]{}, w.end

@@ -40,7 +40,8 @@ func (s *Sequencer) hasPacedBacklog() bool {
 	}
 	var startedCost transaction.Cost
 	for _, attempt := range state.started {
-		if !attempt.finished && attempt.job.priority == priorityBulk {
+		// A submission that waits for a prefix has left its job, and must not hold up the others.
+		if !attempt.finished && attempt.job.priority == priorityBulk && len(attempt.job.requests) > 0 {
 			startedCost += attempt.job.cost
 		}
 	}

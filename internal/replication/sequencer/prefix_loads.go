@@ -114,10 +114,11 @@ func (s *Sequencer) ensurePageLoad(segment string) *pageLoad {
 	page := &pageLoad{segment: segment, window: window, isAwaited: pageCount < maxAwaitedPageCount}
 	p.pages = append(p.pages, page)
 	// The memtables and the speculative layer may each add as many keys as the tables.
-	scans := []rangeScan{{prefix: segment, start: window.StartLoad(3 * p.limits.PageKeys), keyLimit: p.limits.PageKeys}}
+	capacity := 3 * p.limits.PageKeys
+	scans := []rangeScan{{prefix: segment, start: window.StartLoad(capacity), keyLimit: p.limits.PageKeys}}
 	s.scheduleScans(scans, func() {
 		p.pages = slices.DeleteFunc(p.pages, func(other *pageLoad) bool { return other == page })
-		window.CompleteLoad(scans[0].keys, scans[0].end)
+		window.CompleteLoad(scans[0].keys, scans[0].end, capacity)
 		p.cache.AddPage(window)
 		for priority := range priorityCount {
 			for _, tracked := range page.awaiting[priority] {
@@ -143,9 +144,11 @@ func (s *Sequencer) startPrefixLoads(prefixes []*trackedPrefix, queue *prefixQue
 			if tracked.isLoading = false; tracked.referenceCount == 0 {
 				continue
 			}
-			tracked.window.CompleteLoad(scans[index].keys, scans[index].end)
+			tracked.keptKeyCount = max(tracked.keptKeyCount, p.limits.FirstLoadKeys)
+			tracked.window.CompleteLoad(scans[index].keys, scans[index].end, tracked.keptKeyCount)
 			p.cache.AddPrefix(tracked.window)
 			if tracked.window.FindPresence(state.retention.State.GetCuts()) != keyrange.Unknown {
+				tracked.keptKeyCount = min(4*tracked.keptKeyCount, p.limits.MaxLoadKeys)
 				state.notifyWaits(tracked)
 			} else {
 				// The prefix has many deleted keys. Passing them is bulk work, in turns with the other prefixes.

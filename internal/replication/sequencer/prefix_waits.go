@@ -52,12 +52,13 @@ func (q *prefixQueue) addReservation(wait *prefixWait, sizeBytes int) {
 // it takes the request's submission out of ready, and reports true. The others of its message stay.
 func (s *Sequencer) suspendForPrefixes(ready *[]*prefetch) bool {
 	state, attempt := s.speculation, (*ready)[0]
-	p, priority := &state.prefixes, attempt.job.priority
+	p := &state.prefixes
 	p.missing = p.missing[:0]
 	failedIndex, checkCount := state.checkPrefixes(&attempt.requests[0])
 	isMissing := len(p.missing) > 0
-	if !isMissing {
-		attempt.requests[0].failedPrefixIndex = failedIndex
+	if request := &attempt.requests[0]; !isMissing {
+		request.failedPrefixIndex = failedIndex
+		request.cost += transaction.PrefixCheckCost * transaction.Cost(checkCount)
 	} else {
 		wait := s.suspendFirstSubmission(ready)
 		requests := wait.attempt.requests
@@ -72,9 +73,8 @@ func (s *Sequencer) suspendForPrefixes(ready *[]*prefetch) bool {
 			wait.uncheckedCount = len(requests) - checkedCount
 		}
 		state.trackMissingPrefixes(wait)
-	}
-	if checkCount > 0 {
-		state.addEvaluatedCost(priority, prefixCheckCost*transaction.Cost(checkCount))
+		// The bulk budget counts only the last pass, as the entry node's admission does.
+		state.advanceCost += transaction.PrefixCheckCost * transaction.Cost(checkCount)
 	}
 	return isMissing
 }

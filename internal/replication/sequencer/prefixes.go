@@ -16,9 +16,6 @@ import (
 // Invariant: a window lasts until the requests that waited for it are evaluated. Only a rollback, or the removal of all its loaded
 // keys, makes its prefix unknown again; the cache's evictions and other requests do not. journal/decisions/375-progress-of-prefix-checks.md has the reasons.
 
-// prefixCheckCost is that of looking up one prefix, for a condition or for one rule of one write.
-const prefixCheckCost = transaction.OperationCost / 2
-
 // PrefixLimits bounds the memory and the work for conditions on a prefix and for rules. Every field is positive.
 type PrefixLimits struct {
 	CacheBytes int
@@ -60,8 +57,8 @@ type trackedPrefix struct {
 	waits     []*prefixWait
 	isQueued  [priorityCount]bool
 	isLoading bool
-	// keyLimit is that of the last load.
-	keyLimit int
+	// keyLimit is that of the last load. The window then keeps keptKeyCount, which grows only if all its keys were removed.
+	keyLimit, keptKeyCount int
 	// The cache may forget the prefix again, so it ends the waits at most once, and after a bounded number of pages.
 	hasUsedCache     bool
 	awaitedPageCount int

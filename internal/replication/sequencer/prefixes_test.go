@@ -132,7 +132,7 @@ func TestRuleChecksCountTowardTheCostOfARound(t *testing.T) {
 	for lastIndex := l.getLastIndex(); l.getLastIndex() == lastIndex; {
 		l.completePrefetches()
 	}
-	require.LessOrEqual(t, len(l.unapplied[0].Decisions), int(maxAdvanceCost/(ledger.MaxRuleCount*prefixCheckCost)))
+	require.LessOrEqual(t, len(l.unapplied[0].Decisions), int(maxAdvanceCost/(ledger.MaxRuleCount*transaction.PrefixCheckCost)))
 }
 
 func newHandoff(container, serial int) transaction.Request {

@@ -215,9 +215,18 @@ func (n *Node) getServiceOptions() service.Options {
 		Principals:         n.security.Principals,
 		GetLocalPrincipals: n.security.GetLocalPrincipals,
 		GetMajorityTime:    func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
+		GetRules:           n.getRules,
 		Succession:         n.succession,
 		StandbySource:      standbySource{n.backups, n.ledger},
 	}
+}
+
+// getRules returns the applied value of ledger.RulesKey, or nil.
+func (n *Node) getRules() []byte {
+	if current := n.replicas.Load(); current != nil {
+		return current.Replica.GetStore().GetRules()
+	}
+	return nil
 }
 
 // serveUntilStopped runs the client port and the replica until either fails or ctx ends.

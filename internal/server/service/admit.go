@@ -6,6 +6,7 @@ import (
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/admission"
 	"hubbard.example/ledgerkv/internal/server/usage"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // maxInlineBytes is the largest body that is decoded or encoded without a worker.
@@ -91,20 +92,33 @@ func (s *Service) submitAdmitted(call *Call, requests []transaction.Request, res
 	}
 }
 
+// estimateCost counts the checks of prefixes for a bulk submission. The leader paces by them, and its queue has no shares.
+func (s *Service) estimateCost(requests []transaction.Request) (_ admission.Resource, cost transaction.Cost) {
+	for index := range requests {
+		cost += requests[index].EstimateCost()
+	}
+	if !cost.IsBulk() {
+		return admission.SmallWrites, cost
+	}
+	var rules []ledger.Rule
+	if s.getRules != nil {
+		if value := s.getRules(); len(value) > 0 {
+			rules, _ = ledger.DecodeRules(value) // An invalid value refuses every write without a lookup.
+		}
+	}
+	for index := range requests {
+		cost += requests[index].EstimatePrefixCost(rules)
+	}
+	return admission.BulkWrites, cost
+}
+
 // submitWithinBudget waits until the node has room for the cost of requests, and then submits them.
 func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
 	if len(requests) == 0 {
 		return
 	}
 	call.clientID, call.requestNumber = requests[0].ClientID, requests[0].Number
-	var cost transaction.Cost
-	for index := range requests {
-		cost += requests[index].EstimateCost()
-	}
-	resource := admission.SmallWrites
-	if cost.IsBulk() {
-		resource = admission.BulkWrites
-	}
+	resource, cost := s.estimateCost(requests)
 	err := call.client.Acquire(call, resource, int(cost))
 	if call.Trace.EndStage(usage.StageAdmit); err != nil {
 		for index := range results {

@@ -42,6 +42,8 @@ type Options struct {
 	Principals *access.Table
 	// GetLocalPrincipals, unless nil, returns the table for ScopeLocal, which may be newer than Principals after a restart.
 	GetLocalPrincipals func() *access.Table
+	// GetRules, unless nil, returns the applied value of ledger.RulesKey, or nil.
+	GetRules func() []byte
 	// GetMajorityTime implements Service.GetMajorityTime. If it is nil, the local clock is used.
 	GetMajorityTime func() time.Time
 	Logger          *slog.Logger
@@ -66,6 +68,7 @@ type Service struct {
 	logger             *slog.Logger
 	getLocalPrincipals func() *access.Table
 	getMajorityTime    func() time.Time
+	getRules           func() []byte
 	// principalsSyncedAt is a time before which every committed change is in principals.
 	principalsSyncedAt atomic.Pointer[time.Time]
 	// supportsAdditions is set once cluster version 2 is known to be active.
@@ -83,6 +86,7 @@ func New(options Options) *Service {
 		backend:            options.Backend,
 		ledger:             options.Ledger,
 		members:            options.Members,
+		getRules:           options.GetRules,
 		backups:            options.Backups,
 		succession:         options.Succession,
 		standbySource:      options.StandbySource,

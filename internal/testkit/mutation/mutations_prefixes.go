@@ -32,7 +32,7 @@ func init() {
 		newSequencerMutation("prefix/progress-is-only-cached", "TestEachPrefixOfAWaitingRequestIsLoadedOnce", "seed=",
 			replaceText(path, "presence = tracked.window.FindPresence(cuts)", "tracked.window = nil")),
 		newSequencerMutation("prefix/checks-cost-nothing", "TestRuleChecksCountTowardTheCostOfARound", "not less than",
-			replaceText("replication/sequencer/prefix_waits.go", "if checkCount > 0 {", "if checkCount < 0 {")),
+			replaceText("replication/sequencer/prefix_waits.go", "request.cost += transaction.PrefixCheckCost *", "request.cost += 0 *")),
 		mutation{name: "prefix/read-ahead-evicts-freely", packagePath: "./internal/replication/keyrange", test: "TestReadAheadIsProportionalToMisses", expectedFailure: "not less than",
 			edits: []overlay.Replacement{replaceText("replication/keyrange/cache.go", "planned == nil || planned.missCount < planned.requiredMissCount ||", "planned == nil ||"),
 				replaceText("replication/keyrange/cache.go", "} else if planned.missCount < planned.requiredMissCount {", "} else if false {")}},
