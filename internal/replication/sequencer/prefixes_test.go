@@ -127,12 +127,14 @@ func TestRuleChecksCountTowardTheCostOfARound(t *testing.T) {
 	l.submitGroup(newPutRequest("container/1", nil))
 	l.requireDrained()
 	for index := range MaxBatchRecords {
-		l.submitGroup(newPutRequest("container/1", fmt.Append(nil, index)))
+		request := newPutRequest("container/1", fmt.Append(nil, index))
+		request.Writes = append(request.Writes, transaction.Write{Key: []byte("container/1/seal")})
+		l.submitGroup(request)
 	}
 	for lastIndex := l.getLastIndex(); l.getLastIndex() == lastIndex; {
 		l.completePrefetches()
 	}
-	require.LessOrEqual(t, len(l.unapplied[0].Decisions), int(maxAdvanceCost/(ledger.MaxRuleCount*transaction.PrefixCheckCost)))
+	require.LessOrEqual(t, len(l.unapplied[0].Decisions), int(maxAdvanceCost/(2*ledger.MaxRuleCount*transaction.PrefixCheckCost)))
 }
 
 func newHandoff(container, serial int) transaction.Request {
