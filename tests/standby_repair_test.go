@@ -4,6 +4,7 @@ package tests
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -26,9 +27,12 @@ func TestSwitchFollowsTheRepairOfAnyDamagedStandbyFile(t *testing.T) {
 		pattern    string
 		kind       damageKind
 		hasArchive bool
+		// Without its snapshot files, the node needs its whole ledger or its base.
+		losesSnapshots bool
 	}{
-		{"store/*.sst", damageInvert, false}, {"store/*.sst", damageDelete, true}, {"snapshots/*delta*", damageTruncate, false},
-		{"ledger/*-*.chunk", damageInvert, false}, {"ledger/*-*.chunk", damageDelete, false}, {"ledger/*.open", damageTruncate, true},
+		{"store/*.sst", damageInvert, false, false}, {"store/*.sst", damageDelete, true, false}, {"snapshots/*delta*", damageTruncate, false, false},
+		{"ledger/*-*.chunk", damageInvert, false, false}, {"ledger/*-*.chunk", damageDelete, false, false}, {"ledger/*.open", damageTruncate, true, false},
+		{"store/*.sst", damageTruncate, false, true}, {"store/*.sst", damageTruncate, true, true},
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +63,9 @@ func TestSwitchFollowsTheRepairOfAnyDamagedStandbyFile(t *testing.T) {
 			original, err := os.ReadFile(path)
 			require.NoError(t, err)
 			damageFile(t, scenario.kind, path, "", 0.1+0.3*random.Float64())
+			if scenario.losesSnapshots {
+				require.NoError(t, os.RemoveAll(node.GetSnapshotDirectory()))
+			}
 			startNodes(t, node)
 
 			require.Empty(t, switchToStandby(ctx, t, cluster, standby).Warnings)
@@ -90,9 +97,8 @@ func TestSwitchFollowsTheRepairOfADamagedOpenChunk(t *testing.T) {
 	// The node keeps appending to the file.
 	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
 	require.NoError(t, err)
-	defer file.Close()
 	_, err = file.WriteAt([]byte("is broken"), int64(bytes.Index(content, []byte("to damage"))))
-	require.NoError(t, err)
+	require.NoError(t, errors.Join(err, file.Close()))
 
 	require.Greater(t, switchToStandby(ctx, t, cluster, standby).LastKeptID.Version, written.TransactionID.Version)
 	history, err := newClient(t, node.Endpoint).GetHistory(ctx, "key", client.HistoryOptions{})

@@ -32,7 +32,8 @@ func TestLagBoundsTheOldestMissingWriteUnderAnyWallClock(t *testing.T) {
 			lastTime, missingTime = missingTime, missingTime+drawDuration()
 		}
 		now, progress := missingTime+drawDuration(), tracker.getProgress()
-		lag := progress.computeLag(now, now-lastTime+3*(drawDuration()-drawDuration()))
+		clockError := 6*drawDuration() - 5*time.Minute
+		lag := progress.computeLag(now, now-lastTime+clockError)
 		require.GreaterOrEqual(t, lag, now-missingTime, "seed %d: the lag is no upper bound", seed)
 		require.LessOrEqual(t, lag, now, "seed %d", seed)
 	}
