@@ -13,7 +13,7 @@ func init() {
 		newMutation("old-disk-skips-its-rejoin", "./internal/replication/standby", "TestOnlyAnUnclaimedMarkerSparesThePromotedNodeItsRejoin", "the verdict on the promoted disk",
 			replaceText("replication/standby/commit.go", "mark != rejoin.MarkUnclaimed {", "mark == rejoin.MarkClaimed {")),
 		newMutation("restart-counts-as-a-reboot", "./internal/replication/standby", "TestOnlyAnUnclaimedMarkerSparesThePromotedNodeItsRejoin", "the verdict on the promoted disk",
-			replaceText("replication/standby/commit.go", "mark != rejoin.MarkUnclaimed {", "mark != rejoin.MarkUnclaimed || stopped == nil {")),
+			replaceText("replication/standby/commit.go", "mark != rejoin.MarkUnclaimed {", "mark != rejoin.MarkUnclaimed || stopped == nil && syncMarker.Revoke() == nil {")),
 		newMutation("forgotten-promotion-decided-again", "./tests", "TestReinstalledNodeStartsNoSecondHistory", "a second promotion was not refused",
 			replaceText("admin/promotion/decision.go", "p.HasNeverServed || silentCount == 0", "true || silentCount == 0")),
 		newMutation("restore-ignores-the-final-fence", restores, successors, "a restore passed over a successor",
