@@ -2044,6 +2044,7 @@ components:
         public_key: {type: string, description: Empty if the cluster has no succession key.}
         standby_addresses: {type: array, items: {type: string}}
         standby_ledger_ids: {type: object, additionalProperties: {type: string}, description: "By address, the ledger that the standby would start."}
+        former_public_keys: {type: array, items: {type: string}, description: "The keys that were replaced while a standby was registered, oldest first."}
         statements: {type: array, items: {type: string}}
         settings_version: {$ref: "#/components/schemas/Version"}
         fenced_for: {type: string, description: "The intended successor's ledger ID, or empty."}

@@ -40,6 +40,11 @@ func (s Settings) ApplyChange(change SettingsChange) (Settings, error) {
 			next.StandbyLedgers[address] = ledgerID
 		}
 	}
+	// A standby that is registered now starts with the present key.
+	if slices.ContainsFunc(s.StandbyAddresses, func(address string) bool { return slices.Contains(next.StandbyAddresses, address) }) {
+		formerKeys := slices.DeleteFunc(append(slices.Clone(s.FormerKeys), s.PublicKey), func(key PublicKey) bool { return key == next.PublicKey })
+		next.FormerKeys = formerKeys[max(len(formerKeys)-MaxFormerKeyCount, 0):]
+	}
 	return next, errors.Join(next.PublicKey.Validate(), ValidateAddresses(next.StandbyAddresses))
 }
 

@@ -2,7 +2,8 @@
 // successor, and the statement with which that key does so. docs/internals/ledger-format.md has the formats.
 //
 // Invariant: a node stops serving its ledger, and a client leaves it, only for a statement
-// that names that ledger and has the signature of the key in the ledger's Settings.
+// that names that ledger and has the signature of the key in the ledger's Settings. A node also
+// accepts that of a former key, but only in the answer of a registered standby.
 package succession
 
 import (
@@ -37,6 +38,8 @@ const (
 	MaxAddressCount = 16
 	// MaxStatementCount is the number of successions that a client can have missed, and still follow.
 	MaxStatementCount = 32
+	// MaxFormerKeyCount is the number of replacements of the key that a standby can have missed, and still stop its cluster.
+	MaxFormerKeyCount = 32
 	// MaxListBytes bounds the JSON of a StatementList.
 	MaxListBytes = 1 << 20
 
@@ -181,6 +184,8 @@ type Settings struct {
 	StandbyAddresses []string `json:"standby_addresses"`
 	// StandbyLedgers maps a standby's addresses to the ID of the ledger that it would start. Release 0.3.0 registers none.
 	StandbyLedgers map[string]string `json:"standby_ledger_ids,omitempty"`
+	// FormerKeys were replaced while a standby was registered, in order of time. One that has not applied the replacement is promoted with such a key.
+	FormerKeys []PublicKey `json:"former_public_keys,omitempty"`
 	// Statements lead to this ledger, in order of time.
 	Statements []SignedStatement `json:"statements"`
 }

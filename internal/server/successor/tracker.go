@@ -5,6 +5,7 @@
 //  2. Its replica keeps running, so that every write that it confirmed is committed, signed and archived for the operator.
 //  3. A node serves only after it has asked each standby that was registered before its start, however late its store applies that.
 //  4. A node never returns to a succession key that it has seen replaced, also while it replays the ledger on an empty disk.
+//     Only a registered standby, which may have missed the replacement, is believed that such a key has promoted it.
 package successor
 
 import (
@@ -276,7 +277,11 @@ func (v *View) ListStatements() succession.StatementList {
 
 // AcceptStatement stops the service for good, unless it fails with succession.ErrInvalidStatement. After any other error the marker is not yet durable.
 func (t *Tracker) AcceptStatement(signed succession.SignedStatement) error {
-	statement, err := signed.Open(t.view.Load().NewestKey.PublicKey, t.genesis.LedgerID)
+	return t.acceptStatementOfKey(signed, t.view.Load().NewestKey.PublicKey)
+}
+
+func (t *Tracker) acceptStatementOfKey(signed succession.SignedStatement, key succession.PublicKey) error {
+	statement, err := signed.Open(key, t.genesis.LedgerID)
 	if err != nil {
 		return err
 	}
@@ -359,9 +364,13 @@ func (t *Tracker) pollStandby(ctx context.Context, httpClient *http.Client, sche
 	if content, err := io.ReadAll(io.LimitReader(response.Body, succession.MaxListBytes)); err != nil || json.Unmarshal(content, &list) != nil {
 		return
 	}
-	for _, signed := range list.Statements {
-		if err := t.AcceptStatement(signed); err != nil && !errors.Is(err, succession.ErrInvalidStatement) {
-			t.logger.Error("a restart of this node would forget its successor", "error", err)
+	// The first accepted statement is the one that the clients get, so the newest key comes first.
+	view := t.view.Load()
+	for _, key := range slices.Backward(append(slices.Clone(view.FormerKeys), view.NewestKey.PublicKey)) {
+		for _, signed := range list.Statements {
+			if err := t.acceptStatementOfKey(signed, key); err != nil && !errors.Is(err, succession.ErrInvalidStatement) {
+				t.logger.Error("a restart of this node would forget its successor", "error", err)
+			}
 		}
 	}
 }
