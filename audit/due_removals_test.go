@@ -112,7 +112,9 @@ func TestReplayWithoutEarlierChunksUsesSavedTimesOrReportsTheRemovals(t *testing
 	source := Source{Directory: writeChunks(t, chunks[1:]), Snapshots: &snapshots, Signatures: &SignatureOptions{Genesis: l.genesis}}
 	_, _, _, err = replayFromState(t, source, state, 0, 0)
 	requireCheckError(t, err, "removes version")
-	_, result, err := replayEntries(t, source, ReplayOptions{From: base + 1})
+	_, _, err = replayEntries(t, source, ReplayOptions{From: base + 1})
+	require.ErrorIs(t, err, ErrRemovalsUnchecked, "the replay passes an unchecked removal")
+	_, result, err := replayEntries(t, source, ReplayOptions{From: base + 1, AcceptsUncheckedRemovals: true})
 	require.NoError(t, err)
 	require.Equal(t, 1, result.UncheckedRemovalCount)
 }

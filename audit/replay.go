@@ -41,9 +41,14 @@ type ReplayOptions struct {
 	StateBytes int64
 	// SaveState, if set, receives the replayed state. Keep it only after success.
 	SaveState io.Writer
+	// AcceptsUncheckedRemovals lets Replay succeed instead of failing with ErrRemovalsUnchecked.
+	AcceptsUncheckedRemovals bool
 	// ReportProgress, if set, is called often, and never concurrently.
 	ReportProgress func(ReplayProgress)
 }
+
+// ErrRemovalsUnchecked reports that the Source lacks the puts whose times show whether removals by a retention policy were due.
+var ErrRemovalsUnchecked = errors.New("the source lacks the records of the removed puts")
 
 // ReplayProgress describes a running Replay, which first reads the records and then merges their writes.
 type ReplayProgress struct {
@@ -106,6 +111,8 @@ func (s Source) Replay(ctx context.Context, options ReplayOptions, visit func(*E
 	keyCount, err := r.visitKeys(ctx, baseKeys, visit)
 	if err != nil {
 		return ReplayResult{}, err
+	} else if r.cuts.uncheckedCount > 0 && !options.AcceptsUncheckedRemovals {
+		return ReplayResult{}, fmt.Errorf("cannot check whether %d removals by a retention policy were due: %w", r.cuts.uncheckedCount, ErrRemovalsUnchecked)
 	}
 	return ReplayResult{SavedVersion: r.base.LastID.Version, LastID: r.point.LastID, KeyCount: keyCount, StateDigest: r.point.StateDigest, UncheckedRemovalCount: r.cuts.uncheckedCount}, nil
 }

@@ -214,6 +214,9 @@ func (p *promoter) checkForgottenPromotion(ctx context.Context) error {
 // decidePromotion returns once a node has decided a promotion: that of an earlier run, if it must or can be continued, and otherwise a new one.
 func (p *promoter) decidePromotion(ctx context.Context) (*decision, error) {
 	if err := p.keepParticipants("answered", p.voters); err != nil {
+		if p.Cluster == nil && slices.ContainsFunc(p.voters, func(voter NodeResult[standby.Report]) bool { return getStatusCode(voter.Err) == http.StatusForbidden }) {
+			err = fmt.Errorf("%w\nif the standby has missed `standby set-key`, give the former key as --succession-key, and this one as --newer-succession-key", err)
+		}
 		return nil, err
 	}
 	// The checks precede the ballot, so that a run that is refused disturbs no other.

@@ -41,6 +41,10 @@ const (
 // Options configures Promote.
 type Options struct {
 	Key ed25519.PrivateKey
+	// NewerKey, unless nil, has replaced Key in a record that the standby has not applied. It signs a second statement.
+	NewerKey ed25519.PrivateKey
+	// DroppedRuleNames is that of continuation.DiscardedSettings.
+	DroppedRuleNames []string
 	// Cluster is nil if the cluster is lost, and its last writes with it.
 	Cluster *Cluster
 	// AreOtherStandbysStopped is the operator's word that neither an older standby nor the target of a fence is, or will be, promoted.
@@ -129,7 +133,7 @@ func (p *promoter) preparePromotion(ctx context.Context) (decided *decision, err
 		}
 	}()
 	decided = new(decision)
-	request := &standby.StepRequest{IsPlanned: p.result.IsPlanned}
+	request := &standby.StepRequest{IsPlanned: p.result.IsPlanned, DroppedRuleNames: p.DroppedRuleNames}
 	fence := succession.FenceChange{SuccessorID: p.result.LedgerID, IsFenced: true, BaseVersion: &p.baseFenceVersion}
 	if request.IsPlanned {
 		p.fencedAt = time.Now()
@@ -380,11 +384,7 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	if sizeBytes := len(genesis.GetRecord().Payload); sizeBytes > ledger.MaxGenesisBytes {
 		return nil, fmt.Errorf("the membership changes make a genesis record of %d bytes, expected at most %d", sizeBytes, ledger.MaxGenesisBytes)
 	}
-	statement := succession.NewStatement(followed.LedgerID, &genesis, p.listAddresses()).Sign(p.Key)
-	inherited := report.Succession.AddStatement(statement)
-	if slices.Contains(report.ReplacedSuccessionKeys, inherited.PublicKey) {
-		inherited.PublicKey = ""
-	}
+	statement, inherited := p.signSuccession(succession.NewStatement(followed.LedgerID, &genesis, p.listAddresses()), report)
 	settings := standby.SystemWrite{Key: []byte(succession.SettingsKey), Value: inherited.Encode()}
 	promotion := &standby.Promotion{Genesis: &genesis, Statement: statement, StateID: report.StateID, Transactions: append(report.Revocations, []standby.SystemWrite{settings})}
 	_, _ = rand.Read(promotion.SaltSeed[:]) // It never returns an error.

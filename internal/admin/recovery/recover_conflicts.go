@@ -139,15 +139,7 @@ func (r *recovery) assessLoss() error {
 func (r *recovery) checkConflictsDecided() error {
 	for _, survivor := range r.candidates {
 		first := survivor.Conflict
-		// The nodes write only committed records to a location.
-		if first == nil || first.Version <= max(r.signedVersion, r.includedVersion) || r.contradictsPreferredLog(survivor) {
-			continue
-		}
-		// Every committed record precedes a committed entry of a later term, and each version commits once.
-		isDisproved := func(other *Survivor) bool {
-			return other.committedTerm > first.Term || other.CommittedID.Version >= first.Version
-		}
-		if !slices.ContainsFunc(r.candidates, isDisproved) {
+		if first != nil && !r.contradictsPreferredLog(survivor) && !r.isDisproved(*first) {
 			source := r.candidates[0]
 			return fmt.Errorf("%w: %s has the records %s to %s, and %s has entries of term %d in their place, with records through %s. "+
 				"Only the missing nodes %v knew which were acknowledged; ask the clients, and name the log to keep with --prefer DATA_DIR",
@@ -155,6 +147,18 @@ func (r *recovery) checkConflictsDecided() error {
 		}
 	}
 	return nil
+}
+
+// isDisproved reports whether a record that is not kept, and is not lost to damage, can never have committed.
+func (r *recovery) isDisproved(first ledger.TransactionID) bool {
+	// The nodes write only committed records to a location.
+	if first.Version <= max(r.signedVersion, r.includedVersion) {
+		return true
+	}
+	// Every committed record precedes a committed entry of a later term, and each version commits once.
+	return slices.ContainsFunc(r.candidates, func(other *Survivor) bool {
+		return other.committedTerm > first.Term || other.CommittedID.Version >= first.Version
+	})
 }
 
 func (r *recovery) findConflict(survivor *Survivor) error {
@@ -179,6 +183,10 @@ func (r *recovery) findConflict(survivor *Survivor) error {
 		}
 		if !isLossReported(getLastID(batch)) && survivor.hasEntry(position) {
 			survivor.Conflict = cmp.Or(survivor.Conflict, &ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion})
+		}
+		// A batch commits whole, so the disproof of its first record covers the others.
+		if first := (ledger.TransactionID{Term: batch.Term, Version: batch.FirstVersion}); !isLossReported(getLastID(batch)) && r.isDisproved(first) {
+			return r.parent.ObserveReplaced(batch.Frames)
 		}
 		return r.parent.ObserveDiscarded(batch.Frames)
 	})

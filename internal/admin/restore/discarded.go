@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,7 +19,29 @@ import (
 )
 
 // ObserveDiscarded takes frames that the new ledger does not keep.
-func (p *ParentState) ObserveDiscarded(frames []byte) (err error) {
+func (p *ParentState) ObserveDiscarded(frames []byte) error {
+	return visitWrites(frames, func(id ledger.TransactionID, write ledger.Write) error {
+		p.addDiscardedWrite(id, write.Key, write.Value)
+		return nil
+	})
+}
+
+// ObserveReplaced takes frames that never committed. Each setting is written whole, so such a value lacks whatever committed after it.
+// Only the restriction of a principal stays, which an admin has asked for, unless a later kept record has written that principal.
+func (p *ParentState) ObserveReplaced(frames []byte) error {
+	return visitWrites(frames, func(id ledger.TransactionID, write ledger.Write) error {
+		if !bytes.HasPrefix(write.Key, []byte(transaction.PrincipalKeyPrefix)) {
+			return nil
+		}
+		kept, err := p.Store.GetEntry(write.Key)
+		if err == nil && kept.ID.Term <= id.Term {
+			p.addDiscardedWrite(id, write.Key, write.Value)
+		}
+		return err
+	})
+}
+
+func visitWrites(frames []byte, visit func(ledger.TransactionID, ledger.Write) error) (err error) {
 	for record := (ledger.Record{}); len(frames) > 0; {
 		var frame []byte
 		if frame, frames, err = ledger.CutFrame(frames); err == nil {
@@ -28,7 +51,9 @@ func (p *ParentState) ObserveDiscarded(frames []byte) (err error) {
 			return err
 		}
 		for _, write := range record.Writes {
-			p.addDiscardedWrite(record.ID, write.Key, write.Value)
+			if err := visit(record.ID, write); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

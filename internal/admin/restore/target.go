@@ -59,6 +59,8 @@ type Target struct {
 	SuccessionKey ed25519.PrivateKey
 	// IgnoreSuccessor continues a ledger although its source shows that a standby was promoted.
 	IgnoreSuccessor bool
+	// DroppedRuleNames is that of continuation.DiscardedSettings.
+	DroppedRuleNames []string
 	// DryRun builds and checks the state beside OutputDirectory, and then removes it.
 	DryRun bool
 }
@@ -127,7 +129,7 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	} else if err != nil {
 		return nil, err
 	}
-	parent := &ParentState{Warnings: []string{}}
+	parent := &ParentState{Warnings: []string{}, discarded: continuation.DiscardedSettings{DroppedRuleNames: t.DroppedRuleNames}}
 	defer func() { err = errors.Join(err, parent.Close(), os.RemoveAll(directory)) }()
 
 	if parent.Kept, err = openKeptCheckpoint(genesis, t.Checkpoint); err != nil {

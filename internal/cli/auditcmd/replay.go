@@ -3,6 +3,7 @@ package auditcmd
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -62,6 +63,7 @@ func newAuditReplayCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.saveStatePath, "save-state", "", "write the state to this `file` after success")
 	command.Flags().BoolVar(&flags.isQuiet, "quiet", false, "print no keys")
 	command.Flags().StringVar(&flags.options.TemporaryDirectory, "temp-dir", "", "`directory` for the sorted writes (default: $TMPDIR)")
+	command.Flags().BoolVar(&flags.options.AcceptsUncheckedRemovals, "accept-unchecked-removals", false, "succeed although the source lacks the puts that show whether a retention policy's removals were due")
 	command.MarkFlagsMutuallyExclusive("from", "from-state")
 	return command
 }
@@ -98,6 +100,9 @@ func (f *auditReplayFlags) replaySource(command *cobra.Command, source audit.Sou
 		return err
 	})
 	progress.ClearLine()
+	if errors.Is(err, audit.ErrRemovalsUnchecked) {
+		err = fmt.Errorf("%w; add the archive, if there is one, or give --accept-unchecked-removals", err)
+	}
 	if err := cmp.Or(err, output.Flush()); err != nil {
 		return err
 	}
@@ -107,7 +112,7 @@ func (f *auditReplayFlags) replaySource(command *cobra.Command, source audit.Sou
 		fmt.Fprintf(stderr, "continued from the saved state at version %d\n", result.SavedVersion)
 	}
 	if result.UncheckedRemovalCount > 0 {
-		fmt.Fprintf(stderr, "not checked: whether %d removals by a retention policy were due, since the source lacks the records of their puts; add the archive, if there is one\n", result.UncheckedRemovalCount)
+		fmt.Fprintf(stderr, "not checked: whether %d removals by a retention policy were due, since the source lacks the records of their puts\n", result.UncheckedRemovalCount)
 	}
 	fmt.Fprintf(stderr, "state at %s: %d keys, digest %s\n", result.LastID, result.KeyCount, result.StateDigest)
 	return nil

@@ -21,6 +21,7 @@ import (
 
 // newLedgerFlags are the flags that restore and recover share.
 type newLedgerFlags struct {
+	droppedRuleNames []string
 	initFlags
 	trustPath            string
 	dryRun               bool
@@ -57,15 +58,21 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 		"use a snapshot or a store that no majority signed, instead of replaying the records; whoever could write to it may have changed it")
 	command.Flags().StringVar(&f.successionKeyPath, "succession-key", "", "`FILE` with the old cluster's succession key, so that its clients follow; it needs the old --ca-cert and --ca-key")
 	command.Flags().BoolVar(&f.ignoreSuccessor, "ignore-successor", false, "continue this ledger although a standby of it was promoted, and lose that successor's writes and revocations")
+	addDropRuleFlag(command, &f.droppedRuleNames)
 	f.credentialsPath = cmdline.AddStorageCredentialsFlag(command)
 	command.Flags().BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	return f
 }
 
+func addDropRuleFlag(command *cobra.Command, names *[]string) {
+	command.Flags().StringSliceVar(names, "drop-rule", nil, "`NAME` of a rule to end, if the kept and the discarded records have more rules than a ledger holds (repeatable)")
+}
+
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target restore.Target, genesis *ledger.Genesis, err error) {
 	target = restore.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
 	target.AcceptUnsignedState, target.AcceptMissingHistory, target.IgnoreSuccessor = f.acceptUnsignedState, f.acceptMissingHistory, f.ignoreSuccessor
+	target.DroppedRuleNames = f.droppedRuleNames
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}

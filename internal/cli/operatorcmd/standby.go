@@ -223,6 +223,8 @@ the peer ports of the others, and all have one base.`,
 
 func newStandbyPromoteCommand() *cobra.Command {
 	var acceptsLoss, areOtherStandbysStopped, hasNeverServed, outputJSON bool
+	var newerKeyPath string
+	var droppedRuleNames []string
 	command := &cobra.Command{
 		Use:   "promote STANDBY_DIR",
 		Short: "Turn the standby into the cluster",
@@ -240,13 +242,22 @@ promoted, unless you confirm that the older ones are stopped for good.`,
 	flags := addStandbyFlags(command).addKeyFlag(command)
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "promote without the cluster, and lose the writes that the standby has not received")
 	command.Flags().BoolVar(&areOtherStandbysStopped, "other-standbys-stopped", false, "confirm that each older standby, and the target of an earlier planned switch, is stopped for good")
+	command.Flags().StringVar(&newerKeyPath, "newer-succession-key", "", "`FILE` with a key that replaced --succession-key too late for the standby, so that the clients which have learned it follow too")
+	addDropRuleFlag(command, &droppedRuleNames)
 	command.Flags().BoolVar(&hasNeverServed, "confirm-never-served", false, "confirm that no earlier promotion of this standby has served, if a node is down and others have rebooted since the cluster's loss")
 	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, directory string) error {
+		if newerKeyPath != "" && !acceptsLoss {
+			return cmdline.NewUsageError("--newer-succession-key needs --accept-loss; a planned switch takes the cluster's present key as --succession-key")
+		}
 		options, err := flags.loadPromotionOptions(command, target, !acceptsLoss)
+		if err == nil && newerKeyPath != "" {
+			options.NewerKey, err = provision.LoadSuccessionKey(newerKeyPath)
+		}
 		if err != nil {
 			return err
 		}
+		options.DroppedRuleNames = droppedRuleNames
 		options.AreOtherStandbysStopped, options.HasNeverServed = areOtherStandbysStopped, hasNeverServed
 		result, err := target.Promote(command.Context(), options)
 		if err != nil {

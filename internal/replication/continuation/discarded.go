@@ -55,6 +55,9 @@ func findSystemKeyKind(key string) *systemKeyKind {
 
 // DiscardedSettings collects the writes of system keys that a new ledger does not keep. The zero value has none.
 type DiscardedSettings struct {
+	// DroppedRuleNames is the operator's choice of the rules that end if the merged ones exceed ledger.MaxRuleCount.
+	DroppedRuleNames []string
+
 	writesByKind map[string][]transaction.Item
 }
 
@@ -108,7 +111,10 @@ type merger struct {
 	// keptValues has the value of each system key at the kept version.
 	keptValues map[string][]byte
 	// addedRules are the merged rules that the kept version lacks.
-	addedRules []addedRule
+	addedRules       []addedRule
+	droppedRuleNames []string
+	// failure ends the run.
+	failure error
 }
 
 // Merge restricts the settings in kept by the discarded writes. It does not change kept.
@@ -125,7 +131,7 @@ func (d *DiscardedSettings) Merge(kept *store.Store) (MergedSettings, error) {
 }
 
 func (d *DiscardedSettings) mergeValues(keptValues map[string][]byte) (_ MergedSettings, err error) {
-	m := &merger{MergedSettings: MergedSettings{Principals: []PrincipalChange{}, Settings: []SettingChange{}}, keptValues: keptValues}
+	m := &merger{MergedSettings: MergedSettings{Principals: []PrincipalChange{}, Settings: []SettingChange{}}, keptValues: keptValues, droppedRuleNames: d.DroppedRuleNames}
 	if m.Succession, err = succession.DecodeSettings(keptValues[succession.SettingsKey]); err != nil {
 		return MergedSettings{}, err
 	}
@@ -136,6 +142,9 @@ func (d *DiscardedSettings) mergeValues(keptValues map[string][]byte) (_ MergedS
 		})
 		if kind.merge != nil {
 			kind.merge(m, writes)
+		}
+		if m.failure != nil {
+			return MergedSettings{}, m.failure
 		}
 	}
 	return m.MergedSettings, nil

@@ -283,7 +283,7 @@ func TestNewLedgerAllowsOnlyWhatTheKeptAndEveryLaterVersionAllowed(t *testing.T)
 	}
 }
 
-func TestRulesBeyondTheLimitAndInvalidValuesAreListed(t *testing.T) {
+func TestOnlyTheOperatorEndsARuleBeyondTheLimit(t *testing.T) {
 	buildRules := func(group string, count int) (rules []ledger.Rule) {
 		for index := range count {
 			rules = append(rules, ledger.Rule{Name: fmt.Sprintf("%062s%02d", "", index), Write: fmt.Sprintf("%s%d/{id}", group, index), RequiresAbsent: "hold/{id}/"})
@@ -295,11 +295,31 @@ func TestRulesBeyondTheLimitAndInvalidValuesAreListed(t *testing.T) {
 	for index, value := range [][]byte{ledger.EncodeRules(buildRules("earlier", 1)), ledger.EncodeRules(newestRules), []byte("{")} {
 		writes = append(writes, transaction.Item{Key: []byte(ledger.RulesKey), Value: value, ID: ledger.TransactionID{Term: 2, Version: ledger.Version(10 + index)}})
 	}
-	restored, merged := mergeWrites(t, modelState{ledger.RulesKey: ledger.EncodeRules(keptRules)}, writes)
-	require.Len(t, restored.getRules(), ledger.MaxRuleCount)
-	for _, rule := range slices.Concat(keptRules, newestRules) {
-		require.True(t, containsPatterns(restored.getRules(), rule), rule)
+	kept, earlierName := modelState{ledger.RulesKey: ledger.EncodeRules(keptRules)}, fmt.Sprintf("%060s-4", "")
+	mergeWithout := func(writes []transaction.Item, droppedNames ...string) (MergedSettings, error) {
+		discarded := DiscardedSettings{DroppedRuleNames: droppedNames}
+		for _, write := range writes {
+			discarded.AddWrite(write.ID, write.Key, write.Value)
+		}
+		return discarded.mergeValues(kept)
 	}
-	require.Contains(t, merged.Settings[0].Description, "The rules of 2.12 are invalid")
-	require.Contains(t, merged.Settings[3].Description, `"earlier0/{id}" --requires-absent "hold/{id}/") is NOT in force`)
+	_, err := mergeWithout(writes)
+	require.ErrorIs(t, err, ErrRuleSelection, "a rule ends by default")
+	require.ErrorContains(t, err, earlierName+` (--write "earlier0/{id}"`)
+	_, err = mergeWithout(writes, earlierName, "unknown")
+	require.ErrorContains(t, err, `--drop-rule is "unknown"`)
+	_, err = mergeWithout(writes[1:], keptRules[0].Name)
+	require.ErrorContains(t, err, "omit --drop-rule")
+	union := slices.Concat(keptRules, newestRules, buildRules("earlier", 1))
+	for droppedName, droppedRule := range map[string]ledger.Rule{earlierName: union[len(union)-1], keptRules[3].Name: keptRules[3]} {
+		merged, err := mergeWithout(writes, droppedName)
+		require.NoError(t, err)
+		actual, err := ledger.DecodeRules(merged.Transactions[0][0].Value)
+		require.NoError(t, err)
+		for _, rule := range union {
+			require.Equal(t, rule != droppedRule, containsPatterns(actual, rule), rule)
+		}
+		require.Contains(t, merged.Settings[0].Description, "The rules of 2.12 are invalid")
+		require.Contains(t, fmt.Sprint(merged.Settings), fmt.Sprintf(`%q --requires-absent "hold/{id}/") is NOT in force`, droppedRule.Write))
+	}
 }

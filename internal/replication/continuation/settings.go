@@ -1,8 +1,10 @@
 package continuation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -30,21 +32,29 @@ func selectUnusedName(rules []ledger.Rule, name string) string {
 	return candidate
 }
 
-// mergeRules unites the rules. Within ledger.MaxRuleCount, the kept ones come first, and then the newest.
+// ErrRuleSelection reports that DiscardedSettings.DroppedRuleNames does not fit the merged rules.
+var ErrRuleSelection = errors.New("the rules to drop must be chosen")
+
+// mergeRules unites the rules. Only the operator ends one, and only if the union exceeds ledger.MaxRuleCount.
 func (m *merger) mergeRules(writes []transaction.Item) {
-	var rules, omittedRules []ledger.Rule
+	var rules []ledger.Rule
 	if value := m.keptValues[ledger.RulesKey]; len(value) > 0 {
 		var err error
 		if rules, err = ledger.DecodeRules(value); err != nil {
 			return // An invalid value refuses every write, so any rules would allow more.
 		}
 	}
+	isDropped := func(rule ledger.Rule) bool { return slices.Contains(m.droppedRuleNames, rule.Name) }
 	removalIDs := make([]ledger.TransactionID, len(rules))
+	var newestRules []ledger.Rule
+	var newestID ledger.TransactionID
 	for _, write := range slices.Backward(writes) {
 		laterRules, err := ledger.DecodeRules(write.Value)
 		if err != nil {
 			m.addResult(KindRule, "", write.ID, "The rules of %s are invalid, and are not kept: %v.", write.ID, err)
 			continue
+		} else if newestID.IsZero() {
+			newestRules, newestID = laterRules, write.ID
 		}
 		for index := range removalIDs {
 			if !containsPatterns(laterRules, rules[index]) {
@@ -52,29 +62,62 @@ func (m *merger) mergeRules(writes []transaction.Item) {
 			}
 		}
 		for _, rule := range laterRules {
-			switch {
-			case containsPatterns(rules, rule) || containsPatterns(omittedRules, rule):
-			case len(rules) == ledger.MaxRuleCount:
-				omittedRules = append(omittedRules, rule)
-				m.addResult(KindRule, rule.Name, write.ID, "Rule %q of %s (--write %q --requires-absent %q) is NOT in force, because a ledger has at most %d rules. "+
-					"Remove another rule and add this one before the clients return.", rule.Name, write.ID, rule.Write, rule.RequiresAbsent, ledger.MaxRuleCount)
-			default:
-				laterName := rule.Name
-				rule.Name = selectUnusedName(rules, laterName)
-				rules, m.addedRules = append(rules, rule), append(m.addedRules, addedRule{rule, write.ID})
+			if containsPatterns(rules, rule) {
+				continue
+			}
+			laterName := rule.Name
+			rule.Name = selectUnusedName(rules, laterName)
+			if rules = append(rules, rule); !isDropped(rule) {
+				m.addedRules = append(m.addedRules, addedRule{rule, write.ID})
 				m.addResult(KindRule, rule.Name, write.ID, "Rule %q was set later, by %s (--write %q --requires-absent %q): it stays in force as %q.",
 					laterName, write.ID, rule.Write, rule.RequiresAbsent, rule.Name)
 			}
 		}
 	}
-	for index, id := range removalIDs {
-		if !id.IsZero() {
-			m.addResult(KindRule, rules[index].Name, id, "Rule %q was removed or changed later, by %s: it stays in force as it was.", rules[index].Name, id)
+	if m.failure = checkDroppedRules(rules, len(removalIDs), newestRules, m.droppedRuleNames); m.failure != nil {
+		return
+	}
+	for index, rule := range rules {
+		if isDropped(rule) {
+			m.addResult(KindRule, rule.Name, newestID, "Rule %q (--write %q --requires-absent %q) is NOT in force, as --drop-rule demands.", rule.Name, rule.Write, rule.RequiresAbsent)
+		} else if index < len(removalIDs) && !removalIDs[index].IsZero() {
+			m.addResult(KindRule, rule.Name, removalIDs[index], "Rule %q was removed or changed later, by %s: it stays in force as it was.", rule.Name, removalIDs[index])
 		}
 	}
-	if len(m.addedRules) > 0 {
-		m.Transactions = append(m.Transactions, []transaction.Write{{Key: []byte(ledger.RulesKey), Value: ledger.EncodeRules(rules)}})
+	if len(rules) > len(removalIDs) {
+		m.Transactions = append(m.Transactions, []transaction.Write{{Key: []byte(ledger.RulesKey), Value: ledger.EncodeRules(slices.DeleteFunc(rules, isDropped))}})
 	}
+}
+
+// checkDroppedRules takes the merged rules, of which the first keptCount are those of the kept version.
+// Dropping each one that newestRules lacks always suffices, so the error names those first.
+func checkDroppedRules(rules []ledger.Rule, keptCount int, newestRules []ledger.Rule, droppedNames []string) error {
+	if len(rules) <= ledger.MaxRuleCount && len(droppedNames) > 0 {
+		return fmt.Errorf("%w only beyond %d rules, and the new ledger has %d; omit --drop-rule", ErrRuleSelection, ledger.MaxRuleCount, len(rules))
+	}
+	for _, name := range droppedNames {
+		if !slices.ContainsFunc(rules, func(rule ledger.Rule) bool { return rule.Name == name }) {
+			return fmt.Errorf("%w among the merged ones, and --drop-rule is %.64q", ErrRuleSelection, name)
+		}
+	}
+	var removedNames, addedDescriptions []string
+	remainingCount := 0
+	for index, rule := range rules {
+		if slices.Contains(droppedNames, rule.Name) {
+			continue
+		}
+		if remainingCount++; !containsPatterns(newestRules, rule) {
+			removedNames = append(removedNames, rule.Name)
+		}
+		if index >= keptCount {
+			addedDescriptions = append(addedDescriptions, fmt.Sprintf("%s (--write %q --requires-absent %q)", rule.Name, rule.Write, rule.RequiresAbsent))
+		}
+	}
+	if remainingCount <= ledger.MaxRuleCount {
+		return nil
+	}
+	return fmt.Errorf("%w: the kept and the discarded records have %d rules, and a ledger holds %d; name %d more with --drop-rule. Removed or changed later: %s. Set later: %s",
+		ErrRuleSelection, remainingCount, ledger.MaxRuleCount, remainingCount-ledger.MaxRuleCount, strings.Join(removedNames, ","), strings.Join(addedDescriptions, ", "))
 }
 
 // mergeRetention gives each kept policy its longest duration. No policy is the longest of all.

@@ -86,6 +86,8 @@ type StepRequest struct {
 	SourceAddress string         `json:"source_address,omitempty"`
 	// DiscardedWrites has those of Report.UnsignedWrites that follow Version.
 	DiscardedWrites []SystemWrite `json:"discarded_writes,omitempty"`
+	// DroppedRuleNames is that of continuation.DiscardedSettings.
+	DroppedRuleNames []string `json:"dropped_rule_names,omitempty"`
 	// Promotion is that of StepCommit. The node keeps Summary for the command that continues it.
 	Promotion *Promotion `json:"promotion,omitempty"`
 	Summary   string     `json:"summary,omitempty"`
@@ -337,12 +339,14 @@ func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof
 			return nil, fmt.Errorf("copy the refusals of the cluster: %w", err)
 		}
 	}
-	var discarded continuation.DiscardedSettings
+	discarded := continuation.DiscardedSettings{DroppedRuleNames: request.DroppedRuleNames}
 	for _, write := range request.DiscardedWrites {
 		discarded.AddWrite(write.ID, write.Key, write.Value)
 	}
 	merged, err := discarded.Merge(f.writer.Store)
-	if err != nil {
+	if errors.Is(err, continuation.ErrRuleSelection) {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	} else if err != nil {
 		return nil, err
 	}
 	report.LaterPrincipals, report.LaterSettings, report.ReplacedSuccessionKeys = merged.Principals, merged.Settings, merged.ReplacedSuccessionKeys

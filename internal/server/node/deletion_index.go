@@ -41,6 +41,7 @@ func (n *Node) newDeletionIndex(indexed deletionindex.Replica, bucket objectstor
 	}
 	if bucket != nil {
 		options.IsShared, options.AcceptedLossVersion = true, n.config.Archive.AcceptedLossVersion
+		options.WaitPath = n.disk.GetPath(datadir.DeletionsWaitFileName)
 		for owner, lastVersion := genesis, ledger.Version(0); owner != nil; owner, lastVersion = owner.GetContinuedGenesis(), owner.GetID().Version-1 {
 			options.Locations = append(options.Locations, deletionindex.Location{
 				Bucket: bucket, Prefix: path.Join(owner.LedgerID, deletionindex.ArchiveDirectory), LastVersion: lastVersion,

@@ -78,4 +78,6 @@ const (
 	ArchiveProgressFileName  = "archive.json"
 	BackupCompletionFileName = "backup.json"
 	ScrubFileName            = "scrub.json"
+	// DeletionsWaitFileName exists while the archive lacks a run of the deletion index.
+	DeletionsWaitFileName = "deletions-wait.json"
 )

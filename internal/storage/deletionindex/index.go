@@ -67,6 +67,8 @@ type Options struct {
 	Locations []Location
 	// IsShared is set if all nodes have the same first location.
 	IsShared bool
+	// WaitPath, unless empty, is the file in which the wait for another voter's repair outlasts a restart.
+	WaitPath string
 	// HistoryStart is the first version that the ledger has ever had.
 	HistoryStart ledger.Version
 	// AcceptedLossVersion ends the records that the archive need not hold.

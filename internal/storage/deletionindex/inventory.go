@@ -20,7 +20,10 @@ type inventory struct {
 	obsoleteAt map[versionRange]time.Time
 	scrubbedAt time.Time
 	// completeAt is when the location last had every run below the horizon.
-	completeAt       time.Time
+	completeAt time.Time
+	// awaitedRun is the missing run in Options.WaitPath, or zero. hasNoWaitFile is set once that file is known to be absent.
+	awaitedRun       versionRange
+	hasNoWaitFile    bool
 	hasRemovedFormer bool
 }
 
@@ -40,8 +43,8 @@ func (m *maintainer) maintainStoredRuns(ctx context.Context, current *committedM
 	}
 	index := slices.IndexFunc(current.Runs, func(listed run) bool { return !state.isComplete[listed.versionRange] })
 	if index < 0 || current.Runs[index].First > current.Horizon {
-		state.completeAt = time.Now()
-	} else if m.hasElapsed(state.completeAt, horizonPolls) && isUnreadable(current.Runs[index]) {
+		m.endRepairWait()
+	} else if m.resumeRepairWait(current.Runs[index].versionRange); m.hasElapsed(state.completeAt, horizonPolls) && isUnreadable(current.Runs[index]) {
 		m.recordResult(task{kind: taskMissingRun}, fmt.Errorf("the run of versions %d to %d is being rebuilt", current.Runs[index].First, current.Runs[index].Last))
 	}
 	if index >= 0 || state.hasRemovedFormer {

@@ -20,7 +20,7 @@ func init() {
 		newMutation("pin-released", propertyTest, ": right ",
 			replaceText("replication/continuation/principals.go", "if !mayGainRights && !history.hasHolderWithoutGrants {", "if mayGainRights || !history.hasHolderWithoutGrants {")),
 		newMutation("later-rule-dropped", propertyTest, ": rules",
-			replaceText(settingsFile, "if len(m.addedRules) > 0 {", "if len(m.addedRules) < 0 {")),
+			replaceText(settingsFile, "if len(rules) > len(removalIDs) {", "if len(rules) < len(removalIDs) {")),
 		newMutation("shorter-retention-revived", propertyTest, "retention of",
 			replaceText(settingsFile, "max(policy.Seconds, seconds), later.ChangeID", "policy.Seconds, later.ChangeID")),
 		newMutation("policy-overlaps-rule", propertyTest, "a policy overlaps a rule",
