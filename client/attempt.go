@@ -15,7 +15,7 @@ import (
 
 var (
 	errNoResponse     = errors.New("no response")
-	errOldNode        = errors.New("the node runs release 0.2.0 or earlier, which has no sessions; upgrade the nodes before their clients")
+	errOldNode        = errors.New("the node runs release 0.2.0 or earlier, which has no sessions and few options of reads; upgrade the nodes before their clients")
 	errProxyBodyLimit = errors.New("the request exceeds the body size limit of a proxy")
 )
 
@@ -138,10 +138,13 @@ func (c *Client) completeAttempt(a *attempt, r *request, result response, err er
 		failure = decodeStreamFailure(result.body)
 	}
 	// Only release 0.2.0 and its predecessors omit the part. They reject every line of a stream too.
-	isOldNode := r.needsSessions && failure != nil && failure.Code == ErrInvalidRequest && failure.part == ""
+	isOldNode := failure != nil && failure.Code == ErrInvalidRequest && failure.part == "" &&
+		(r.needsSessions || r.contentType == "" && strings.Contains(failure.Message, "unknown query parameter"))
 	if isOldNode {
 		failure = newError(ErrUpgradeRequired, "%s: %v", a.endpoint.url, errOldNode)
-		failure.Outcome, failure.causes = OutcomeNotSubmitted, []error{errOldNode}
+		if failure.causes = []error{errOldNode}; r.needsSessions {
+			failure.Outcome = OutcomeNotSubmitted
+		}
 	}
 	needsOtherNode := result.statusCode == http.StatusMisdirectedRequest || isOldNode ||
 		failure != nil && failure.Code.isRetryable() && failure.Code != ErrOverloaded && !a.endpoint.isSingleNode()

@@ -55,6 +55,8 @@ type memberDiscovery struct {
 	// known has no addresses until a node has listed the address at which this client reached it.
 	known   savedMembers
 	members []*endpoint
+	// candidates are the endpoints of known.CandidateAddresses.
+	candidates []*endpoint
 	// fallback is a configured endpoint that is in use although it is no member. There is
 	// at most one, so that addresses which drop packets cannot occupy every attempt of a call.
 	fallback      *endpoint
@@ -147,6 +149,11 @@ func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, 
 	addresses, isFirst := advertisement.Addresses, d.members == nil
 	// A source that is not in its own list is a proxy or a translated address, so the list may be unreachable.
 	if isFirst && !slices.ContainsFunc(addresses, source.hasAddress) || advertisement.Revision < d.known.Revision {
+		if len(d.candidates) > 0 && slices.Contains(d.configured, source) {
+			d.known.CandidateAddresses = nil
+			d.setMembersLocked(d.known, false)
+			d.startSaveLocked()
+		}
 		return
 	}
 	if advertisement.Revision == d.known.Revision && !d.isUnanimousLocked(advertisement) {
@@ -163,6 +170,7 @@ func (d *memberDiscovery) applyAdvertisement(source *endpoint, ledgerID string, 
 	}
 	// The first list moves no client from the endpoint that it was given.
 	known := d.known
+	known.CandidateAddresses = nil
 	known.LedgerID, known.Revision, known.Addresses, known.RemovedIDs = ledgerID, advertisement.Revision, addresses, advertisement.RemovedIDs
 	d.setMembersLocked(known, !isFirst)
 	// With an announcement, the file must show that the endpoints are members, and no proxy.
@@ -197,27 +205,36 @@ func containsAll(superset, subset []*endpoint) bool {
 	return !slices.ContainsFunc(subset, func(target *endpoint) bool { return !slices.Contains(superset, target) })
 }
 
-func (d *memberDiscovery) setMembersLocked(known savedMembers, shufflesAdded bool) {
-	candidates := slices.Concat(d.configured, d.members)
-	var members []*endpoint
-	for _, address := range known.Addresses {
-		if index := slices.IndexFunc(candidates, func(target *endpoint) bool { return target.hasAddress(address) }); index >= 0 {
-			members = append(members, candidates[index])
+// findEndpointsLocked creates the endpoints that the client lacks, and omits a malformed address.
+func (d *memberDiscovery) findEndpointsLocked(addresses []string, ledgerID string) (endpoints []*endpoint) {
+	existing := slices.Concat(d.configured, d.members, d.candidates)
+	for _, address := range addresses {
+		if index := slices.IndexFunc(existing, func(target *endpoint) bool { return target.hasAddress(address) }); index >= 0 {
+			endpoints = append(endpoints, existing[index])
 		} else if added, err := parseEndpoint(d.scheme + address); err == nil {
-			added.authorization, added.discovery = d.configured[0].authorization, d.newEndpointDiscovery(known.LedgerID)
-			members = append(members, added)
+			added.authorization, added.discovery = d.configured[0].authorization, d.newEndpointDiscovery(ledgerID)
+			endpoints = append(endpoints, added)
 		}
 	}
-	if len(members) > 0 {
-		d.known, d.members = known, members
+	return endpoints
+}
+
+func (d *memberDiscovery) setMembersLocked(known savedMembers, shufflesAdded bool) {
+	if members := d.findEndpointsLocked(known.Addresses, known.LedgerID); len(members) > 0 {
+		d.known, d.members, d.candidates = known, members, nil
 		d.revision.Store(known.Revision)
 		d.updateBalancerLocked(shufflesAdded)
+	} else if d.members == nil {
+		d.candidates = d.findEndpointsLocked(known.CandidateAddresses, known.LedgerID)
+		d.updateBalancerLocked(false)
 	}
 }
 
 func (d *memberDiscovery) updateBalancerLocked(shufflesAdded bool) {
 	endpoints := d.members
-	if d.fallback != nil {
+	if endpoints == nil {
+		endpoints = slices.Concat(d.configured, d.candidates)
+	} else if d.fallback != nil {
 		endpoints = append(slices.Clip(endpoints), d.fallback)
 	}
 	for _, removed := range d.balancer.replaceEndpoints(endpoints, shufflesAdded) {

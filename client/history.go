@@ -129,8 +129,13 @@ func (c *Client) GetHistory(ctx context.Context, key string, options HistoryOpti
 func (c *Client) IterateHistory(ctx context.Context, key string, options HistoryOptions, consistency ...Consistency) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
 		for remaining := options; ; {
+			startTime := time.Now()
 			page, err := c.GetHistory(ctx, key, remaining, consistency...)
-			if err != nil {
+			duration := time.Since(startTime)
+			if isGrownPageTimeout(err, options.Limit, remaining.Limit) {
+				remaining.Limit = defaultPageLimit
+				continue
+			} else if err != nil {
 				yield(HistoryEntry{}, err)
 				return
 			}
@@ -150,7 +155,7 @@ func (c *Client) IterateHistory(ctx context.Context, key string, options History
 				return
 			}
 			if options.Limit == 0 {
-				remaining.Limit = computeNextPageLimit(len(page.Entries), contentBytes)
+				remaining.Limit = c.options.computeNextPageLimit(len(page.Entries), contentBytes, duration)
 			}
 		}
 	}

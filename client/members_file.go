@@ -31,6 +31,8 @@ type savedMembers struct {
 	Revision   uint64          `json:"revision"`
 	Addresses  []string        `json:"addresses"`
 	RemovedIDs []ledger.NodeID `json:"removed_ids,omitempty"`
+	// CandidateAddresses are the members of a successor, which a client without Addresses tries after Endpoints, until either answers.
+	CandidateAddresses []string `json:"candidate_addresses,omitempty"`
 	// Succession is the newest succession.Announcement, or empty. With one, Addresses may be empty, as behind a proxy.
 	Succession string `json:"succession,omitempty"`
 	// PredecessorIDs are the ledgers that the client has left for LedgerID, oldest first.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -38,7 +39,7 @@ func TestIteratorsGrowTheirPages(t *testing.T) {
 				}
 				fmt.Fprintf(writer, `{"key":"k","items":[%s],"has_more":%t,"read_at":"1.10000"}`, strings.Join(items, ","), sentCount < test.itemCount)
 			})
-			c := newMockClient(t, Options{}, node)
+			c := newMockClient(t, Options{Timeout: time.Hour, AttemptTimeout: time.Hour}, node)
 			requirePages := func(itemCount int) {
 				t.Helper()
 				mutex.Lock()

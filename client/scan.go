@@ -125,12 +125,17 @@ func (o *ScanOptions) precedesKey(left, right string) bool {
 
 // ScanAll iterates over the whole range at one version, page by page, and ends after
 // an error. That version is options.AsOf, or else the version of the first page.
-// Without options.Limit, pages grow from 100 items to about 1 MiB.
+// Without options.Limit, pages grow from 100 items to about 1 MiB, as far as the link's speed allows.
 func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency ...Consistency) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for remaining := options; ; {
+			startTime := time.Now()
 			page, err := c.Scan(ctx, remaining, consistency...)
-			if err != nil {
+			duration := time.Since(startTime)
+			if isGrownPageTimeout(err, options.Limit, remaining.Limit) {
+				remaining.Limit = defaultPageLimit
+				continue
+			} else if err != nil {
 				yield(Item{}, err)
 				return
 			}
@@ -146,7 +151,7 @@ func (c *Client) ScanAll(ctx context.Context, options ScanOptions, consistency .
 			}
 			remaining.StartAfter, remaining.AsOf, remaining.AsOfTime = page.NextStartAfter, page.ReadAt, time.Time{}
 			if options.Limit == 0 && len(page.Items) > 0 {
-				remaining.Limit = computeNextPageLimit(len(page.Items), contentBytes)
+				remaining.Limit = c.options.computeNextPageLimit(len(page.Items), contentBytes, duration)
 			}
 		}
 	}

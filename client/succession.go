@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +20,8 @@ import (
 const (
 	// lookupInterval is the mean time between two requests for a statement while the cluster fails. Each costs a handshake, from every terminal.
 	lookupInterval = 1500 * time.Millisecond
-	lookupTimeout  = 2 * time.Second
+	// lookupTimeout bounds each step of such a request, since it needs three round trips.
+	lookupTimeout = 2 * time.Second
 	// silenceInterval separates the requests for a statement during a call that gets no answer, as from a site without power.
 	silenceInterval = 2 * time.Second
 	// maxStandbyLookups precede the failure of a call. A majority of five standby nodes includes one of any three.
@@ -166,8 +168,16 @@ func (c *Client) mayHaveSuccessor(ctx context.Context, ledgerID string, source *
 
 // followStatements sends no credential, and trusts only the signatures in the answer. It reports whether the node was too busy to give one.
 func (c *Client) followStatements(ctx context.Context, url string) (isBusy bool) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(lookupTimeout, cancel)
+	defer timer.Stop()
+	recordProgress := func() { timer.Reset(lookupTimeout) }
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone:          func(string, string, error) { recordProgress() },
+		GotConn:              func(httptrace.GotConnInfo) { recordProgress() },
+		GotFirstResponseByte: recordProgress,
+	})
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+succession.StatementsPath, nil)
 	if err != nil {
 		return false
@@ -220,12 +230,16 @@ func (c *Client) adoptSuccessor(signed succession.SignedStatement, sourceURL, so
 		LedgerID: statement.SuccessorID, PredecessorIDs: append(slices.Clone(d.known.PredecessorIDs), statement.PredecessorID),
 		Succession: succession.Announcement{PublicKey: announced.PublicKey}.Format(), Addresses: statement.Addresses,
 	}
-	// A client that reaches no member directly may not reach the successor's either. It keeps a proxy that has answered for them.
-	if d.members == nil && sourceLedgerID != statement.PredecessorID && slices.ContainsFunc(d.configured, func(target *endpoint) bool { return target.url == sourceURL }) {
+	// A client that reaches no member directly may not reach the successor's either. They are only candidates,
+	// and not even that if its proxy has answered for them.
+	if d.members == nil {
 		next.Addresses = nil
+		if sourceLedgerID == statement.PredecessorID || !slices.ContainsFunc(d.configured, func(target *endpoint) bool { return target.url == sourceURL }) {
+			next.CandidateAddresses = statement.Addresses
+		}
 	}
 	// The discovered endpoints require the predecessor's certificates.
-	d.known, d.members, d.fallback = next, nil, nil
+	d.known, d.members, d.candidates, d.fallback = next, nil, nil, nil
 	d.startSaveLocked()
 	<-d.lastSave
 	for _, target := range d.configured {

@@ -214,15 +214,16 @@ func (w *watchCall) receiveEvents(ctx context.Context, opened *watchConnection) 
 	}
 }
 
-// silenceLimitedReader fails a read that receives nothing. The time between reads does not count.
-type silenceLimitedReader struct {
-	socket     net.Conn
+// silenceLimitedSocket fails a read that receives nothing. The time between reads does not count.
+// It belongs below TLS, which delivers only complete records.
+type silenceLimitedSocket struct {
+	net.Conn
 	getTimeout func() time.Duration
 }
 
-func (r silenceLimitedReader) Read(buffer []byte) (int, error) {
-	if err := r.socket.SetReadDeadline(time.Now().Add(r.getTimeout())); err != nil {
+func (s silenceLimitedSocket) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(s.getTimeout())); err != nil {
 		return 0, err
 	}
-	return r.socket.Read(buffer)
+	return s.Conn.Read(buffer)
 }

@@ -119,6 +119,11 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 	if err != nil {
 		return newConnectionError(target, err)
 	}
+	plain := &link.socket
+	if target.useTLS {
+		plain = &link.monitored.Conn
+	}
+	*plain = silenceLimitedSocket{*plain, w.getSilenceTimeout}
 	context.AfterFunc(ctx, link.closeSocket)
 
 	query := url.Values{"prefix": w.options.Prefixes, "timeout": {watchStartTimeout.String()}}
@@ -136,7 +141,7 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 		return newConnectionError(target, err)
 	}
 	// The body is not closed, since that would read it to its end. The socket is.
-	reply, err := http.ReadResponse(bufio.NewReader(silenceLimitedReader{link.socket, w.getSilenceTimeout}), nil)
+	reply, err := http.ReadResponse(bufio.NewReader(link.socket), nil)
 	if err != nil {
 		return newConnectionError(target, err)
 	}
@@ -147,7 +152,11 @@ func (w *watchCall) openConnection(ctx context.Context, opened *watchConnection)
 	w.client.recordResponse(target, ledgerID, reply.StatusCode, reply.Header.Get(cluster.AdvertisementHeader), reply.Header.Get(succession.AnnouncementHeader))
 	if reply.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(reply.Body, maxResponseHeadBytes)) // decodeFailure accepts any part.
-		return w.client.retryWithCurrentCertificate(link, decodeFailure(target, response{statusCode: reply.StatusCode, body: body}))
+		failure := decodeFailure(target, response{statusCode: reply.StatusCode, body: body})
+		if failure.Code == ErrInvalidResponse && w.eventCount > 0 {
+			failure.Code = ErrUnavailable // The endpoints have served this watch, so the page is that of a gateway whose link is down.
+		}
+		return w.client.retryWithCurrentCertificate(link, failure)
 	}
 	opened.link, opened.body = link, reply.Body
 	opened.ledgerID = ledgerID

@@ -93,8 +93,9 @@ class Attempt:
             elif request.target == STREAM_PATH:
                 self.failure, self.has_stream_response = decode_stream_failure(self.body), True
             # Only release 0.2.0 and its predecessors omit the part. They reject every line of a stream too.
-            if request.needs_sessions and self.failure and self.failure.code == "invalid_request" and self.failure._part is None:
-                message = f"{endpoint.url}: the node runs release 0.2.0 or earlier, which has no sessions; upgrade the nodes before their clients"
+            lacks_feature = request.needs_sessions or not request.is_write and self.failure and "unknown query parameter" in self.failure.message
+            if lacks_feature and self.failure and self.failure.code == "invalid_request" and self.failure._part is None:
+                message = f"{endpoint.url}: the node runs release 0.2.0 or earlier, which has no sessions and few options of reads; upgrade the nodes before their clients"
                 self.failure = OldNodeError("upgrade_required", message, "not_submitted")
             if self.failure and is_retryable(self.failure) and self.failure.code != "overloaded" and not transport.is_single_node(endpoint):
                 self.rotate_addresses()

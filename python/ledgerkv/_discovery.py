@@ -49,6 +49,8 @@ class MemberDiscovery:
         self._removed_ids: list[int] = []
         # Empty until a node has listed the address at which this client reached it.
         self._members: list[Endpoint] = []
+        # The members of a successor, which a client without _members tries after its configured endpoints, until either answers.
+        self._candidates: list[Endpoint] = []
         # A configured endpoint that is in use although it is no member. There is at most
         # one, so that addresses which drop packets cannot occupy every attempt of a call.
         self._fallback: Endpoint | None = None
@@ -75,6 +77,9 @@ class MemberDiscovery:
                     members = self._find_endpoints(saved["addresses"], ledger_id)
                     self._refuse_nodes(ledger_id, [int(node_id) for node_id in saved.get("removed_ids", [])], members)
                     self._set_members(int(saved["revision"]), members, shuffles_added=True)
+                elif saved.get("candidate_addresses"):
+                    self._candidates = self._find_endpoints(saved["candidate_addresses"], ledger_id)
+                    self._set_members(0, [], shuffles_added=False)
                 self._announcement, self._predecessor_ids = announcement, [str(earlier_id) for earlier_id in saved.get("predecessor_ids", [])]
                 return ledger_id
         except FileNotFoundError:
@@ -100,7 +105,12 @@ class MemberDiscovery:
             source.members_tag, revision = tag, int(match[1])
             # A source that is not in its own list is a proxy or a translated address, so the list may be unreachable.
             if not self._members and source not in members or revision < self._revision:
+                if self._candidates and source in self._configured:
+                    self._candidates = []
+                    self._set_members(0, [], shuffles_added=False)
+                    self._start_save(ledger_id, 0, [])
                 return
+            self._candidates = []
             if revision == self._revision and any(member.members_tag != tag for member in members):
                 # The nodes disagree while their config.toml files are being changed.
                 members = list(dict.fromkeys(members + self._members))[:MAX_ADDRESS_COUNT]
@@ -142,11 +152,14 @@ class MemberDiscovery:
             adopted = open_statement(signed, self._announcement.public_key, ledger_id) if self._announcement else None
             if not self._announcement or not adopted or ledger_id in self._predecessor_ids or adopted.successor_id in self._predecessor_ids:
                 return None
-            # A client that reaches no member directly may not reach the successor's either. It keeps a proxy that has answered for them.
-            keeps_proxy = not self._members and source_ledger_id != ledger_id and any(endpoint.url == source_url for endpoint in self._configured)
+            # A client that reaches no member directly may not reach the successor's either. They are only candidates,
+            # and not even that if its proxy has answered for them.
+            is_direct = bool(self._members)
+            keeps_proxy = not is_direct and source_ledger_id != ledger_id and any(endpoint.url == source_url for endpoint in self._configured)
             # The discovered endpoints require the predecessor's certificates.
-            self._revision, self._members, self._fallback = 0, [], None
-            members = [] if keeps_proxy else self._find_endpoints(list(adopted.addresses), adopted.successor_id)
+            self._revision, self._members, self._candidates, self._fallback = 0, [], [], None
+            listed = [] if keeps_proxy else self._find_endpoints(list(adopted.addresses), adopted.successor_id)
+            members, self._candidates = (listed, []) if is_direct else ([], listed)
             self._announcement, self._predecessor_ids = Announcement(0, self._announcement.public_key), [*self._predecessor_ids, ledger_id]
             self._refuse_nodes(adopted.successor_id, [], members)
             self._start_save(adopted.successor_id, 0, members)
@@ -154,8 +167,7 @@ class MemberDiscovery:
             for endpoint in self._configured:
                 endpoint.members_tag = "0"
             set_ledger_id(adopted.successor_id)
-            if members:
-                self._set_members(0, members, shuffles_added=True)
+            self._set_members(0, members, shuffles_added=is_direct)
             return adopted
 
     def record_failure(self, source: Endpoint) -> None:
@@ -183,7 +195,7 @@ class MemberDiscovery:
     def _find_endpoints(self, addresses: list[str], ledger_id: str) -> list[Endpoint]:
         if not isinstance(addresses, list) or not 0 < len(addresses) <= MAX_ADDRESS_COUNT:
             raise ValueError(f"addresses is {addresses!r:.64}, expected 1 to {MAX_ADDRESS_COUNT} addresses")
-        existing = {endpoint.url: endpoint for endpoint in self._configured + self._members}
+        existing = {endpoint.url: endpoint for endpoint in self._configured + self._members + self._candidates}
         parsed = (Endpoint(f"{self._configured[0].scheme}://{address}", ledger_id) for address in addresses)
         return list({endpoint.url: existing.get(endpoint.url, endpoint) for endpoint in parsed}.values())
 
@@ -194,7 +206,7 @@ class MemberDiscovery:
 
     def _set_members(self, revision: int, members: list[Endpoint], shuffles_added: bool) -> None:
         self._revision, self._members = revision, members
-        self._balancer.replace_endpoints([*members, self._fallback] if self._fallback else members, shuffles_added)
+        self._balancer.replace_endpoints([*members, self._fallback] if self._fallback else members or self._configured + self._candidates, shuffles_added)
 
     def _read_saved_members(self, path: Path) -> JsonObject:
         saved: JsonObject = json.loads(read_text_file(path))
@@ -229,6 +241,8 @@ class MemberDiscovery:
             "addresses": sorted(member.address for member in members),
             "removed_ids": self._removed_ids,
         }
+        if self._candidates:
+            content["candidate_addresses"] = sorted(candidate.address for candidate in self._candidates)
         if self._announcement:
             content |= {"succession": self._announcement.format_text(), "predecessor_ids": self._predecessor_ids}
 

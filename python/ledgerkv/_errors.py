@@ -52,7 +52,7 @@ class UnknownOutcomeError(LedgerError):
 
 
 class OldNodeError(LedgerError):
-    """The rejection of a session by a node of release 0.2.0. Another node may have been upgraded."""
+    """The rejection of a session or a query parameter by a node of release 0.2.0. Another node may have been upgraded."""
 
 
 def is_unsuitable(failure: LedgerError) -> bool:

@@ -126,7 +126,9 @@ class _Watch:
             try:
                 yield from self._follow_attempt(attempt)
             except LedgerError as failure:
-                if not is_retryable(failure):
+                # The endpoints have served this watch, so a status without the API's error is that of a gateway whose link is down.
+                is_gateway_page = failure is attempt.failure and failure.code == "invalid_response" and self._start_deadline is None
+                if not is_retryable(failure) and not is_gateway_page:
                     raise
                 attempt.rotate_addresses()
                 transport.record_failure(attempt.endpoint, failure)

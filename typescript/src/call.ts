@@ -43,6 +43,7 @@ export class Call {
   /** It is set while an attempt is due in place of a failed one. */
   #retryTime? = 0;
   #mayBeSubmitted = false;
+  #hasResponse = false;
   #unsuitable: Endpoint[] = [];
   #wakeCall = (): void => {};
 
@@ -85,6 +86,7 @@ export class Call {
       if (this.plan.signals.some((signal) => signal.aborted)) {
         throw new LedgerError("canceled", "the call was aborted, or the client was closed");
       } else if (now >= this.plan.deadline) {
+        this.#recordTimeout();
         throw new LedgerError("timeout", `no node answered in time; the last failure was ${this.#lastError?.message ?? "none"}`);
       } else if (now >= this.#getNextAttemptTime()) {
         this.#startAttempt(now);
@@ -108,7 +110,7 @@ export class Call {
   /** A response that is arriving, or a full set of attempts, gets a competitor only once per attempt timeout. */
   #getNextAttemptTime(): number {
     const isBusy = this.#running.length >= MAX_CONCURRENT_ATTEMPTS || this.#running.some((attempt) => attempt.responseTime);
-    const hedgeDelayMs = this.plan.hedging.getDelayMs(this.plan.request.body?.length ?? 0);
+    const hedgeDelayMs = this.plan.hedging.getDelayMs(this.plan.request.body?.length ?? 0, this.plan.attemptTimeoutMs);
     const canHedge = this.#running.length < this.#endpoints.length;
     return this.#retryTime ?? this.#lastStartTime + (isBusy || !canHedge ? Math.max(this.plan.attemptTimeoutMs, hedgeDelayMs) : hedgeDelayMs);
   }
@@ -141,11 +143,23 @@ export class Call {
   #releaseAttempt(attempt: Attempt): Attempt {
     this.#running = this.#running.filter((other) => other !== attempt);
     this.#mayBeSubmitted ||= attempt.mayBeSubmitted;
+    this.#hasResponse ||= attempt.response !== undefined;
     return attempt;
   }
 
+  /** The next call starts at another endpoint. A large request that several nodes left unanswered suggests a slow link. */
+  #recordTimeout(): void {
+    const silent = this.#running.filter((attempt) => !attempt.response);
+    silent.forEach((attempt) => attempt.penalizeAddress());
+    if (!this.#hasResponse && silent.length > 1 && silent.length === this.#running.length) {
+      this.plan.hedging.recordTransfer(this.plan.request.body?.length ?? 0, Infinity);
+    }
+  }
+
   #recordWinner(winner: Attempt): void {
-    this.plan.hedging.recordLatency((winner.responseTime ?? performance.now()) - winner.startTime);
+    const latencyMs = (winner.responseTime ?? performance.now()) - winner.startTime;
+    this.plan.hedging.recordLatency(latencyMs);
+    this.plan.hedging.recordTransfer(this.plan.request.body?.length ?? 0, latencyMs);
     this.#running.filter((attempt) => attempt.startTime < winner.startTime).forEach((attempt) => attempt.endpoint.penalizeEndpoint());
   }
 

@@ -8,6 +8,8 @@ import type { ClientOptions } from "./model";
 
 /** A node that has failed or was slow is tried after the others for this long. */
 const PENALTY_MS = 5_000;
+/** It outlasts the call that found a node silent, so that the next one starts elsewhere. */
+export const SILENCE_PENALTY_MS = 15_000;
 
 /** One URL with its pool of connections. */
 export class Endpoint {
@@ -58,14 +60,14 @@ export class Endpoint {
     return protocol.request({ ...options, host: this.#host, port: this.#url.port, agent: this.#agent, lookup: lookupInOrder });
   }
 
-  penalizeEndpoint(): void {
-    this.#penaltyEnd = performance.now() + PENALTY_MS;
+  penalizeEndpoint(durationMs = PENALTY_MS): void {
+    this.#penaltyEnd = Math.max(this.#penaltyEnd, performance.now() + durationMs);
   }
 
   /** It also closes the idle connections, because a load balancer diverts only new ones. */
   recordFailedAddress(address: string): void {
     this.#failedAddress = address;
-    this.#closeIdleConnections();
+    this.closeIdleConnections();
   }
 
   /** `uris` name removed nodes, whose certificates stay valid. */
@@ -79,7 +81,7 @@ export class Endpoint {
   /** Lets running attempts finish, but reuses neither their connections nor their TLS sessions, which would skip the check of the certificate. */
   retireConnections(): void {
     this.#agent.maxFreeSockets = 0;
-    this.#closeIdleConnections();
+    this.closeIdleConnections();
     this.#agent = this.#createAgent();
   }
 
@@ -87,7 +89,7 @@ export class Endpoint {
     this.#agent.destroy();
   }
 
-  #closeIdleConnections(): void {
+  closeIdleConnections(): void {
     Object.values(this.#agent.freeSockets).flat().forEach((socket) => socket?.destroy());
   }
 

@@ -3,6 +3,15 @@ import type { PendingWrite } from "./model";
 /** `refused` and `not_submitted` never commit. `unknown` may have committed, or may yet. */
 export type Outcome = "refused" | "not_submitted" | "unknown";
 
+const TRANSIENT_CODES = ["timeout", "unavailable", "overloaded", "quorum_lost", "internal", "request_timeout"];
+/** A gateway causes these while its link is down. */
+const GATEWAY_CODES = ["invalid_response", "untrusted_certificate"];
+
+/** Returns whether a watch that has started continues after `error`. docs/internals/clients.md has the table. */
+export function isTemporary(error: unknown): boolean {
+  return error instanceof LedgerError && (TRANSIENT_CODES.includes(error.code) || GATEWAY_CODES.includes(error.code));
+}
+
 /** Every failure of a call. Decide by `code` and `outcome`, since messages may change. */
 export class LedgerError extends Error {
   override readonly name = "LedgerError";

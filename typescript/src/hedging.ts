@@ -6,21 +6,36 @@ const BUDGET_PER_CALL = 0.1;
 const MAX_BUDGET = 10;
 /** After this many delays the node is presumed dead, and a hedge needs no budget. */
 const FAILOVER_MULTIPLIER = 20;
-/** A large request is given this long per byte, so that its copies do not share a slow link. */
-const MS_PER_BYTE = 0.05;
+/** A large request is given at most this long per byte, so that its copies do not share a slow link. */
+const MAX_MS_PER_BYTE = 0.05;
+/** The latency of a smaller request says nothing about the link's speed. */
+const MIN_LARGE_BYTES = 4 << 10;
+/** Unless a measurement justifies more, the delay is at most this share of the attempt timeout. A call then passes two paused nodes in time. */
+const MAX_TIMEOUT_SHARE = 1 / 3;
 
 /** Decides when a request that has no response goes to another node too. */
 export class HedgingPolicy {
   readonly #latencies: number[] = [INITIAL_LATENCY_MS];
   #budget = MAX_BUDGET;
+  /** It is that of the last large request. */
+  #measuredMsPerByte?: number;
 
-  getDelayMs(sizeBytes: number): number {
+  getDelayMs(sizeBytes: number, attemptTimeoutMs: number): number {
     const median = this.#latencies.toSorted((left, right) => left - right)[this.#latencies.length >> 1] ?? 0;
-    return Math.max(MIN_DELAY_MS, 3 * median, MS_PER_BYTE * sizeBytes) * (this.#budget >= 1 ? 1 : FAILOVER_MULTIPLIER);
+    const [delayMs, limitMs] = [Math.max(MIN_DELAY_MS, 3 * median), MAX_TIMEOUT_SHARE * attemptTimeoutMs];
+    const transferMs = Math.min(MAX_MS_PER_BYTE * sizeBytes, this.#measuredMsPerByte === undefined ? limitMs : 2 * this.#measuredMsPerByte * sizeBytes);
+    return Math.max(delayMs, transferMs, this.#budget >= 1 ? 0 : Math.min(FAILOVER_MULTIPLIER * delayMs, limitMs));
   }
 
   recordHedge(): void {
     this.#budget = Math.max(this.#budget - 1, 0);
+  }
+
+  /** `durationMs` is Infinity if no attempt got a response. */
+  recordTransfer(sizeBytes: number, durationMs: number): void {
+    if (sizeBytes >= MIN_LARGE_BYTES) {
+      this.#measuredMsPerByte = Math.min(durationMs / sizeBytes, MAX_MS_PER_BYTE);
+    }
   }
 
   recordLatency(latencyMs: number): void {

@@ -17,6 +17,7 @@ export class Members {
   readonly #file?: MembersFile;
   #discovered: Discovered;
   #members: Endpoint[] = [];
+  #candidates: Endpoint[] = [];
   /** A configured endpoint that is in use although it is no member. There is at most one, so that dead addresses cannot occupy every attempt of a call. */
   #fallback?: Endpoint;
   #fallbackCount = 0;
@@ -71,6 +72,9 @@ export class Members {
       const removedIds = removedText?.split(",").filter(Boolean).map(Number) ?? [];
       Object.assign(next, { revision, addresses: (isDisputed && isAddressList(merged) ? merged : addresses).toSorted(), removed_ids: removedIds });
     }
+    if (next.addresses.length > 0 || this.#configured.includes(source)) {
+      next.candidate_addresses = undefined;
+    }
     if (JSON.stringify(next) !== JSON.stringify(this.#discovered)) {
       this.#file?.saveMembers(next);
       this.#applyDiscovered(next);
@@ -97,23 +101,26 @@ export class Members {
     if (!announcement || !succession || this.#discovered.predecessor_ids.includes(succession.successorId)) {
       return undefined;
     }
-    // A client that reaches no member directly may not reach those of the successor either. It keeps a proxy that has answered for them.
-    const keepsProxy = this.#members.length === 0 && sourceLedgerId !== ledgerId && this.#configured.some((endpoint) => endpoint.url === sourceUrl);
+    // A client that reaches no member directly may not reach those of the successor either. They are only candidates,
+    // and not even that if its proxy has answered for them.
+    const isDirect = this.#members.length > 0;
+    const keepsProxy = !isDirect && sourceLedgerId !== ledgerId && this.#configured.some((endpoint) => endpoint.url === sourceUrl);
     const next = {
-      ledger_id: succession.successorId, revision: 0, addresses: keepsProxy ? [] : succession.addresses.toSorted(), removed_ids: [],
+      ledger_id: succession.successorId, revision: 0, addresses: isDirect ? succession.addresses.toSorted() : [], removed_ids: [],
+      candidate_addresses: isDirect || keepsProxy ? undefined : succession.addresses.toSorted(),
       succession: `0 ${announcement.publicKey}`, predecessor_ids: [...this.#discovered.predecessor_ids, succession.predecessorId],
     };
     this.#file?.saveMembers(next);
     this.endpoints.forEach((endpoint) => endpoint.retireConnections());
     this.#configured.forEach((endpoint) => (endpoint.membersTag = "0"));
     // The discovered endpoints require the certificates of the predecessor.
-    [this.#members, this.#fallback] = [[], undefined];
+    [this.#members, this.#candidates, this.#fallback] = [[], [], undefined];
     this.#applyDiscovered(next);
     return succession;
   }
 
   closeConnections(): void {
-    [...this.#configured, ...this.#members].forEach((endpoint) => endpoint.closeConnections());
+    [...this.#configured, ...this.#members, ...this.#candidates].forEach((endpoint) => endpoint.closeConnections());
   }
 
   #hasAddress(endpoint: Endpoint, address: string): boolean {
@@ -121,15 +128,17 @@ export class Members {
   }
 
   #findEndpoint(address: string): Endpoint | undefined {
-    return [...this.#members, ...this.#configured].find((endpoint) => this.#hasAddress(endpoint, address));
+    return [...this.#members, ...this.#configured, ...this.#candidates].find((endpoint) => this.#hasAddress(endpoint, address));
   }
 
   #applyDiscovered(next: Discovered): void {
-    const listed = next.addresses.map((address) => this.#findEndpoint(address) ?? new Endpoint(`${this.scheme}//${address}`, this.options, next.ledger_id));
+    const getEndpoint = (address: string): Endpoint => this.#findEndpoint(address) ?? new Endpoint(`${this.scheme}//${address}`, this.options, next.ledger_id);
+    const [listed, candidates] = [next.addresses.map(getEndpoint), next.candidate_addresses?.map(getEndpoint) ?? []];
     // The client keeps its order, and takes the new members in a random one, which spreads many clients over them.
     const kept = [...this.#members, ...this.#configured].filter((endpoint) => listed.includes(endpoint));
     const start = Math.floor(Math.random() * listed.length);
-    this.#members.filter((member) => !listed.includes(member)).forEach((member) => member.retireConnections());
+    [...this.#members, ...this.#candidates].filter((known) => !listed.includes(known) && !candidates.includes(known)).forEach((known) => known.retireConnections());
+    this.#candidates = [...candidates.slice(Math.floor(Math.random() * candidates.length)), ...candidates];
     this.#members = [...new Set([...kept, ...listed.slice(start), ...listed])];
     this.#discovered = next;
     const refusedUris = next.removed_ids.map((nodeId) => `ledgerkv://${next.ledger_id}/node/${nodeId}`);
@@ -138,6 +147,7 @@ export class Members {
   }
 
   #updateEndpoints(): void {
-    this.endpoints = this.#members.length === 0 ? this.#configured : [...new Set(this.#fallback ? [...this.#members, this.#fallback] : this.#members)];
+    this.endpoints = this.#members.length === 0 ? [...new Set([...this.#configured, ...this.#candidates])]
+      : [...new Set(this.#fallback ? [...this.#members, this.#fallback] : this.#members)];
   }
 }

@@ -14,6 +14,8 @@ export interface Discovered {
   revision: number;
   /** It is empty until a node has listed the address at which this client reached it. */
   addresses: string[];
+  /** The members of a successor, which a client without `addresses` tries after its configured endpoints, until either answers. */
+  candidate_addresses?: string[];
   removed_ids: number[];
   succession?: string;
   /** The ledgers that the client has left, oldest first. */
@@ -46,6 +48,7 @@ export class MembersFile {
       }
       return JSON.stringify(endpoints) !== JSON.stringify(this.#endpoints) ? undefined : {
         ledger_id, revision, addresses, removed_ids: removedIds.map(Number), predecessor_ids: predecessorIds.map(String),
+        candidate_addresses: isAddressList(lists.candidate_addresses) ? lists.candidate_addresses : undefined,
         succession: typeof succession === "string" ? succession : undefined,
       };
     } catch (error) {

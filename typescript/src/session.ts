@@ -1,14 +1,12 @@
 import { randomBytes } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 
-import { LedgerError } from "./errors";
+import { WaitQueue } from "./wait_queue";
 
 /** The cluster keeps this many outcomes of a session. */
 const RETAINED_OUTCOME_COUNT = 1024;
 /** The date and the session's public suffix take the rest of a client ID. */
 const MAX_NAME_BYTES = 82;
 const DAY_SECONDS = 86_400;
-const CAPACITY_POLL_MS = 5;
 
 export interface RequestId {
   client_id: string;
@@ -25,6 +23,7 @@ export class Session {
   readonly #secret = randomBytes(16).toString("hex");
   /** A Set keeps the order of insertion, which is ascending. */
   readonly #numbersInFlight = new Set<number>();
+  readonly #queue = new WaitQueue(() => this.#tryAcquireNumber(), `a write that is ${RETAINED_OUTCOME_COUNT} requests older is still in flight`);
   #nextNumber = 1;
   #dateSeconds = 0;
 
@@ -36,20 +35,23 @@ export class Session {
 
   /** The ID has a recent date, which lets the cluster forget it after 30 days. */
   async acquireId(clusterTimeMs: number, deadline: number, signal?: AbortSignal): Promise<RequestId> {
-    while (this.#nextNumber - ((this.#numbersInFlight.values().next().value) ?? this.#nextNumber) >= RETAINED_OUTCOME_COUNT) {
-      if (performance.now() >= deadline || signal?.aborted) {
-        throw new LedgerError(signal?.aborted ? "canceled" : "timeout", `a write that is ${RETAINED_OUTCOME_COUNT} requests older is still in flight`);
-      }
-      await sleep(CAPACITY_POLL_MS);
-    }
+    const requestNumber = await this.#queue.acquireResource(deadline, signal);
     if (Math.abs(clusterTimeMs / 1000 - this.#dateSeconds) > DAY_SECONDS) {
       this.#dateSeconds = Math.floor(clusterTimeMs / 1000);
     }
-    this.#numbersInFlight.add(this.#nextNumber);
-    return { client_id: `${this.name}~t${String(this.#dateSeconds).padStart(10, "0")}`, session: this.#secret, request_number: this.#nextNumber++ };
+    return { client_id: `${this.name}~t${String(this.#dateSeconds).padStart(10, "0")}`, session: this.#secret, request_number: requestNumber };
   }
 
   releaseId(id: RequestId): void {
     this.#numbersInFlight.delete(id.request_number);
+    this.#queue.wakeWaiters();
+  }
+
+  #tryAcquireNumber(): number | undefined {
+    if (this.#nextNumber - (this.#numbersInFlight.values().next().value ?? this.#nextNumber) >= RETAINED_OUTCOME_COUNT) {
+      return undefined;
+    }
+    this.#numbersInFlight.add(this.#nextNumber);
+    return this.#nextNumber++;
   }
 }

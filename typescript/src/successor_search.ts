@@ -5,6 +5,8 @@ import type { ClientOptions, Succession } from "./model";
 
 const LOOKUP_INTERVAL_MS = 1_500;
 const LOOKUP_TIMEOUT_MS = 2_000;
+/** A lookup needs three round trips, and one in the background delays no call. */
+const BACKGROUND_LOOKUP_TIMEOUT_MS = 8_000;
 /** A majority of five standby nodes includes one of any three. */
 const MAX_STANDBY_LOOKUPS = 3;
 
@@ -46,7 +48,7 @@ export class SuccessorSearch {
   }
 
   /** Adopts each successor that the node at `url` proves. Returns whether that node was too busy to answer. */
-  async #followStatements(url: string): Promise<boolean> {
+  async #followStatements(url: string, timeoutMs = LOOKUP_TIMEOUT_MS): Promise<boolean> {
     if (!this.members.announcement) {
       return false;
     }
@@ -54,7 +56,7 @@ export class SuccessorSearch {
     const endpoint = new Endpoint(url, this.options);
     let reportResult = (): void => {};
     const attempt = new Attempt(endpoint, { kind: "read", path: "/v1/succession" }, { "Ledger-Id": "*" }, LOOKUP_TIMEOUT_MS, () => attempt.result && reportResult());
-    const timer = setTimeout(() => reportResult(), LOOKUP_TIMEOUT_MS);
+    const timer = setTimeout(() => reportResult(), timeoutMs);
     await new Promise<void>((resolve) => (reportResult = resolve));
     clearTimeout(timer);
     const { result, response } = attempt;
@@ -75,7 +77,7 @@ export class SuccessorSearch {
   #startLookup(url: string): void {
     if (performance.now() >= this.#nextLookupTime) {
       this.#nextLookupTime = performance.now() + LOOKUP_INTERVAL_MS * (0.5 + Math.random());
-      void this.#followStatements(url);
+      void this.#followStatements(url, BACKGROUND_LOOKUP_TIMEOUT_MS);
     }
   }
 }

@@ -10,9 +10,8 @@ import { HedgingPolicy } from "./hedging";
 import { Members } from "./members";
 import type { ClientOptions, Succession, TransactionId } from "./model";
 import { SuccessorSearch } from "./successor_search";
+import { CallWindow } from "./wait_queue";
 
-/** A node sends a progress event twice a second. */
-const WATCH_SILENCE_MS = 3_000;
 /** A proxy may route only the path of writes, whose status 405 has the same headers. */
 const PROBE_PATHS = ["/healthz", "/v1/transactions"];
 /** A call without an answer asks the standby this often whether it was promoted. */
@@ -27,6 +26,9 @@ export class Transport {
   readonly #options: ClientOptions;
   readonly #closing = createController();
   readonly #policies = new Map<string, HedgingPolicy>();
+  readonly #windows = new Map<string, CallWindow>();
+  /** Concurrent first writes share the result of one probe. */
+  readonly #probeWindow = new CallWindow(1, 1);
   #leaving = createController();
   #isIdle = true;
   /** `probeTime` is the local time of the last probe, and `clockOffsetMs` how far the cluster's clock was ahead. */
@@ -70,6 +72,11 @@ export class Transport {
     return this.#leaving.signal;
   }
 
+  /** It is aborted when the client is closed. */
+  get closingSignal(): AbortSignal {
+    return this.#closing.signal;
+  }
+
   /** It is the highest committed ID of any response or event. */
   get sessionToken(): TransactionId {
     return this.#sessionToken;
@@ -89,6 +96,20 @@ export class Transport {
 
   /** `deadline` is a time of `performance.now`. After a succession, the request goes to the successor under its unchanged request ID. */
   async sendRequest(request: Request, deadline: number, signal?: AbortSignal): Promise<Response> {
+    // Each route has its own window, so that writes which wait for a majority delay no session read.
+    const window = this.#windows.get(getRoute(request)) ?? new CallWindow();
+    this.#windows.set(getRoute(request), window);
+    try {
+      return await window.runCall(deadline, signal, () => this.#executeRequest(request, deadline, signal));
+    } catch (error) {
+      if (error instanceof LedgerError && request.kind === "write") {
+        error.outcome ??= "not_submitted"; // It has only waited for the window.
+      }
+      throw error;
+    }
+  }
+
+  async #executeRequest(request: Request, deadline: number, signal?: AbortSignal): Promise<Response> {
     this.#isIdle = false;
     const silenceTimer = setInterval(() => this.#search.askStandby(), SILENCE_INTERVAL_MS);
     try {
@@ -126,10 +147,15 @@ export class Transport {
    * It asks a node at the first call, and after the local clock has moved by a day.
    */
   async getClusterTime(deadline: number, signal?: AbortSignal): Promise<number> {
-    if (Math.abs(Date.now() - this.#probeTime) >= DAY_MS) {
-      const { message } = await this.sendRequest({ kind: "probe", path: "" }, deadline, signal);
-      this.#probeTime = Date.now();
-      this.#clockOffsetMs = Math.max(Date.parse(message.headers.date ?? "") - this.#probeTime || 0, 0);
+    const isProbeDue = (): boolean => Math.abs(Date.now() - this.#probeTime) >= DAY_MS;
+    if (isProbeDue()) {
+      await this.#probeWindow.runCall(deadline, signal, async () => {
+        if (isProbeDue()) {
+          const { message } = await this.#executeRequest({ kind: "probe", path: "" }, deadline, signal);
+          this.#probeTime = Date.now();
+          this.#clockOffsetMs = Math.max(Date.parse(message.headers.date ?? "") - this.#probeTime || 0, 0);
+        }
+      });
     }
     return Date.now() + this.#clockOffsetMs;
   }
@@ -156,9 +182,8 @@ export class Transport {
   }
 
   #createCall(request: Request, deadline: number, signals: AbortSignal[]): Call {
-    const attemptTimeoutMs = request.kind === "watch" ? WATCH_SILENCE_MS : (this.#options.attemptTimeoutMs ?? 5_000);
-    // A scan takes longer than a get, so each route has its own latencies.
-    const route = request.path.replace(/^(\/v1\/\w+[/?]?).*/, "$1");
+    const attemptTimeoutMs = request.silenceMs ?? this.#options.attemptTimeoutMs ?? 5_000;
+    const route = getRoute(request);
     const hedging = this.#policies.get(route) ?? new HedgingPolicy();
     this.#policies.set(route, hedging);
     const { leavingSignal } = this;
@@ -208,6 +233,11 @@ export class Transport {
       ...(request.body === undefined ? {} : { "Content-Type": "application/json" }),
     };
   }
+}
+
+/** A scan takes longer than a get, so each route has its own latencies. A session read needs no majority. */
+function getRoute({ path }: Request): string {
+  return path.replace(/^(\/v1\/\w+[/?]?).*/, "$1") + (path.includes("consistency=session") ? " session" : "");
 }
 
 function createController(): AbortController {

@@ -3,10 +3,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { MAX_RESPONSE_BYTES } from "./attempt";
 import { computeBackoffMs } from "./call";
-import { checkPrefix, decodeEvent, formatPath, getObjects, getTransactionId, parseObject, type Json } from "./codec";
-import { LedgerError } from "./errors";
+import { checkPrefix, decodeEvent, formatPath, getObjects, getTransactionId, parseObject, toObject, type Json } from "./codec";
+import { isTemporary, LedgerError } from "./errors";
 import type { WatchEvent, WatchOptions } from "./model";
 import type { Transport } from "./transport";
+
+/** A node sends a progress event twice a second. */
+const MIN_SILENCE_MS = 3_000;
+/** TLS delivers only whole records of 16 KiB, so the limit doubles after each silent connection until a slow link meets it. */
+const MAX_SILENCE_MS = 24_000;
 
 /** Resumes after the last complete event, on any node, until the request itself is refused or the caller stops. */
 export async function* watchLedger(transport: Transport, prefix: string | string[], { after, partition, signal }: WatchOptions): AsyncGenerator<WatchEvent> {
@@ -14,26 +19,55 @@ export async function* watchLedger(transport: Transport, prefix: string | string
     throw new TypeError("prefix is an empty array; the empty prefix selects every key");
   }
   const filter = { prefix: [prefix].flat().map(checkPrefix), partition: partition && `${partition.index}/${partition.count}` };
+  let [hasStarted, silenceMs] = [false, MIN_SILENCE_MS];
   for (let failureCount = 0; ; await sleep(computeBackoffMs(failureCount++))) {
-    const { message } = await transport.sendRequest({ kind: "watch", path: formatPath("/v1/watch", { ...filter, after }) }, Infinity, signal);
+    const response = await transport.sendRequest({ kind: "watch", path: formatPath("/v1/watch", { ...filter, after }), silenceMs }, Infinity, signal).catch((error: unknown) => {
+      if (!hasStarted || !isTemporary(error)) {
+        throw error;
+      }
+    });
+    if (!response) {
+      continue;
+    }
+    const { attempt, message } = response;
     const closeStream = (): void => void message.destroy();
-    const { ledgerId, leavingSignal } = transport;
-    [signal, leavingSignal].forEach((cause) => cause?.addEventListener("abort", closeStream));
+    const { ledgerId } = transport;
+    const signals = [signal, transport.leavingSignal, transport.closingSignal];
+    signals.forEach((cause) => cause?.addEventListener("abort", closeStream));
+    let eventCount = 0;
     try {
       for await (const { type, data } of readEvents(message)) {
         // The buffered events of a ledger that the client has left are dropped.
-        if (type === "error" || !transport.acceptResponse(ledgerId, data)) {
-          break; // If the cause lasts, the next request is refused with it.
+        if (!transport.acceptResponse(ledgerId, data)) {
+          break;
+        }
+        if (type === "error") {
+          const details = toObject(data.error);
+          const error = new LedgerError(typeof details.code === "string" ? details.code : "unavailable", String(details.message), details);
+          if (isTemporary(error) || error.code === "wrong_ledger") {
+            break;
+          }
+          throw error;
         }
         if (type === "") {
           yield { ...decodeEvent(data, getObjects(data, "writes")), cursor: `${getTransactionId(data)}@${ledgerId}` };
         }
         if (type === "" || type === "progress") {
-          [after, failureCount] = [getTransactionId(data), 0];
+          [after, hasStarted] = [getTransactionId(data), true];
+          // Every connection starts with a progress event, so one event shows no health.
+          if (++eventCount > 1) {
+            [failureCount, silenceMs] = [0, MIN_SILENCE_MS];
+          }
         }
       }
+      if (!signals.some((cause) => cause?.aborted)) {
+        attempt.penalizeAddress();
+      }
+      if (attempt.hasTimedOut && eventCount <= 1) {
+        silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
+      }
     } finally {
-      [signal, leavingSignal].forEach((cause) => cause?.removeEventListener("abort", closeStream));
+      signals.forEach((cause) => cause?.removeEventListener("abort", closeStream));
       closeStream();
     }
   }

@@ -54,7 +54,7 @@ func init() {
 	register("paused-address-is-dialled-again", "./client", "TestNameWithAPausedAddressLeadsToTheNextOne", "no response",
 		"client/dialer.go", "rotationCount, rotationCount+1", "rotationCount, rotationCount")
 	register("old-node-refuses-entry", "./client", "TestOutboxKeepsTheEntriesThatAnOldNodeRejects", "upgrade_required",
-		"client/attempt.go", "isOldNode := r.needsSessions &&", "isOldNode := false &&")
+		"client/attempt.go", "isOldNode := failure != nil &&", "isOldNode := false &&")
 	register("mistyped-session-is-sent", "./client", "TestRequestIDOfASessionNeedsItsOwnSecret", "error",
 		"client/transaction.go", "id.Session != \"\" && (", "false && (")
 	register("outbox-reserves-no-space", "./client", "TestOutboxSendsAfterAnotherProgramFillsTheDisk", "no space left on device",

@@ -16,12 +16,15 @@ import okhttp3.Interceptor;
 import okhttp3.MediaType;
 import okhttp3.RequestBody;
 import okhttp3.Response;
+import okio.BufferedSink;
 import okio.BufferedSource;
 
 /** One exchange with one endpoint, on a thread of OkHttp. It releases a permit when its response starts, and when it is done. */
 final class Attempt implements Callback {
   /** A page has 16 MiB of values at most, and JSON can need six bytes for each. */
   static final long MAX_RESPONSE_BYTES = 128 << 20;
+  /** A request makes progress with each part of this size that the socket takes. */
+  private static final int BODY_PART_BYTES = 16 << 10;
   private static final Set<Connection> USED_CONNECTIONS = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   /** UNSUITABLE follows a failure that only another node can correct. */
@@ -35,7 +38,7 @@ final class Attempt implements Callback {
   volatile boolean isDone;
   LedgerException error;
   Action action;
-  Response response;
+  volatile Response response;
   String text = "";
   /** That of a stream is its first line. */
   JsonObject json;
@@ -46,6 +49,8 @@ final class Attempt implements Callback {
   private boolean mayBeSubmitted;
   private boolean isReused;
   private String address;
+  /** It is the time of the connection or of the last part of the body, and negative before. */
+  private volatile long progressMs = -1;
 
   Attempt(Endpoint endpoint, Request request, Headers headers, Semaphore changes) {
     this.endpoint = endpoint;
@@ -53,7 +58,7 @@ final class Attempt implements Callback {
     this.changes = changes;
     okhttp3.Request.Builder builder = new okhttp3.Request.Builder().headers(headers).tag(this);
     if (request.body != null) {
-      builder.method(request.method, RequestBody.create(MediaType.get("application/json"), request.body));
+      builder.method(request.method, new MonitoredBody());
     }
     call = endpoint.createCall(builder, request.path, request.kind == Request.Kind.WATCH);
   }
@@ -72,6 +77,7 @@ final class Attempt implements Callback {
       attempt.isReused = !USED_CONNECTIONS.add(chain.connection());
       attempt.address = chain.connection().socket().getInetAddress().getHostAddress();
     }
+    attempt.progressMs = Deadline.readClockMs();
     return chain.proceed(chain.request());
   }
 
@@ -88,11 +94,32 @@ final class Attempt implements Callback {
     return mayBeSubmitted;
   }
 
+  /**
+   * Fails an attempt that has a connection and no response, if it has made no progress for timeoutMs.
+   * The timers of OkHttp cannot, because closing a TLS socket waits for its blocked writer.
+   */
+  void checkProgress(long timeoutMs) {
+    if (!isDone && response == null && progressMs >= 0 && Deadline.readClockMs() - progressMs >= timeoutMs) {
+      onFailure(call, new SocketTimeoutException("no progress for " + timeoutMs + " ms"));
+      call.cancel();
+    }
+  }
+
+  /** Later attempts prefer another endpoint, and another address of this one. */
+  synchronized void penalizeAddress() {
+    endpoint.recordFailedAddress(address);
+  }
+
   @Override
   public void onFailure(okhttp3.Call unused, IOException cause) {
     if (cause instanceof SSLPeerUnverifiedException || cause.getCause() instanceof CertificateException) {
       failAttempt(new LedgerException("untrusted_certificate", endpoint.url + ": " + cause), Action.UNSUITABLE, true);
     } else {
+      if (cause instanceof SocketTimeoutException && response == null) {
+        endpoint.penalizeEndpoint(Endpoint.SILENCE_PENALTY_MS);
+      } else if (isReused && !call.isCanceled()) {
+        endpoint.closeIdleConnections(); // A restart of the server has broken them too.
+      }
       // Servers close idle connections, so a reused one that breaks says nothing about its address.
       failAttempt(new LedgerException("unavailable", endpoint.url + ": " + cause), Action.RETRY, !isReused || cause instanceof SocketTimeoutException);
     }
@@ -122,12 +149,19 @@ final class Attempt implements Callback {
     if (status == 200 && failure != null && failure.isTransient()) {
       // A node without a majority answers a stream with status 200.
       failAttempt(failure, Action.RETRY, true);
+    } else if (status == 200 && request.kind == Request.Kind.STREAM && failure != null && isFromOldNode(failure)) {
+      classifyError(status, failure);
     } else if (status == 200 || status == 405 && request.kind == Request.Kind.PROBE || status == 404 && json.has("read_at")) {
-      isDone = true;
-      changes.release();
+      completeAttempt();
     } else {
       classifyError(status, failure);
     }
+  }
+
+  /** Only release 0.2.0 omits the part. It rejects every line of a stream too. */
+  private boolean isFromOldNode(LedgerException failure) {
+    boolean lacksFeature = request.isWrite() || request.kind == Request.Kind.READ && failure.getMessage().contains("unknown query parameter");
+    return lacksFeature && failure.hasCode("invalid_request") && !failure.getDetails().has("part");
   }
 
   private void classifyError(int status, LedgerException nodeError) {
@@ -137,25 +171,56 @@ final class Attempt implements Callback {
     synchronized (this) {
       mayBeSubmitted = !Codec.mayBeAltered(failure) && !Codec.getOptionalString(json, "outcome").equals("not_submitted");
     }
-    if (request.isWrite() && failure.hasCode("invalid_request") && part.isEmpty()) {
-      failAttempt(new LedgerException("upgrade_required", endpoint.url + " runs a release without sessions"), Action.UNSUITABLE, true);
+    if (isFromOldNode(failure)) {
+      String message = endpoint.url + " runs release 0.2.0, which lacks a feature of this request: " + failure.getMessage();
+      failAttempt(new LedgerException("upgrade_required", message), Action.UNSUITABLE, true);
     } else if (status == 421) {
       failAttempt(failure, Action.UNSUITABLE, true);
     } else if (status == 408 || status >= 500 || part.equals("http")) {
       failAttempt(failure, Action.RETRY, true);
     } else {
       // A proxy may route only the second path of a probe.
-      failAttempt(failure, status == 429 || request.kind == Request.Kind.PROBE && nodeError == null ? Action.RETRY : Action.STOP, false);
+      boolean isRetried = status == 429 || request.kind == Request.Kind.PROBE && nodeError == null;
+      failAttempt(failure, isRetried ? Action.RETRY : Action.STOP, request.kind == Request.Kind.WATCH && nodeError == null);
     }
   }
 
-  private void failAttempt(LedgerException failure, Action nextAction, boolean hasAddressFailed) {
-    if (hasAddressFailed && !call.isCanceled()) {
-      endpoint.recordFailedAddress(address);
+  /** The first result stands, since the caller's thread can end an attempt too. */
+  private synchronized void failAttempt(LedgerException failure, Action nextAction, boolean hasAddressFailed) {
+    if (isDone) {
+      return;
+    } else if (hasAddressFailed && !call.isCanceled()) {
+      penalizeAddress();
     }
     error = failure;
     action = nextAction;
     isDone = true;
     changes.release();
+  }
+
+  private synchronized void completeAttempt() {
+    isDone = true;
+    changes.release();
+  }
+
+  /** The body of the request, which updates progressMs. */
+  private final class MonitoredBody extends RequestBody {
+    @Override
+    public MediaType contentType() {
+      return MediaType.get("application/json");
+    }
+
+    @Override
+    public long contentLength() {
+      return request.body.length;
+    }
+
+    @Override
+    public void writeTo(BufferedSink sink) throws IOException {
+      for (int offset = 0; offset < request.body.length; offset += BODY_PART_BYTES) {
+        sink.write(request.body, offset, Math.min(BODY_PART_BYTES, request.body.length - offset));
+        progressMs = Deadline.readClockMs();
+      }
+    }
   }
 }

@@ -37,6 +37,7 @@ final class Call {
   /** It is the time at which an attempt is due in place of a failed one. */
   private long retryMs;
   private boolean mayBeSubmitted;
+  private boolean hasResponse;
   private long nextSilenceMs = Deadline.readClockMs() + SILENCE_INTERVAL_MS;
 
   Call(Transport transport, Request request, HedgingPolicy hedging, String ledgerId) {
@@ -53,6 +54,9 @@ final class Call {
       cancelAttempts();
       return winner;
     } catch (LedgerException error) {
+      if (error.hasCode("timeout")) {
+        recordTimeout();
+      }
       cancelAttempts();
       throw request.isWrite() && error.outcome == null ? error.withOutcome(mayBeSubmitted ? Outcome.UNKNOWN : Outcome.NOT_SUBMITTED) : error;
     }
@@ -61,6 +65,7 @@ final class Call {
   private Attempt waitForResponse(Deadline deadline) throws LedgerException {
     while (true) {
       for (Attempt attempt : new ArrayList<>(running)) {
+        attempt.checkProgress(transport.attemptTimeoutMs);
         if (!attempt.isDone) {
           continue;
         }
@@ -68,7 +73,9 @@ final class Call {
         updateEndpoints();
         if (attempt.error == null) {
           running.remove(attempt);
-          hedging.recordLatency((attempt.responseMs < 0 ? Deadline.readClockMs() : attempt.responseMs) - attempt.startMs);
+          long latencyMs = (attempt.responseMs < 0 ? Deadline.readClockMs() : attempt.responseMs) - attempt.startMs;
+          hedging.recordLatency(latencyMs);
+          hedging.recordTransfer(getSizeBytes(), latencyMs);
           running.stream().filter(other -> other.startMs < attempt.startMs).forEach(other -> other.endpoint.penalizeEndpoint());
           return attempt;
         }
@@ -91,6 +98,18 @@ final class Call {
     }
   }
 
+  /** The next call starts at another endpoint. A large request that several nodes left unanswered suggests a slow link. */
+  private void recordTimeout() {
+    running.stream().filter(attempt -> attempt.response == null).forEach(Attempt::penalizeAddress);
+    if (!hasResponse && running.size() > 1 && running.stream().allMatch(attempt -> attempt.response == null)) {
+      hedging.recordTransfer(getSizeBytes(), Long.MAX_VALUE);
+    }
+  }
+
+  private int getSizeBytes() {
+    return request.body == null ? 0 : request.body.length;
+  }
+
   private void updateEndpoints() {
     if (members != transport.members.endpoints) {
       members = transport.members.endpoints;
@@ -104,7 +123,7 @@ final class Call {
   /** A response that is arriving, or a full set of attempts, gets a competitor only once per attempt timeout. */
   private long getNextAttemptMs() {
     boolean isBusy = running.size() >= Math.min(MAX_CONCURRENT_ATTEMPTS, endpoints.size()) || running.stream().anyMatch(attempt -> attempt.responseMs >= 0);
-    long delayMs = hedging.getDelayMs(request.body == null ? 0 : request.body.length);
+    long delayMs = hedging.getDelayMs(getSizeBytes(), transport.attemptTimeoutMs);
     return retryMs != NO_RETRY ? retryMs : lastStartMs + (isBusy ? Math.max(transport.attemptTimeoutMs, delayMs) : delayMs);
   }
 
@@ -137,6 +156,7 @@ final class Call {
   private void cancelAttempt(Attempt attempt) {
     running.remove(attempt);
     mayBeSubmitted |= attempt.cancelAttempt();
+    hasResponse |= attempt.response != null;
   }
 
   private void cancelAttempts() {

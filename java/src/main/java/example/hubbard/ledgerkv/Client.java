@@ -119,7 +119,9 @@ public final class Client implements Closeable {
   public Cursor<Event> iterateHistory(String key, String before) {
     return new PageCursor<>(previous -> {
       String bound = previous == null ? before : PageCursor.getLastField(previous, "transaction_id");
-      return readPath(Codec.formatPath("/v1/history", "key", key, "before", bound), null, false, null).json;
+      // OkHttp would remove a segment of dots from a path. Only the path form exists in release 0.2.0.
+      String path = key.equals(".") || key.equals("..") ? Codec.formatPath("/v1/history", "key", key) : "/v1/history/" + Codec.escapeText(key);
+      return readPath(Codec.formatPath(path, "before", bound), null, false, null).json;
     }, json -> {
       Event event = new Event(json);
       event.writes.add(new Item(key, json, event.transactionId));

@@ -1,8 +1,8 @@
 package example.hubbard.ledgerkv;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import okhttp3.Dns;
 import okio.BufferedSource;
+import okio.ByteString;
 import okio.Okio;
 
 /** How to reach a cluster. A client reads the fields when it is created. */
@@ -57,16 +58,30 @@ public final class ClientOptions {
     }
     options.ledgerId = readText(directory.resolve("ledger_id"));
     options.token = readText(directory.resolve("token"));
-    options.authorities = readText(directory.resolve("ca.crt"));
-    options.certificate = readText(directory.resolve("client.crt"));
-    options.key = readText(directory.resolve("client.key"));
+    options.authorities = readPem(directory.resolve("ca.crt"));
+    options.certificate = readPem(directory.resolve("client.crt"));
+    options.key = readPem(directory.resolve("client.key"));
     options.membersFile = directory.resolve("discovered.json");
     return options;
   }
 
+  /** Latin-1 preserves every byte, since the parts of a concatenated file may differ in their encoding. */
+  private static String readPem(Path path) throws IOException {
+    String text = readText(path, StandardCharsets.ISO_8859_1);
+    return text == null ? null : String.join("", Pem.splitBlocks(text, path.toString()));
+  }
+
   private static String readText(Path path) throws IOException {
+    return readText(path, null);
+  }
+
+  /** Without a charset, it accepts the byte order marks and UTF-16 that Windows programs write. */
+  private static String readText(Path path, Charset charset) throws IOException {
     try (BufferedSource source = Okio.buffer(Okio.source(path))) {
-      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(source.readByteArray())).toString().replaceFirst("^\\uFEFF", "").trim();
+      ByteString content = source.readByteString();
+      boolean isUtf16 = content.startsWith(ByteString.decodeHex("fffe")) || content.startsWith(ByteString.decodeHex("feff"));
+      Charset encoding = charset != null ? charset : isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8;
+      String text = encoding.newDecoder().decode(content.asByteBuffer()).toString().replaceFirst("^\\uFEFF", "").trim();
       if (text.isEmpty()) {
         throw new IOException(path + " is empty");
       }

@@ -17,6 +17,8 @@ final class Discovered {
   long revision;
   /** It is empty until a node has listed the address at which this client reached it. */
   List<String> addresses = Collections.emptyList();
+  /** The members of a successor, which a client without addresses tries after its configured endpoints, until either answers. */
+  List<String> candidateAddresses = Collections.emptyList();
   List<Long> removedIds = Collections.emptyList();
   volatile Announcement announcement;
   /** The ledgers that the client has left, oldest first. */

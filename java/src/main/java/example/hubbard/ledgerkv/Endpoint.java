@@ -18,6 +18,8 @@ import okhttp3.OkHttpClient;
 
 /** One URL with its pool of connections. */
 final class Endpoint {
+  /** It outlasts the call that found a node silent, so that the next one starts elsewhere. */
+  static final long SILENCE_PENALTY_MS = 15_000;
   /** A node that has failed or was slow is tried after the others for this long. */
   private static final long PENALTY_MS = 5_000;
   private static final int MAX_IDLE_CONNECTIONS = 64;
@@ -55,7 +57,7 @@ final class Endpoint {
     origin = parsed.newBuilder().host(parsed.host().replaceFirst("\\.$", "")).build();
     httpClient = template.newBuilder().connectionPool(new ConnectionPool(MAX_IDLE_CONNECTIONS, 4, TimeUnit.MINUTES))
         .dns(host -> host.equals(origin.host()) ? selectAddress(template.dns().lookup(parsed.host())) : template.dns().lookup(host)).build();
-    watchClient = httpClient.newBuilder().readTimeout(Watch.SILENCE_MS, TimeUnit.MILLISECONDS).build();
+    watchClient = httpClient.newBuilder().readTimeout(Watch.MIN_SILENCE_MS, TimeUnit.MILLISECONDS).build();
   }
 
   okhttp3.Call createCall(okhttp3.Request.Builder request, String path, boolean isWatch) {
@@ -95,7 +97,11 @@ final class Endpoint {
   }
 
   void penalizeEndpoint() {
-    penaltyEndMs = Deadline.readClockMs() + PENALTY_MS;
+    penalizeEndpoint(PENALTY_MS);
+  }
+
+  synchronized void penalizeEndpoint(long durationMs) {
+    penaltyEndMs = Math.max(penaltyEndMs, Deadline.readClockMs() + durationMs);
   }
 
   /** It also closes the idle connections, because a load balancer diverts only new ones. The address is null without a connection. */
@@ -106,7 +112,12 @@ final class Endpoint {
   }
 
   void closeIdleConnections() {
-    httpClient.connectionPool().evictAll();
+    ConnectionPool pool = httpClient.connectionPool();
+    pool.evictAll();
+    // The pool's cleanup thread waits on it for minutes, and ends once it finds the pool empty.
+    synchronized (pool) {
+      pool.notifyAll();
+    }
   }
 
   private List<InetAddress> selectAddress(List<InetAddress> addresses) {

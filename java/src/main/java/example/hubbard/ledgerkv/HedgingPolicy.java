@@ -15,16 +15,32 @@ final class HedgingPolicy {
   private static final double MAX_BUDGET = 10;
   /** After this many delays the node is presumed dead, and a hedge needs no budget. */
   private static final int FAILOVER_MULTIPLIER = 20;
-  /** A large request is given the time that it needs at this rate, so that its copies do not share a slow link. */
-  private static final int BYTES_PER_MS = 20;
+  /** A large request is given at most this long per byte, so that its copies do not share a slow link. */
+  private static final double MAX_MS_PER_BYTE = 0.05;
+  /** The latency of a smaller request says nothing about the link's speed. */
+  private static final int MIN_LARGE_BYTES = 4 << 10;
+  /** Unless a measurement justifies more, the delay is at most the attempt timeout divided by this. A call then passes two paused nodes in time. */
+  private static final int TIMEOUT_DIVISOR = 3;
 
   private final Deque<Long> latencies = new ArrayDeque<>(Collections.singleton(INITIAL_LATENCY_MS));
   private double budget = MAX_BUDGET;
+  /** It is that of the last large request, and negative before the first. */
+  private double measuredMsPerByte = -1;
 
-  synchronized long getDelayMs(int sizeBytes) {
+  synchronized long getDelayMs(int sizeBytes, long attemptTimeoutMs) {
     Long[] sorted = latencies.toArray(new Long[0]);
     Arrays.sort(sorted);
-    return Math.max(Math.max(MIN_DELAY_MS, 3 * sorted[sorted.length / 2]), sizeBytes / BYTES_PER_MS) * (budget >= 1 ? 1 : FAILOVER_MULTIPLIER);
+    long delayMs = Math.max(MIN_DELAY_MS, 3 * sorted[sorted.length / 2]);
+    long limitMs = attemptTimeoutMs / TIMEOUT_DIVISOR;
+    long transferMs = (long) Math.min(MAX_MS_PER_BYTE * sizeBytes, measuredMsPerByte < 0 ? limitMs : 2 * measuredMsPerByte * sizeBytes);
+    return Math.max(Math.max(delayMs, transferMs), budget >= 1 ? 0 : Math.min(FAILOVER_MULTIPLIER * delayMs, limitMs));
+  }
+
+  /** The parameter durationMs is Long.MAX_VALUE if no attempt got a response. */
+  synchronized void recordTransfer(int sizeBytes, long durationMs) {
+    if (sizeBytes >= MIN_LARGE_BYTES) {
+      measuredMsPerByte = Math.min((double) durationMs / sizeBytes, MAX_MS_PER_BYTE);
+    }
   }
 
   synchronized void recordHedge() {

@@ -55,4 +55,12 @@ public final class LedgerException extends IOException {
   boolean isTransient() {
     return hasCode("timeout", "unavailable", "overloaded", "quorum_lost", "internal", "request_timeout");
   }
+
+  /**
+   * Returns whether a sender, or a watch that has started, continues after it. docs/internals/clients.md has the table.
+   * A gateway causes the two further codes while its link is down.
+   */
+  boolean isTemporary() {
+    return isTransient() || hasCode("invalid_response", "untrusted_certificate");
+  }
 }

@@ -26,6 +26,7 @@ final class Members {
   private final MembersFile file;
   private volatile Discovered discovered = new Discovered();
   private List<Endpoint> members = Collections.emptyList();
+  private List<Endpoint> candidates = Collections.emptyList();
   /** A configured endpoint that is in use although it is no member. There is at most one, so that dead addresses cannot occupy every attempt of a call. */
   private Endpoint fallback;
   private int fallbackCount;
@@ -94,11 +95,13 @@ final class Members {
     if (succession == null || discovered.predecessorIds.contains(succession.successorId)) {
       return null;
     }
-    // A client that reaches no member directly may not reach those of the successor either. It keeps a proxy that has answered for them.
+    // A client that reaches no member directly may not reach those of the successor either. They are only candidates,
+    // and not even that if its proxy has answered for them.
     boolean keepsProxy = members.isEmpty() && !succession.predecessorId.equals(sourceLedgerId) && configured.stream().anyMatch(endpoint -> endpoint.url.equals(sourceUrl));
     Discovered next = new Discovered();
     next.ledgerId = succession.successorId;
-    next.addresses = keepsProxy ? Collections.emptyList() : succession.addresses;
+    next.addresses = members.isEmpty() ? Collections.emptyList() : succession.addresses;
+    next.candidateAddresses = members.isEmpty() && !keepsProxy ? succession.addresses : Collections.emptyList();
     next.announcement = Announcement.parseText("0 " + discovered.announcement.publicKey);
     next.predecessorIds = new ArrayList<>(discovered.predecessorIds);
     next.predecessorIds.add(succession.predecessorId);
@@ -109,6 +112,7 @@ final class Members {
     configured.forEach(endpoint -> endpoint.membersTag = "0");
     // The discovered endpoints require the certificates of the predecessor.
     members = Collections.emptyList();
+    candidates = Collections.emptyList();
     fallback = null;
     applyDiscovered(next);
     return succession;
@@ -141,6 +145,10 @@ final class Members {
       discovered.addresses = listed;
       discovered.removedIds = fields.group(4) == null ? Collections.emptyList() : Arrays.stream(fields.group(4).split(",")).map(Long::valueOf).collect(Collectors.toList());
     }
+    if (!discovered.candidateAddresses.isEmpty() && (!discovered.addresses.isEmpty() || configured.contains(source))) {
+      discovered.candidateAddresses = Collections.emptyList();
+      isChanged = true;
+    }
     if (isChanged) {
       applyDiscovered(discovered);
       if (file != null) {
@@ -150,24 +158,31 @@ final class Members {
   }
 
   private Stream<Endpoint> streamKnownEndpoints() {
-    return Stream.concat(members.stream(), configured.stream());
+    return Stream.of(members, configured, candidates).flatMap(List::stream);
   }
 
   private Endpoint findEndpoint(String address) {
     return streamKnownEndpoints().filter(endpoint -> endpoint.hasUrl(scheme + address)).findFirst().orElse(null);
   }
 
-  private void applyDiscovered(Discovered next) {
+  /** The order is random, which spreads many clients over the endpoints. */
+  private List<Endpoint> listEndpoints(List<String> addresses, String ledgerId) {
     List<Endpoint> listed = new ArrayList<>();
-    for (String address : next.addresses) {
+    for (String address : addresses) {
       Endpoint known = findEndpoint(address);
-      listed.add(known != null ? known : new Endpoint(scheme + address, template, false, next.ledgerId));
+      listed.add(known != null ? known : new Endpoint(scheme + address, template, false, ledgerId));
     }
-    // The client keeps its order, and takes the new members in a random one, which spreads many clients over them.
     Collections.shuffle(listed);
+    return listed;
+  }
+
+  private void applyDiscovered(Discovered next) {
+    List<Endpoint> listed = listEndpoints(next.addresses, next.ledgerId);
+    // The client keeps the order of the endpoints that it knows.
     Set<Endpoint> ordered = streamKnownEndpoints().filter(listed::contains).collect(Collectors.toCollection(LinkedHashSet::new));
     ordered.addAll(listed);
-    members.stream().filter(member -> !ordered.contains(member)).forEach(Endpoint::closeIdleConnections);
+    Stream.concat(members.stream(), candidates.stream()).filter(known -> !ordered.contains(known)).forEach(Endpoint::closeIdleConnections);
+    candidates = listEndpoints(next.candidateAddresses, next.ledgerId);
     members = new ArrayList<>(ordered);
     Set<String> refusedUris = next.removedIds.stream().map(nodeId -> "ledgerkv://" + next.ledgerId + "/node/" + nodeId).collect(Collectors.toSet());
     streamKnownEndpoints().forEach(endpoint -> endpoint.refusedUris = refusedUris);
@@ -178,6 +193,7 @@ final class Members {
 
   private void updateEndpoints() {
     List<Endpoint> usable = new ArrayList<>(members.isEmpty() ? configured : members);
+    candidates.stream().filter(candidate -> !usable.contains(candidate)).forEach(usable::add);
     if (fallback != null && !usable.contains(fallback)) {
       usable.add(fallback);
     }

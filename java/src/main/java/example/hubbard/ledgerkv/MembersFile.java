@@ -47,6 +47,7 @@ final class MembersFile {
       }
       saved.revision = Codec.getLong(json, "revision");
       saved.addresses = Discovered.parseAddresses(String.join(" ", decodeList(json.get("addresses"), String[].class)));
+      saved.candidateAddresses = Discovered.parseAddresses(String.join(" ", decodeList(json.get("candidate_addresses"), String[].class)));
       saved.removedIds = decodeList(json.get("removed_ids"), Long[].class);
       saved.announcement = Announcement.parseText(Codec.getOptionalString(json, "succession"));
       saved.predecessorIds = decodeList(json.get("predecessor_ids"), String[].class);
@@ -67,6 +68,9 @@ final class MembersFile {
     }
     JsonObject json = Codec.createObject("format_version", FORMAT_VERSION, "endpoints", GSON.toJsonTree(endpoints), "ledger_id", discovered.ledgerId,
         "revision", discovered.revision, "addresses", GSON.toJsonTree(discovered.addresses), "removed_ids", GSON.toJsonTree(discovered.removedIds));
+    if (!discovered.candidateAddresses.isEmpty()) {
+      json.add("candidate_addresses", GSON.toJsonTree(discovered.candidateAddresses));
+    }
     if (discovered.announcement != null) {
       json.addProperty("succession", discovered.announcement.text);
       json.add("predecessor_ids", GSON.toJsonTree(discovered.predecessorIds));

@@ -85,8 +85,8 @@ public final class Outbox implements Closeable {
           failureCount = 0;
           lifetime.waitForSignal(appends, Long.MAX_VALUE);
         } catch (LedgerException failure) {
-          // A gateway can cause invalid_response while its link is down. A client can yet follow the successor after wrong_ledger.
-          if (!failure.isTransient() && !failure.hasCode("invalid_response", "upgrade_required", "wrong_ledger")) {
+          // An upgrade ends upgrade_required. A client can yet follow the successor after wrong_ledger.
+          if (!failure.isTemporary() && !failure.hasCode("upgrade_required", "wrong_ledger")) {
             throw failure;
           }
           lifetime.sleepForBackoff(failureCount++, "none");

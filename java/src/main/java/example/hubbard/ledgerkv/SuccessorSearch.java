@@ -16,6 +16,8 @@ import okhttp3.OkHttpClient;
 final class SuccessorSearch {
   private static final long LOOKUP_INTERVAL_MS = 1_500;
   private static final long LOOKUP_TIMEOUT_MS = 2_000;
+  /** A lookup needs three round trips, and one in the background delays no call. */
+  private static final long BACKGROUND_LOOKUP_TIMEOUT_MS = 8_000;
   /** A majority of five standby nodes includes one of any three. */
   private static final int MAX_STANDBY_LOOKUPS = 3;
 
@@ -52,18 +54,18 @@ final class SuccessorSearch {
    * Another ledger at the old addresses may know no statement, so it asks the standby too.
    */
   boolean findSuccessor(String url, String ledgerId) {
-    boolean isBusy = followStatements(url);
+    boolean isBusy = followStatements(url, LOOKUP_TIMEOUT_MS);
     Announcement announcement = members.getAnnouncement();
     List<String> addresses = announcement == null ? new ArrayList<>() : new ArrayList<>(announcement.standbyAddresses);
     Collections.shuffle(addresses);
     for (int index = 0; index < Math.min(addresses.size(), MAX_STANDBY_LOOKUPS) && !isBusy && Objects.equals(ledgerId, members.getLedgerId()); index++) {
-      followStatements(members.scheme + addresses.get(index));
+      followStatements(members.scheme + addresses.get(index), LOOKUP_TIMEOUT_MS);
     }
     return isBusy;
   }
 
   /** Adopts each successor that the node at url proves. Returns whether that node was too busy to answer. */
-  private boolean followStatements(String url) {
+  private boolean followStatements(String url, long timeoutMs) {
     if (members.getAnnouncement() == null) {
       return false;
     }
@@ -72,7 +74,7 @@ final class SuccessorSearch {
     Semaphore changes = new Semaphore(0);
     Attempt attempt = new Attempt(endpoint, new Request(Request.Kind.READ, "/v1/succession", null), Headers.of("Ledger-Id", "*"), changes).startAttempt();
     try {
-      for (Deadline deadline = new Deadline(LOOKUP_TIMEOUT_MS, () -> false); !attempt.isDone; deadline.waitForSignal(changes, LOOKUP_TIMEOUT_MS)) {
+      for (Deadline deadline = new Deadline(timeoutMs, () -> false); !attempt.isDone; deadline.waitForSignal(changes, timeoutMs)) {
         deadline.checkDeadline("none");
       }
     } catch (LedgerException timeout) {
@@ -98,7 +100,7 @@ final class SuccessorSearch {
     long dueMs = nextLookupMs.get();
     long nowMs = Deadline.readClockMs();
     if (nowMs >= dueMs && nextLookupMs.compareAndSet(dueMs, nowMs + LOOKUP_INTERVAL_MS / 2 + ThreadLocalRandom.current().nextLong(LOOKUP_INTERVAL_MS))) {
-      template.dispatcher().executorService().execute(() -> followStatements(url));
+      template.dispatcher().executorService().execute(() -> followStatements(url, BACKGROUND_LOOKUP_TIMEOUT_MS));
     }
   }
 }

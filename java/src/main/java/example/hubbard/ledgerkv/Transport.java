@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import okhttp3.Dispatcher;
@@ -33,6 +35,7 @@ final class Transport {
   private final Headers credentialHeaders;
   private final Map<String, HedgingPolicy> policies = new ConcurrentHashMap<>();
   private final ScheduledExecutorService discovery = Executors.newSingleThreadScheduledExecutor(Transport::createDaemonThread);
+  private final ThreadPoolExecutor attemptThreads = new ThreadPoolExecutor(0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), Transport::createDaemonThread);
   private volatile boolean isIdle = true;
   /** The local time of the last probe, and how far the cluster's clock was ahead then. */
   private volatile Long probeTimeMs;
@@ -63,13 +66,13 @@ final class Transport {
   }
 
   private OkHttpClient createHttpClient(ClientOptions options) throws GeneralSecurityException, IOException {
-    Dispatcher dispatcher = new Dispatcher(Executors.newCachedThreadPool(Transport::createDaemonThread));
+    Dispatcher dispatcher = new Dispatcher(attemptThreads);
     dispatcher.setMaxRequests(Integer.MAX_VALUE);
     dispatcher.setMaxRequestsPerHost(Integer.MAX_VALUE);
     OkHttpClient.Builder builder = new OkHttpClient.Builder().dispatcher(dispatcher).dns(options.resolver).socketFactory(new NoDelaySocketFactory())
         .protocols(Collections.singletonList(Protocol.HTTP_1_1)).retryOnConnectionFailure(false).followRedirects(false)
         .connectTimeout(attemptTimeoutMs, TimeUnit.MILLISECONDS).readTimeout(attemptTimeoutMs, TimeUnit.MILLISECONDS)
-        .writeTimeout(attemptTimeoutMs, TimeUnit.MILLISECONDS).addNetworkInterceptor(Attempt::interceptExchange);
+        .writeTimeout(0, TimeUnit.MILLISECONDS).addNetworkInterceptor(Attempt::interceptExchange);
     Tls.configureClient(builder, options);
     return builder.build();
   }
@@ -170,6 +173,8 @@ final class Transport {
 
   void closeTransport() {
     discovery.shutdownNow();
+    // A shutdown would reject the task of a call that has not yet noticed the closing.
+    attemptThreads.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
     members.closeIdleConnections();
   }
 
