@@ -13,6 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestPagesGrowOnlyAsFarAsTheLinkAllows(t *testing.T) {
+	options := Options{Timeout: 30 * time.Second, AttemptTimeout: 6 * time.Second}
+	for duration, expectedLimit := range map[time.Duration]int{0: 1600, time.Second: 800, 4 * time.Second: 200, time.Minute: defaultPageLimit} {
+		require.Equal(t, expectedLimit, options.computeNextPageLimit(400, 400, duration), "the limit after a page that took %v", duration)
+	}
+}
+
 func TestIteratorsGrowTheirPages(t *testing.T) {
 	for _, test := range []struct {
 		name                         string

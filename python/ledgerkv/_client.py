@@ -74,9 +74,32 @@ def _format_flag(name: str, is_set: bool) -> str | None:
     return "true" if _codec.check_type(name, is_set, bool) else None
 
 
-def _compute_next_page_limit(item_count: int, content_bytes: int) -> int:
+class _PageLimit:
     """Pages grow, so that a caller that stops early reads little, and one that continues needs few round trips."""
-    return max(DEFAULT_PAGE_LIMIT, min(4 * item_count, TARGET_PAGE_BYTES // (content_bytes // max(item_count, 1) + ITEM_OVERHEAD_BYTES)))
+
+    def __init__(self, timeout: float) -> None:
+        self._limit = DEFAULT_PAGE_LIMIT
+        # Keeps a grown page well within the time of an attempt, at the speed of the last page.
+        self._target_seconds = timeout / 3
+        self._elapsed_seconds = 0.0
+
+    def read_page(self, read: Callable[[int], T]) -> T:
+        """Calls read with the limit. It replaces a grown page that has timed out with one of the default size."""
+        while True:
+            start_time = time.monotonic()
+            try:
+                return read(self._limit)
+            except LedgerError as failure:
+                if failure.code != "timeout" or self._limit == DEFAULT_PAGE_LIMIT:
+                    raise
+                self._limit = DEFAULT_PAGE_LIMIT
+            finally:
+                self._elapsed_seconds = time.monotonic() - start_time
+
+    def record_page(self, item_count: int, content_bytes: int) -> None:
+        growth_factor = min(4.0, self._target_seconds / max(self._elapsed_seconds, 1e-9))
+        fitting_count = TARGET_PAGE_BYTES // (content_bytes // max(item_count, 1) + ITEM_OVERHEAD_BYTES)
+        self._limit = max(DEFAULT_PAGE_LIMIT, min(int(growth_factor * item_count), fitting_count))
 
 
 def _refresh_members(transport: Transport, interval: float, timeout: float) -> None:
@@ -240,14 +263,18 @@ class Client:
         as_of: Position | None = None,
     ) -> Iterator[Item]:
         """Yields the whole range of scan_page, at as_of or else at the version of the first page."""
-        limit = DEFAULT_PAGE_LIMIT
+
+        def read_page(limit: int) -> Page:
+            return self.scan_page(prefix, start_after=start_after, end_before=end_before, reverse=reverse, keys_only=keys_only, limit=limit, consistency=consistency, as_of=as_of)
+
+        page_limit = _PageLimit(min(self._transport.attempt_timeout, self._timeout))
         while True:
-            page = self.scan_page(prefix, start_after=start_after, end_before=end_before, reverse=reverse, keys_only=keys_only, limit=limit, consistency=consistency, as_of=as_of)
+            page = page_limit.read_page(read_page)
             yield from page.items
             if page.next_start_after is None:
                 return
             start_after, as_of = page.next_start_after, page.read_at
-            limit = _compute_next_page_limit(len(page.items), sum(len(item.key) + len(item.value) for item in page.items))
+            page_limit.record_page(len(page.items), sum(len(item.key) + len(item.value) for item in page.items))
 
     def count_keys(self, prefix: str = "", *, start_after: str = "", end_before: str = "", consistency: Consistency = "linearizable", as_of: Position | None = None) -> int:
         """Returns the number of items that scan_items would yield. It transfers none, but the nodes read every key."""
@@ -281,17 +308,20 @@ class Client:
             self.advance_session_token(_codec.decode_read_at(body))
             return events, body
 
-        limit = DEFAULT_PAGE_LIMIT
-        while True:
+        def read_page(limit: int) -> tuple[list[Event], JsonObject]:
             query = {"before": format_position(before), "limit": limit, "timeout": self._format_page_timeout()}
-            events, page = self._read_json("/v1/history/" + _escape_key(key), query, decode_history, consistency, is_bulk=True)
+            return self._read_json("/v1/history/" + _escape_key(key), query, decode_history, consistency, is_bulk=True)
+
+        page_limit = _PageLimit(min(self._transport.attempt_timeout, self._timeout))
+        while True:
+            events, page = page_limit.read_page(read_page)
             yield from events
             if page.get("incomplete"):
                 raise LedgerError("history_unavailable", page["incomplete"])
             if not page["has_more"]:
                 return
             before = events[-1].transaction_id
-            limit = _compute_next_page_limit(len(events), sum(len(write.value) for event in events for write in event.writes if isinstance(write, Put)))
+            page_limit.record_page(len(events), sum(len(write.value) for event in events for write in event.writes if isinstance(write, Put)))
 
     @overload
     def watch_prefix(
