@@ -1,6 +1,6 @@
-# Closed Java clients keep their threads for minutes (open)
+# Closed Java clients keep their threads for minutes
 
-Case: `closed_java_clients_keep_threads`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `closed_java_clients_keep_threads`. Found by a model tester on release 0.3.0.
 
 **Class:** other broken promise
 
@@ -10,8 +10,10 @@ Case: `closed_java_clients_keep_threads`. Found by a model tester on release 0.3
 
 **Observed:** 10 s after 300 clients were closed, 600 more threads ran, in 2 of 2 runs. After 70 s, 98 remained of 100 clients. The control with one client left 4. They are daemon threads, and no descriptor leaked. By the two timeouts below, ten jobs a second would hold about 3,000 threads; a container's task limit was not tried.
 
-**Cause:** `closeTransport` (java/src/main/java/example/hubbard/ledgerkv/Transport.java:146) does not shut down the dispatcher's executor (line 61), whose threads idle for 60 s. Each endpoint's pool (java/src/main/java/example/hubbard/ledgerkv/Endpoint.java:56) has a cleanup thread that waits for up to four minutes, and `evictAll` (line 109) does not wake it.
+**Cause:** The dispatcher's threads idled for 60 s, and the cleanup thread of each pool waited for up to four minutes.
 
-**Elsewhere:** the pools of removed members.
+**Fix:** Closing shortens the idle time to 1 ms, and closing a pool's connections wakes its thread. A shutdown of the executor was rejected, because a running call can still submit a task.
 
-**Fix hint:** shut down the executor, and call `notifyAll` on each pool after `evictAll`.
+**Test:** The case.
+
+**Cost and limits:** None. The case leaves 2 threads instead of 600.

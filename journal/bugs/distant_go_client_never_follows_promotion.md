@@ -1,6 +1,6 @@
-# A Go client with a round trip of 700 ms never follows a promotion (open)
+# A Go client with a round trip of 700 ms never follows a promotion
 
-Case: `distant_go_client_never_follows_promotion`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `distant_go_client_never_follows_promotion`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `distant_go_client_never_follows_promotion`. Found by a model tester on re
 
 **Observed:** `put --timeout 40s` failed with `timeout`, and named only the dead node, in 3 of 3 runs. A Python client followed over the same link, and a command with the successor's own credentials committed there. The control, at 500 ms, passed. A proxy supplied the delay, with one round trip for the handshake of TCP.
 
-**Cause:** client/succession.go:21 gives `followStatements` 2 s in all. Each lookup opens a new connection without a TLS session, so it needs three round trips. Its failure is not logged. Python applies its 2 s to each wait.
+**Cause:** The request for a statement had 2 s in all, and needs three round trips.
 
-**Elsewhere:** every command, stream, watch and outbox of the Go client uses this lookup. From reading, a lost packet or a slow downlink lowers the threshold. Only a superseded node that still runs avoids it, by `error.statement`.
+**Fix:** In Go, the 2 s apply to each step, as in Python. Java and TypeScript had the same limit, and give a request in the background 8 s. A longer fixed limit in Go was rejected, because one silent standby node would delay the requests to the others.
 
-**Fix hint:** allow at least `AttemptTimeout`, or double the limit after each timeout.
+**Test:** The case.
+
+**Cost and limits:** The Java and TypeScript changes were not run on a distant link.

@@ -1,6 +1,6 @@
-# One error page of a gateway ends a Go or Python watch for good (open)
+# One error page of a gateway ends a Go or Python watch for good
 
-Case: `gateway_error_page_ends_watch`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `gateway_error_page_ends_watch`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `gateway_error_page_ends_watch`. Found by a model tester on release 0.3.0,
 
 **Observed:** `ledgerkv watch` and a Python watch both ended with `invalid_response`, in 3 of 3 runs. In the control, with the status 503, both delivered the next event. No event is lost, but the program must start a new watch.
 
-**Cause:** a response without the API's error body becomes `invalid_response`, which the watch loops treat as final (client/watch.go:142, python/ledgerkv/_watch.py:126). The outboxes retry that code, because "a gateway can cause [it] while its link is down" (client/outbox_send.go:27). It is the counterpart of `java_sender_ends_at_captive_portal`.
+**Cause:** A status without the API's error became `invalid_response`, which every watch took as final.
 
-**Elsewhere:** from reading, 302 and 403 do the same, and no other endpoint is tried. Calls and streams also end at the first such response. examples/postgres_feed.py exits.
+**Fix:** After its first event, a watch of any client moves on from such an endpoint ([426](../decisions/426-actions-after-failures.md)).
 
-**Fix hint:** once a watch has had an event, treat a status without the API's error body as a failure of the endpoint, and reconnect.
+**Test:** `TestConformanceOfTheFaultMatrix` and the case.
+
+**Cost and limits:** A call, and a watch that has not started, still fail at such a page, which shows a wrong URL at once.

@@ -1,6 +1,6 @@
-# On a slow link, a Go watch never receives a backlog (open)
+# On a slow link, a Go watch never receives a backlog
 
-Case: `go_watch_times_out_within_tls_record`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `go_watch_times_out_within_tls_record`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `go_watch_times_out_within_tls_record`. Found by a model tester on release
 
 **Observed:** `ledgerkv watch` printed no event in 60 s and opened 16 connections, in 3 of 3 runs. A Python watch over an equal link delivered all 200. The control, at 12 kB/s, passed in 5 s. One event of 100 kB had the same effect, in 3 of 3 runs.
 
-**Cause:** client/watch_connection.go:139 puts `silenceLimitedReader` (client/watch.go:220) above TLS, so the 3 s apply to a whole record. Nodes send records of 16 KiB from the first byte (internal/network/pki/tls.go:19). Each reconnection asks for the same backlog, and no option changes the limit.
+**Cause:** The limit of 3 s of silence applied above TLS, and so to a whole record of 16 KiB. The new test showed the same fault in Java and TypeScript.
 
-**Elsewhere:** calls got the fix for this (`monitoredSocket`), and watches did not. From reading, a live watch is stuck for good after one burst of 16 KiB, and several watches that share a faster link have the same limit each. Java and TypeScript were not checked.
+**Fix:** Go measures silence below TLS. Java and TypeScript cannot, and double the limit after each silent connection, up to 24 s.
 
-**Fix hint:** renew the deadline below TLS, at each read of the plain socket.
+**Test:** `TestConformanceOfAWatchWithATLSRecordThatOutlastsItsSilenceLimit` and the case.
+
+**Cost and limits:** On such a link, Java and TypeScript lose one to three connections first, and notice a paused node later. They need about 700 bytes a second.

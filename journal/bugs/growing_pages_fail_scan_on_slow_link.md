@@ -1,6 +1,6 @@
-# Through a proxy on a link of 800 kbit/s, a scan grows its pages until it fails (open)
+# Through a proxy on a link of 800 kbit/s, a scan grows its pages until it fails
 
-Case: `growing_pages_fail_scan_on_slow_link`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `growing_pages_fail_scan_on_slow_link`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `growing_pages_fail_scan_on_slow_link`. Found by a model tester on release
 
 **Observed:** both clients failed with `timeout` after 2,100 keys, in 3 of 3 runs. The control, with pages of 100 items over the same link, returned all keys. The code was the same in 0.2.0.
 
-**Cause:** client/page_limit.go:17 and python/ledgerkv/_client.py:77 grow the page to about 1 MiB by its size alone. With one endpoint an attempt has a fixed 5 s, so a full page needs about 1.7 Mbit/s. Each retry asks for the same page. `scan_items` has no parameter for the page size.
+**Cause:** Scans and histories grew their pages to 1 MiB by size alone, and each retry asked for the same page.
 
-**Elsewhere:** from reading, `IterateHistory` and `iterate_history` grow the same way, and `ledgerkv scan` always asks for 1,000 items. With several endpoints, the call's 30 s set the limit at about 35 kB/s. Java and TypeScript start at 1,000 items.
+**Fix:** In Go and Python, a page grows only to what the last page's speed carries in a third of the attempt timeout. A grown page that times out is replaced by one of 100 items.
 
-**Fix hint:** grow a page only after a fast one, and halve the limit after a timeout, as streams divide their batches.
+**Test:** The case.
+
+**Cost and limits:** An iteration that loses the cluster fails after up to two timeouts. Java, TypeScript and `ledgerkv scan` keep their fixed pages of 1,000 items.

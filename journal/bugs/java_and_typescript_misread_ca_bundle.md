@@ -1,6 +1,6 @@
-# The Java and TypeScript clients fail on CA bundles that the manual allows (open)
+# The Java and TypeScript clients fail on CA bundles that the manual allows
 
-Case: `java_and_typescript_misread_ca_bundle`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_and_typescript_misread_ca_bundle`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -17,8 +17,10 @@ Case: `java_and_typescript_misread_ca_bundle`. Found by a model tester on releas
 | UTF-16, or a Latin-1 comment | Refuses | Refuses |
 TypeScript also accepts a truncated last block.
 
-**Cause:** java/src/main/java/example/hubbard/ledgerkv/Tls.java:63 and typescript/src/endpoint.ts:98 pass the text to the platform's parser.
+**Cause:** Both clients passed the file's text to the platform's parser.
 
-**Elsewhere:** Java refuses a `client.crt` that also holds its key ("signed fields invalid"), and an `EC PRIVATE KEY`. Both refuse a UTF-16 token. Go and Python accept all three.
+**Fix:** Both read PEM files by the Python client's rules, and accept UTF-16 in the other files. Java also accepts a certificate file that holds its key, and an `EC PRIVATE KEY`.
 
-**Fix hint:** port the Python client's PEM reader, and share its test files.
+**Test:** `TestConformanceOfConcatenatedCAFiles` and the case.
+
+**Cost and limits:** A damaged block is now an error in both.

@@ -1,6 +1,6 @@
-# The Java client cannot reach a TLS node by its IPv6 address (open)
+# The Java client cannot reach a TLS node by its IPv6 address
 
-Case: `java_client_distrusts_ipv6_address`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_client_distrusts_ipv6_address`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `java_client_distrusts_ipv6_address`. Found by a model tester on release 0
 
 **Observed:** the write fails with `untrusted_certificate`: "Hostname 2001:db8::17 not verified", beside the certificate's name `2001:db8:0:0:0:0:0:17`. Writing the address in full does not help. 2 of 2 runs failed; the control with a host name passed. The option `resolver` led the connection to 127.0.0.1, so no IPv6 socket was used.
 
-**Cause:** java/src/main/java/example/hubbard/ledgerkv/Transport.java:64 keeps OkHttp's host name verifier. Before 4.5, that compares the URL's compressed address with the JDK's expanded one as text. java/pom.xml pins 3.13.1.
+**Cause:** OkHttp 3 compares the URL's compressed address with the JDK's expanded one as text.
 
-**Elsewhere:** discovered members and a promoted standby use the same verifier, so IPv6 addresses there should fail too; not run. Node's check accepts the address.
+**Fix:** The client also offers OkHttp's verifier the expanded address.
 
-**Fix hint:** set a `HostnameVerifier` that compares IP addresses as bytes, and leaves names to OkHttp.
+**Test:** The case.
+
+**Cost and limits:** None.

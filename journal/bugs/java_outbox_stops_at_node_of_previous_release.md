@@ -1,6 +1,6 @@
-# A Java outbox with a backlog stops at a node of 0.2.0 (open)
+# A Java outbox with a backlog stops at a node of 0.2.0
 
-Case: `java_outbox_stops_at_node_of_previous_release`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_outbox_stops_at_node_of_previous_release`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `java_outbox_stops_at_node_of_previous_release`. Found by a model tester o
 
 **Observed:** `runSender` threw `invalid_request: unknown field "session"`, and tried no upgraded node, in 3 of 3 runs. A Python outbox with the same preference committed. The control, with all nodes upgraded, passed. For that code, docs/reference/outbox.md blames a proxy and offers to abandon the entry, which would lose it.
 
-**Cause:** an old node answers a stream with status 200, and puts the error in its first line. java/src/main/java/example/hubbard/ledgerkv/Attempt.java:122 fails such an attempt only for a transient error. The mapping to `upgrade_required` at line 141 runs only for other statuses.
+**Cause:** A node of 0.2.0 answers a stream with status 200 and puts its error in the first line, which Java examined only for transient errors. Java also read a history by a path that 0.2.0 lacks.
 
-**Elsewhere:** `iterateHistory` of the Java client fails on a node of 0.2.0 with `not_found` (seen once), because Client.java:119 always uses `/v1/history?key=`. The TypeScript client reads that history, and upgrading.md:40 says that reads work.
+**Fix:** The first line is classified like an error response. The history uses the old path except for the keys `.` and `..`.
 
-**Fix hint:** classify the first line of a stream like an error response, including the missing `part`. Use the query form of the history only for the keys `.` and `..`.
+**Test:** `TestConformanceOfTheFaultMatrix` and the case.
+
+**Cost and limits:** None. The history was not run against 0.2.0.

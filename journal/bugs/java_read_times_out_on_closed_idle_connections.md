@@ -1,6 +1,6 @@
-# After a restart of its proxy, a Java read times out on closed pooled connections (open)
+# After a restart of its proxy, a Java read times out on closed pooled connections
 
-Case: `java_read_times_out_on_closed_idle_connections`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_read_times_out_on_closed_idle_connections`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `java_read_times_out_on_closed_idle_connections`. Found by a model tester 
 
 **Observed:** the read failed after 10 s with "unexpected end of stream", although a new client had just read through the same proxy, in 3 of 3 runs. The control, without the restart, read in 6 ms.
 
-**Cause:** OkHttp checks a pooled connection only for methods other than GET, and java/src/main/java/example/hubbard/ledgerkv/Transport.java:65 turns off its own retry. Attempt.java:97 does not evict the pool when a reused connection breaks, so each attempt takes the next of up to 64 closed ones. With one endpoint, Call.java:157 backs off after every attempt, for up to 500 ms. About 30 attempts fit in the timeout.
+**Cause:** OkHttp does not check a pooled connection before a GET, and each retry took the next of up to 64 closed ones after a backoff.
 
-**Elsewhere:** from reading, every GET is affected: scans, history, watch starts and the outbox's probe. So is any proxy that closes idle connections within the pool's 4 minutes, such as nginx with its default of 75 s, and one DNS name for all nodes.
+**Fix:** When a reused connection breaks, Java and TypeScript close the endpoint's other idle connections, as Go and Python do.
 
-**Fix hint:** when a reused connection breaks before a response, close that endpoint's idle connections, and retry without a backoff.
+**Test:** The case.
+
+**Cost and limits:** Connections that were intact need new handshakes.

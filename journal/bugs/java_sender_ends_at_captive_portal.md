@@ -1,6 +1,6 @@
-# The Java outbox's sender ends for good after a brief untrusted certificate (open)
+# The Java outbox's sender ends for good after a brief untrusted certificate
 
-Case: `java_sender_ends_at_captive_portal`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_sender_ends_at_captive_portal`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `java_sender_ends_at_captive_portal`. Found by a model tester on release 0
 
 **Observed:** `runSender` threw `untrusted_certificate`, and the entry was still unsent 20 s after the network had returned, in 3 of 3 runs. A Python sender behind the same proxies retried and committed. The control, which closes the connections instead, passed. The entry stays on disk until the program starts another sender.
 
-**Cause:** java/src/main/java/example/hubbard/ledgerkv/Outbox.java:87 and LedgerException.java:55 do not count `untrusted_certificate` as transient.
+**Cause:** The Java sender had its own list of errors to retry, which lacked `untrusted_certificate`. The Java and TypeScript watches ended at it too.
 
-**Elsewhere:** from reading, a terminal whose clock is wrong at boot gets the same error. `wrong_ledger` also ends the Java sender, while the Go sender retries it (client/errors.go:180). A running Java or TypeScript watch ends at an untrusted certificate too, while a Go watch that has had an event continues (client/watch.go, `isForeign`).
+**Fix:** Senders and started watches follow one table ([426](../decisions/426-actions-after-failures.md)).
 
-**Fix hint:** retry both codes in `runSender`, and let a started watch survive an untrusted certificate.
+**Test:** `TestConformanceOfTheFaultMatrix` and the case.
+
+**Cost and limits:** A sender with a wrong CA retries without end, as in Go and Python. `flushEntries` reports the error.

@@ -1,6 +1,6 @@
-# The Java client's write timeout does not end a blocked TLS write (open)
+# The Java client's write timeout does not end a blocked TLS write
 
-Case: `java_write_timeout_blocks_on_paused_node`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `java_write_timeout_blocks_on_paused_node`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `java_write_timeout_blocks_on_paused_node`. Found by a model tester on rel
 
 **Observed:** the call failed after 10 s as `UNKNOWN`, with "the last failure was none", in 3 of 3 runs. After 8 s, the thread "Okio Watchdog" was in `SSLSocketImpl.closeNotify`. The control, which kills the node, passed.
 
-**Cause:** java/src/main/java/example/hubbard/ledgerkv/Transport.java:67 relies on OkHttp's `writeTimeout`. Its watchdog calls `SSLSocket.close`, which waits for the lock that the blocked writer holds. Only the cancellation at the call's deadline closes the raw socket. A request of this size is never hedged (HedgingPolicy.java:27).
+**Cause:** OkHttp's watchdog ends a write by closing the TLS socket, which waits for the blocked writer.
 
-**Elsewhere:** from reading, that watchdog is one thread per process, so every other OkHttp timeout waits too, including the silence limit of watches.
+**Fix:** The call's thread checks the progress of each attempt, and cancels it, which closes the plain socket. OkHttp's write timeout is off ([425](../decisions/425-progress-of-attempts.md)).
 
-**Fix hint:** track the progress of the request body in `Attempt`, and let `Call` cancel and penalize an attempt without progress. `SO_LINGER` also bounds that lock wait.
+**Test:** `TestConformanceOfTheFaultMatrix` and the case.
+
+**Cost and limits:** None was measured.

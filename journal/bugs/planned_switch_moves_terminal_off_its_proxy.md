@@ -1,6 +1,6 @@
-# After a planned switch, a terminal behind a proxy saves unreachable addresses, and every command fails (open)
+# After a planned switch, a terminal behind a proxy saves unreachable addresses, and every command fails
 
-Case: `planned_switch_moves_terminal_off_its_proxy`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `planned_switch_moves_terminal_off_its_proxy`. Found by a model tester on release 0.3.0.
 
 **Class:** node or client stall
 
@@ -10,8 +10,10 @@ Case: `planned_switch_moves_terminal_off_its_proxy`. Found by a model tester on 
 
 **Observed:** with the proxy repointed, all three later `put` commands timed out without contacting it, in 3 of 3 runs. The control, without the request in between, passed. In single runs, each command took 6 s with three members, and each new Python process needed 10 s for its first write.
 
-**Cause:** a statement from a superseded node replaces the proxy with the successor's addresses in `discovered.json` (client/succession.go:194, python/ledgerkv/_discovery.py:125). That follows step 4 of docs/internals/clients.md, but nothing has shown them reachable. Configured endpoints return only after every member has failed (client/discovery.go:239). With five silent members that takes 10 s, the whole default timeout, and no process saves the result.
+**Cause:** A statement that came through the proxy replaced it with the successor's addresses, although nothing had shown them reachable.
 
-**Elsewhere:** from reading, an idle client's refresh is such a request. A command whose five saved members were all replaced and powered off likewise never reaches its configured name.
+**Fix:** In all four clients, a client without members keeps its endpoints, and saves the addresses as candidates ([427](../decisions/427-candidates-of-a-successor.md)).
 
-**Fix hint:** keep the configured endpoints of a client that never had members, until a successor's address has answered it.
+**Test:** `TestConformanceOfASwitchBehindAProxy` and the case.
+
+**Cost and limits:** `discovered.json` has a new optional field. A command whose five saved members were all replaced and are silent still reaches its configured name only after they have all failed.

@@ -1,6 +1,6 @@
-# A current client does not skip a node of 0.2.0 for a scan with a new option (open)
+# A current client does not skip a node of 0.2.0 for a scan with a new option
 
-Case: `scan_options_fail_beside_previous_release`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `scan_options_fail_beside_previous_release`. Found by a model tester on release 0.3.0.
 
 **Class:** other broken promise
 
@@ -10,8 +10,10 @@ Case: `scan_options_fail_beside_previous_release`. Found by a model tester on re
 
 **Observed:** 13 to 26 of 60 scans exit 1 with `invalid_request: unknown query parameter`, although two upgraded nodes are ready (3 of 3 runs). All 20 puts of each run succeed. The control, with every node upgraded, has no failure. No answer is wrong.
 
-**Cause:** client/attempt.go:141 recognizes an old node only if `r.needsSessions` is set, so a read takes that node's 400 as final.
+**Cause:** The clients recognized a node of 0.2.0 only for a write with a session.
 
-**Elsewhere (not run):** `end_before`, the count methods, and the Python, Java and TypeScript clients.
+**Fix:** All four also recognize it by an `unknown query parameter` without a `part`, which needs no list of parameters.
 
-**Fix hint:** also set that flag for a read with a parameter that 0.2.0 lacks, and report `upgrade_required` if no node is newer.
+**Test:** `TestConformanceOfTheFaultMatrix` and the case.
+
+**Cost and limits:** If every node runs 0.2.0, such a read fails with `upgrade_required` instead of `invalid_request`.

@@ -1,6 +1,6 @@
-# closeClient does not end a TypeScript watch after a member was removed (open)
+# closeClient does not end a TypeScript watch after a member was removed
 
-Case: `typescript_watch_outlives_closed_client`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `typescript_watch_outlives_closed_client`. Found by a model tester on release 0.3.0.
 
 **Class:** other broken promise
 
@@ -10,8 +10,10 @@ Case: `typescript_watch_outlives_closed_client`. Found by a model tester on rele
 
 **Observed:** the watch continued, and the process still ran 15 s later, in 2 of 2 runs. The control, without a removal, ended with `canceled` and exited.
 
-**Cause:** `retireConnections` (typescript/src/endpoint.ts:80) replaces the agent that owns the watch's socket, and `closeConnections` (line 86) destroys only the new one. typescript/src/watch.ts:21 does not listen to the closing signal.
+**Cause:** A removal replaced the agent that owned the watch's socket, and `closeClient` destroyed only the new one.
 
-**Elsewhere:** the known issue about `Client.close` of the Java client is similar.
+**Fix:** A watch closes its stream on the client's closing signal.
 
-**Fix hint:** let `watchLedger` destroy its stream on the transport's closing signal too.
+**Test:** The case.
+
+**Cost and limits:** None.
