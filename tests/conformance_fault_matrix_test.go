@@ -117,11 +117,11 @@ func (c *matrixCluster) recordContact(nodeIndex int) (isFaulty bool) {
 	return c.isStarted.Load() && nodeIndex < matrixNodeCount/2
 }
 
-// startFault keeps the connections of paused nodes open.
-func (c *matrixCluster) startFault() {
+// startFault closes the connections only if the operation would not meet the fault otherwise, since a client avoids a node that has closed one.
+func (c *matrixCluster) startFault(kind operationKind) {
 	c.isStarted.Store(true)
 	for _, server := range c.servers {
-		if !c.fault.isPaused {
+		if c.fault.isUntrusted || kind == kindStartedWatch && !c.fault.isPaused {
 			server.CloseClientConnections()
 		}
 	}
@@ -204,7 +204,9 @@ func runMatrixCell(ctx context.Context, t *testing.T, program []string, fault ma
 		configuration.AttemptTimeoutSeconds, configuration.TimeoutSeconds = 10, 19
 	}
 	d := startDriver(ctx, t, program, configuration)
-	d.putValue("key", nil)
+	for range 5 { // The hedge delay then reflects no start of a process.
+		d.putValue("key", nil)
+	}
 	entry := newPutEntry("key", bytes.Repeat([]byte{'v'}, sizeBytes))
 	command := map[operationKind]conformance.Command{
 		kindWrite:        newCommit(entry),
@@ -218,13 +220,13 @@ func runMatrixCell(ctx context.Context, t *testing.T, program []string, fault ma
 	case kindStartedWatch:
 		d.sendCommand(command)
 		require.Equal(t, "2.2", d.readMessage().TransactionID)
-		c.startFault()
+		c.startFault(kind)
 		message := d.readMessage()
 		require.Equal(t, cmp.Or(fault.expectedCode, "2.3"), cmp.Or(message.Code, message.TransactionID), "the watch after the fault: %s", message.Error)
 	case kindSender:
 		d.openOutbox(t.TempDir())
 		d.appendEntries(entry, entry)
-		c.startFault()
+		c.startFault(kind)
 		d.sendCommand(command)
 		for resultCount := 0; resultCount < 2; {
 			message := d.readMessage()
@@ -234,7 +236,7 @@ func runMatrixCell(ctx context.Context, t *testing.T, program []string, fault ma
 			}
 		}
 	default:
-		c.startFault()
+		c.startFault(kind)
 		messages, completion := d.tryCommand(command)
 		require.Empty(t, completion.Error, "the call beside a healthy majority")
 		require.Len(t, messages, 1)
@@ -267,7 +269,7 @@ func TestConformanceOfTheFaultMatrix(t *testing.T) {
 func TestConformanceOfAWatchWithATLSRecordThatOutlastsItsSilenceLimit(t *testing.T) {
 	runWithEachClient(t, func(ctx context.Context, t *testing.T, program []string) {
 		var requestCount atomic.Int64
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			if requestCount.Add(1) > 5 {
 				http.Error(writer, formatMockError("permission_denied"), http.StatusForbidden)
 				return
