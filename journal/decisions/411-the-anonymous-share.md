@@ -13,4 +13,6 @@ The rate lets 4,000 terminals probe one node each second. One waiter at a time h
 
 The parsed size of a chain is summed by reflection over all lists of the certificate, so no field is forgotten. A handshake of 8 KiB or more counts once for each 2 KiB, since the tester measured about 185 KB for a connection with a certificate of 29 KB.
 
+[Decision 441](441-a-reserved-rate-for-each-connection.md) replaces the wait after the response.
+
 **What remains.** A flood of new connections is bounded only by the four handshake slots.

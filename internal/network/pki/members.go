@@ -36,7 +36,7 @@ type MemberOptions struct {
 	Signer *ledger.Signer
 	// FindMember returns a member's signing key and the address at which it is dialled. Either is empty if it is unknown.
 	FindMember func(ledger.NodeID) (_ ledger.Member, address string)
-	// GetMajorityTime returns zero if the node knows no time of the voters' majority.
+	// GetMajorityTime returns zero unless the voters' majority has recently confirmed the time, since a wrong one must not outlast the connections that it closes.
 	GetMajorityTime func() time.Time
 	// PeerKeys is the last result of ListPeerKeys in an earlier process, or nil.
 	PeerKeys map[ledger.NodeID]PeerKey

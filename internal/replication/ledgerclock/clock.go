@@ -29,6 +29,8 @@ const (
 	maxRoundCount = 128
 	// maxMeasurementAge is how long a node whose rounds fail prefers its own interval to the leader's time.
 	maxMeasurementAge = 3 * narrowRoundDelay
+	// maxConfirmationAge outlasts the delay between two rounds.
+	maxConfirmationAge = narrowRoundDelay + 3*time.Second
 )
 
 // RoundNumber pairs an answer with its request.
@@ -51,6 +53,8 @@ type Clock struct {
 	// known starts at 0 until the first round or the first heartbeat.
 	known      interval
 	measuredAt time.Time
+	// confirmedAt is when a majority last agreed with known, or zero after a reset.
+	confirmedAt time.Time
 	// remainingRoundCount is the number of rounds until known has settled.
 	remainingRoundCount int
 
@@ -104,7 +108,7 @@ func (c *Clock) getInterval() interval {
 // resetInterval replaces the interval by one that only new rounds may narrow.
 func (c *Clock) resetInterval(earliest, latest ledger.Timestamp) {
 	c.known, c.remainingRoundCount = interval{earliest, latest, c.now}, settlingRoundCount
-	c.rounds, c.scheduledRoundAt = nil, time.Time{}
+	c.rounds, c.scheduledRoundAt, c.confirmedAt = nil, time.Time{}, time.Time{}
 }
 
 // RequestRound asks for an additional round if the interval is wide.
@@ -158,6 +162,7 @@ func (c *Clock) AddAnswer(nodeID ledger.NodeID, number RoundNumber, wallTime led
 		// A majority's clocks have jumped, or the monotonic clock has stopped, or this round joins two errors. The next round decides.
 		c.resetInterval(min(known.earliest, measured.earliest), max(known.latest, measured.latest))
 	} else {
+		c.confirmedAt = c.now
 		c.narrowInterval(measured)
 	}
 }
@@ -246,6 +251,17 @@ type Status struct {
 	LedgerTimeLead time.Duration
 	// MeasuredAt is the monotonic time of MajorityTime.
 	MeasuredAt time.Time
+	// ConfirmedAt is the monotonic time of the last round that agreed with MajorityTime, or zero if a clock has jumped since.
+	ConfirmedAt time.Time
+}
+
+// GetConfirmedTime returns MajorityTime while rounds confirm it, and otherwise zero. now is monotonic.
+// Only this time may refuse a peer: a wrong one would otherwise exclude the peers whose answers correct it.
+func (s Status) GetConfirmedTime(now time.Time) time.Time {
+	if now.Sub(s.ConfirmedAt) > maxConfirmationAge {
+		return time.Time{}
+	}
+	return s.MajorityTime
 }
 
 // GetStatus compares the local clock and recordTime, the time of the newest record, with the interval.
@@ -260,7 +276,7 @@ func (c *Clock) GetStatus(recordTime ledger.Timestamp) (status Status) {
 		status.TimeBound = ledger.NewTimeBound(estimate, latest)
 	}
 	status.MajorityTime, status.LedgerTimeLead = estimate.GetTime(), max(recordTime.Subtract(latestClock), 0)
-	status.MeasuredAt = c.now
+	status.MeasuredAt, status.ConfirmedAt = c.now, c.confirmedAt
 	status.ClockOffset = c.wallTime.Subtract(max(min(c.wallTime, latestClock), earliestClock))
 	return status
 }

@@ -3,40 +3,64 @@ package clientport
 import (
 	"bufio"
 	"crypto/tls"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 )
 
-func TestExhaustedAnonymousShareDelaysOnlyAnonymousConnections(t *testing.T) {
-	const burstCount, lineCount = 4, 100
-	var anonymousCount atomic.Int64
+// startPortWithoutSharedRate echoes each line, whose length counts as its body. The shared queue never advances.
+func startPortWithoutSharedRate(t *testing.T) (dial func() *tls.Conn, anonymousCount *atomic.Int64) {
+	anonymousCount = new(atomic.Int64)
 	port, address := startPort(t, loadIdentity(t), func(connection *Connection) {
 		for connection.WaitForRequest(time.Hour) == nil {
 			line, _ := connection.Input.ReadString('\n')
-			if line == "token\n" {
-				connection.MarkAuthenticated()
-			} else {
+			hasCredential := strings.HasPrefix(line, "token")
+			if connection.PaceAnonymousRequest(len(line), func() bool { return hasCredential }); !hasCredential {
 				anonymousCount.Add(1)
 			}
 			_, _ = connection.Write([]byte(line))
-			connection.PaceRequest(0)
+			connection.YieldPeriodically()
 		}
 	})
-	port.anonymous.limiter.SetLimit(rate.Every(time.Hour))
-	port.anonymous.limiter.SetBurst(burstCount)
-	sendText(t, tls.Client(dialPort(t, address), &tls.Config{InsecureSkipVerify: true}), strings.Repeat("probe\n", lineCount))
-	require.Eventually(t, func() bool { return len(port.anonymous.turn) == 1 || anonymousCount.Load() == lineCount }, testTimeout, time.Millisecond)
+	port.anonymous.turn <- struct{}{}
+	return func() *tls.Conn { return tls.Client(dialPort(t, address), &tls.Config{InsecureSkipVerify: true}) }, anonymousCount
+}
 
-	authenticated := tls.Client(dialPort(t, address), &tls.Config{InsecureSkipVerify: true})
-	sendText(t, authenticated, strings.Repeat("token\n", lineCount))
-	for index, input := 0, bufio.NewReader(authenticated); index < lineCount; index++ {
+func exchangeLines(t *testing.T, connection *tls.Conn, line string, lineCount int) {
+	sendText(t, connection, strings.Repeat(line, lineCount))
+	for index, input := 0, bufio.NewReader(connection); index < lineCount; index++ {
 		_, err := input.ReadString('\n')
-		require.NoError(t, err)
+		require.NoError(t, err, "response %d of %d", index, lineCount)
 	}
-	require.EqualValues(t, burstCount+1, anonymousCount.Load(), "requests without a credential")
+}
+
+func TestExhaustedAnonymousShareDelaysOnlyAnonymousConnections(t *testing.T) {
+	const lineCount = 1000
+	dial, anonymousCount := startPortWithoutSharedRate(t)
+	startTime := time.Now()
+	sendText(t, dial(), strings.Repeat("probe\n", lineCount))
+	require.Eventually(t, func() bool { return anonymousCount.Load() >= maxAnonymousRequestUnits }, testTimeout, time.Millisecond)
+	exchangeLines(t, dial(), "token\n", lineCount)
+	require.LessOrEqual(t, float64(anonymousCount.Load()), maxAnonymousRequestUnits+reservedUnitsPerSecond*time.Since(startTime).Seconds(), "requests without a credential")
+}
+
+// Each connection exhausts its reserved rate with random anonymous requests, as the pooled connection of a proxy can.
+func TestProbesAndCredentialsNeedNoSharedRate(t *testing.T) {
+	dial, _ := startPortWithoutSharedRate(t)
+	for seed := range uint64(20) {
+		random, connection := rand.New(rand.NewPCG(seed, 0)), dial()
+		for remaining := maxAnonymousRequestUnits; remaining > 0; {
+			unitCount := 1 + random.IntN(remaining)
+			exchangeLines(t, connection, strings.Repeat("x", (unitCount-1)*anonymousUnitBytes)+"\n", 1)
+			remaining -= unitCount
+		}
+		if seed%10 == 0 {
+			exchangeLines(t, connection, "probe\n", 1)
+		}
+		exchangeLines(t, connection, "token"+strings.Repeat("x", random.IntN(200))+"\n", 200)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hubbard.example/ledgerkv/internal/base/reactor"
 	"hubbard.example/ledgerkv/internal/server/admission"
 )
@@ -43,7 +45,9 @@ type Connection struct {
 	// secured is unused unless the port has TLS.
 	secured         tlsSocket
 	isAuthenticated atomic.Bool
-	// pacedCount counts the calls of PaceRequest.
+	// reservedRate is nil until the first anonymous request.
+	reservedRate *rate.Limiter
+	// pacedCount counts the calls of YieldPeriodically.
 	pacedCount uint
 }
 

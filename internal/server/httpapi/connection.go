@@ -39,10 +39,6 @@ func (s *Server) serveConnection(accepted *clientport.Connection) {
 		err := s.serveRequest(e)
 		isLast, hasUnreadInput, unreadBytes := e.response.IsLast, e.hasUnreadInput, e.request.Body.CountUnreadBytes()
 		isAcceptedWrite := e.call.GetPrincipal() != nil && !e.isGetOrHead() && e.response.StatusCode == http.StatusOK
-		bodyBytes := max(e.request.ContentLength, 0)
-		if e.request.ContentLength == http1.Chunked {
-			bodyBytes = exemptBodyBytes
-		}
 		e.releaseExchange()
 		if hasUnreadInput {
 			c.DiscardInput()
@@ -54,7 +50,7 @@ func (s *Server) serveConnection(accepted *clientport.Connection) {
 			return
 		}
 		if !isAcceptedWrite {
-			c.PaceRequest(bodyBytes)
+			c.YieldPeriodically()
 		}
 	}
 }
@@ -72,12 +68,32 @@ func (s *Server) serveRequest(e *exchange) error {
 		s.handleRequest(e)
 	}
 	_ = e.connection.SetWriteDeadline(e.call.Trace.GetTime().Add(s.limits.transferTimeout))
+	if e.call.GetPrincipal() == nil {
+		s.paceAnonymousRequest(e)
+	}
 	if e.bodyStream != nil && e.response.StatusCode == http.StatusOK {
 		return s.sendBodyStream(e)
 	}
 	s.selectLastResponse(e)
 	e.retainResponse()
 	return e.response.Write(e.connection.Conn, &e.request, e.output.Buf)
+}
+
+// paceAnonymousRequest may delay the response to a request for which no principal was found.
+func (s *Server) paceAnonymousRequest(e *exchange) {
+	if e.response.IsLast {
+		return
+	}
+	bodyBytes := max(e.request.ContentLength, 0)
+	if e.request.ContentLength == http1.Chunked {
+		bodyBytes = exemptBodyBytes
+	}
+	hasCredential := func() bool { return s.readCredentials(e) == nil && s.service.HasKnownCredential(e.call) }
+	if e.connection.PaceAnonymousRequest(bodyBytes, hasCredential) {
+		deadline := time.Now().Add(s.limits.transferTimeout)
+		_ = e.connection.SetReadDeadline(deadline)
+		_ = e.connection.SetWriteDeadline(deadline)
+	}
 }
 
 // selectLastResponse decides whether the connection ends after the response.

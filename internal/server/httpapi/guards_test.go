@@ -131,7 +131,8 @@ func TestChosenIDIsNoEntryOfAnEarlierOutbox(t *testing.T) {
 
 // A loaded machine only lowers the rate, so the bound holds at any speed.
 func TestRequestsWithoutACredentialShareOneRate(t *testing.T) {
-	const connectionCount, maxRate, maxBurst = 8, 5000, 256
+	const connectionCount = 8
+	const maxRate, maxBurst = 5000 + 2*connectionCount, 256 + 32*connectionCount
 	f := startTLSFixture(t, time.Hour)
 	requests := []string{"GET /healthz", "GET /readyz", "GET /v1/status", "GET /unknown", "PUT /v1/kv/key", "POST /healthz"}
 	for _, request := range requests {
@@ -159,7 +160,7 @@ func TestRequestsWithoutACredentialShareOneRate(t *testing.T) {
 			})
 		}
 		senders.Wait()
-		require.LessOrEqual(t, float64(connectionCount*(requestCount-1)), maxBurst+maxRate*time.Since(startTime).Seconds(), "responses to %s", request)
+		require.LessOrEqual(t, float64(connectionCount*requestCount), maxBurst+maxRate*time.Since(startTime).Seconds(), "responses to %s", request)
 	}
 }
 

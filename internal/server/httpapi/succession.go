@@ -89,8 +89,17 @@ func (s *Server) handleRefusals(e *exchange) *service.Error {
 	return e.writeBinary(s.service.ReadRefusals(e.call))
 }
 
+// authorizePromotion treats a signature by the succession key as the connection's credential.
+func (s *Server) authorizePromotion(e *exchange, proof string) *service.Error {
+	failure := s.service.AuthorizePromotion(proof)
+	if failure == nil {
+		e.connection.MarkAuthenticated()
+	}
+	return failure
+}
+
 func (s *Server) handlePromotionRecords(e *exchange) *service.Error {
-	if failure := s.service.AuthorizePromotion(string(e.request.Header.GetValue(standby.ProofHeader))); failure != nil {
+	if failure := s.authorizePromotion(e, string(e.request.Header.GetValue(standby.ProofHeader))); failure != nil {
 		return failure
 	}
 	return e.writeBinary(s.service.ReadBackupFrames(e.call, e.query.fromVersion))
@@ -99,9 +108,10 @@ func (s *Server) handlePromotionRecords(e *exchange) *service.Error {
 func (s *Server) handlePromotionStep(e *exchange) *service.Error {
 	proof := string(e.request.Header.GetValue(standby.ProofHeader))
 	if decision := s.service.GetDecision(proof); decision != nil && standby.Step(e.argument) == standby.StepQuery {
+		e.connection.MarkAuthenticated()
 		return s.writeJSON(e, decision)
 	}
-	if failure := s.service.AuthorizePromotion(proof); failure != nil {
+	if failure := s.authorizePromotion(e, proof); failure != nil {
 		return failure
 	}
 	var request standby.StepRequest

@@ -32,7 +32,7 @@ func (n *Node) createSharedServices() {
 
 // createMemberServices follows the creation of n.archive.
 func (n *Node) createMemberServices() {
-	n.peers.RequireMemberKeys(n.security.Identity, func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
+	n.peers.RequireMemberKeys(n.security.Identity, func() time.Time { return n.replicas.GetStatus().Clock.GetConfirmedTime(time.Now()) },
 		func() []ledger.Handover { return n.replicas.GetStatus().Chain })
 	n.copies = &copies.Service{Config: n.config, Logger: n.logger, Disk: n.disk, Peers: n.peers, Replicas: n.replicas}
 	n.sourceRoute.Absence = catchup.NewAbsenceHandler(n.disk.FS, n.disk.GetPath(datadir.LedgerDirectoryName), n.config.Genesis)

@@ -30,6 +30,15 @@ func (s *Service) findPrincipal(call *Call) *access.Principal {
 	return table.FindCachedPrincipal(&call.getCache().lookup, &call.Credentials)
 }
 
+// HasKnownCredential reports whether this node knows a holder of the request's credentials. It authorizes nothing.
+func (s *Service) HasKnownCredential(call *Call) bool {
+	table := s.principals
+	if s.getLocalPrincipals != nil {
+		table = s.getLocalPrincipals()
+	}
+	return table != nil && table.FindCachedPrincipal(&call.getCache().lookup, &call.Credentials) != nil
+}
+
 // authenticateRequest sets call.principal. A known credential costs one table lookup.
 func (s *Service) authenticateRequest(call *Call) *Error {
 	if call.CredentialFailure != nil {

@@ -1,0 +1,19 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations let a guard stall the members or the clients that it protects.
+func init() {
+	newMutation := func(name, packagePath, test, expectedFailure string, edit overlay.Replacement) mutation {
+		return mutation{name: "guards/" + name, edits: []overlay.Replacement{edit}, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
+	}
+	const clientport, share, testProbes = "./internal/server/clientport", "server/clientport/anonymous_share.go", "TestProbesAndCredentialsNeedNoSharedRate"
+	registerMutations(
+		newMutation("stale-time-refuses-peers", "./internal/replication/ledgerclock", "TestConfirmedTimeRecoversFromAnyCorrectedClockError", "the confirmed time",
+			replaceText("replication/ledgerclock/clock.go", "now.Sub(s.ConfirmedAt) > maxConfirmationAge", "false")),
+		newMutation("probe-waits-for-shared-rate", clientport, testProbes, "response 0 of 1",
+			replaceText(share, "reservation.DelayFrom(now)", "time.Hour")),
+		newMutation("known-credential-is-paced", clientport, testProbes, "of 200",
+			replaceText(share, "if hasCredential() {", "if false {")),
+	)
+}
