@@ -26,7 +26,11 @@ const (
 	memberQueryTimeout = 10 * time.Second
 )
 
-var errNoAdminCredentials = errors.New("there is no credential")
+var (
+	errNoAdminCredentials = errors.New("there is no credential")
+	errOtherLedger        = errors.New("the credentials belong to another ledger")
+	errStandbyDirectory   = errors.New("this is the directory of a standby, whose nodes cannot be removed before its promotion")
+)
 
 // validityFlag is a duration in whole days. Zero stands for pki.DefaultValidity.
 type validityFlag time.Duration
@@ -138,7 +142,7 @@ func refuseRemovedNodes(command *cobra.Command, clusterDirectory string, nodeIDs
 		}
 	}
 	// The manual advises deleting admin/, and a scheduled renewal that stopped for that reason would let every certificate expire.
-	if errors.Is(queryErr, errNoAdminCredentials) {
+	if errors.Is(queryErr, errNoAdminCredentials) || errors.Is(queryErr, errStandbyDirectory) {
 		fmt.Fprintf(command.ErrOrStderr(), "The cluster was not asked whether the nodes are still members: %v.\n", queryErr)
 	} else if queryErr != nil {
 		return fmt.Errorf("cannot ask the cluster whether the nodes are still members, so nothing was renewed; if they are, add --skip-member-check: %w", queryErr)
@@ -146,20 +150,54 @@ func refuseRemovedNodes(command *cobra.Command, clusterDirectory string, nodeIDs
 	return nil
 }
 
+// queryMembers tries the credentials of the environment, and then admin/. The former can be those of a predecessor or of another cluster.
 func queryMembers(ctx context.Context, clusterDirectory string) (client.MemberList, error) {
-	genesis, genesisErr := config.LoadGenesis(clusterDirectory)
-	variable := cmdline.GetFlagVariable("credentials")
-	directory := cmp.Or(os.Getenv(variable), provision.GetAdminDirectory(clusterDirectory))
-	options, err := client.LoadCredentials(directory)
-	if _, tokenErr := os.Stat(filepath.Join(directory, "token")); os.Getenv(variable) == "" && errors.Is(tokenErr, os.ErrNotExist) &&
-		(err != nil || options.TLSConfig == nil || options.TLSConfig.GetClientCertificate == nil) {
-		return client.MemberList{}, fmt.Errorf("%w in %s, and %s is not set", errNoAdminCredentials, directory, variable)
+	genesis, err := config.LoadGenesis(clusterDirectory)
+	if errors.Is(err, os.ErrNotExist) {
+		if _, standbyErr := config.LoadStandby(clusterDirectory); standbyErr == nil {
+			return client.MemberList{}, errStandbyDirectory
+		}
 	}
-	if err := cmp.Or(genesisErr, err); err != nil {
+	variable, adminDirectory := cmdline.GetFlagVariable("credentials"), provision.GetAdminDirectory(clusterDirectory)
+	directory, hasAdmin := os.Getenv(variable), hasCredential(adminDirectory)
+	switch {
+	case directory == "" && !hasAdmin:
+		return client.MemberList{}, fmt.Errorf("%w in %s, and %s is not set", errNoAdminCredentials, adminDirectory, variable)
+	case err != nil:
+		return client.MemberList{}, err
+	}
+	list, err := listMembersWith(ctx, cmp.Or(directory, adminDirectory), genesis)
+	switch {
+	case err == nil || directory == "" || filepath.Clean(directory) == filepath.Clean(adminDirectory):
+		return list, err
+	case hasAdmin:
+		list, adminErr := listMembersWith(ctx, adminDirectory, genesis)
+		if adminErr != nil {
+			adminErr = fmt.Errorf("with %s: %w; with %s: %w", variable, err, adminDirectory, adminErr)
+		}
+		return list, adminErr
+	case errors.Is(err, errOtherLedger):
+		err = fmt.Errorf("%w in %s, and for %s, %w", errNoAdminCredentials, adminDirectory, variable, err)
+	}
+	return list, err
+}
+
+// hasCredential is true for a token that cannot be read, so that its error is reported.
+func hasCredential(directory string) bool {
+	if _, err := os.Stat(filepath.Join(directory, "token")); !errors.Is(err, os.ErrNotExist) {
+		return true
+	}
+	options, err := client.LoadCredentials(directory)
+	return err == nil && options.TLSConfig != nil && options.TLSConfig.GetClientCertificate != nil
+}
+
+func listMembersWith(ctx context.Context, credentialsDirectory string, genesis *ledger.Genesis) (client.MemberList, error) {
+	options, err := client.LoadCredentials(credentialsDirectory)
+	if err != nil {
 		return client.MemberList{}, err
 	}
 	if ledgerID := options.ResolveLedgerID(); ledgerID != "" && ledgerID != genesis.LedgerID {
-		return client.MemberList{}, fmt.Errorf("the credentials belong to ledger %.64q, expected %q", ledgerID, genesis.LedgerID)
+		return client.MemberList{}, fmt.Errorf("%w: %.64q, expected %q", errOtherLedger, ledgerID, genesis.LedgerID)
 	}
 	options.LedgerID, options.Timeout = cmp.Or(options.LedgerID, genesis.LedgerID), memberQueryTimeout
 	connection, err := client.New(options)
