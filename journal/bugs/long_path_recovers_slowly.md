@@ -1,6 +1,6 @@
-# A cluster with a round trip above 500 ms recovers slowly
+# A cluster with a round trip above 500 ms recovers slowly (open)
 
-**Open.** Found by a model tester ([360](../decisions/360-second-test-of-release-0.3.0.md)). It has no case script, since only waits differ, and no answer was wrong.
+Case: `long_path_recovers_slowly`. Found by a model tester ([360](../decisions/360-second-test-of-release-0.3.0.md)). No answer was wrong.
 
 **Trigger.** The leader fails, and the minimum round trip between the nodes is 500 ms or more.
 
@@ -14,3 +14,5 @@ Without a fault, both had 1.3 s in one run. In the simulation with 200 writes a 
 With a higher `minAmbiguousRoundTrip`, the simulation gives the earlier result.
 
 **Possible fix,** not built: keep the default window for a link whose round trip has never been shorter.
+
+**Test.** In the case, a new leader needed 7.1 round trips of 600 ms for a stream of 200 KB, against 2.1 round trips of 400 ms.

@@ -1,6 +1,6 @@
-# A slow follower keeps its terminals, and can be made the leader
+# A slow follower keeps its terminals, and can be made the leader (open)
 
-**Open.** Found in one run of five machines with 1.2 billion keys each ([322](../decisions/322-where-the-time-goes-in-release-0.3.0.md)). It has no case script, and no answer was wrong.
+Case: `slow_follower_keeps_its_terminals`. Found in one run of five machines with 1.2 billion keys each ([322](../decisions/322-where-the-time-goes-in-release-0.3.0.md)). No answer was wrong.
 
 **Trigger.** At 30,000 handoffs a second, the hypervisor withheld 51 to 61% of one follower's processor time for seven minutes, while another node was being rebuilt. The terminals were plain HTTP clients with an attempt timeout of 3 s.
 
@@ -12,3 +12,5 @@ Twelve seconds after the arrivals had ended, the leader transferred the leadersh
 **Cause.** A node that answers slowly, but within the client's timeout, has no reason to refuse a small write. Placement weighs round trips and the writes of each entry node, and by then probably only that follower's terminals were still writing.
 
 **Possible fixes,** none built: a follower whose requests take several times as long as the others' sends some terminals away, and placement excludes a voter whose syncs or applies are slow.
+
+**Test.** The case stops a follower for 700 ms after every 10 ms, since a small load needs far less than half of a processor. Its terminal committed 64 of 400 arrivals and never moved, while another committed all. The case does not show the transfer of the leadership.

@@ -17,4 +17,4 @@ A run passed only if one learner asked while the other's replica was open, or be
 A replaced member must still answer from an open replica. Accepting only authenticated files passed the case, whose lost chunk starts at version 257, but not
 `TestTwoCopiesThatEndBeforeALostChunkDoNotWaitForEachOther`: with other chunk boundaries, the preceding chunk is authenticated through the lost one. With the fix, 20 of 20 runs passed, ten at a time.
 
-**Not fixed.** By the same rule, two nodes that have both copied the start of a chunk that is damaged on every other member can wait for each other until one finds the other's replica open. This follows from the code, and has no case.
+**Not fixed.** By the same rule, two nodes that have both copied the start of a chunk that is damaged on every other member can wait for each other until one finds the other's replica open. That has [its own case](two_copies_beside_damaged_chunk_deadlock.md).
