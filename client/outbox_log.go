@@ -41,6 +41,8 @@ type outboxLog struct {
 	abandonedSequence uint64
 	// batch is the newest batch record, or zero.
 	batch outboxRecord
+	// isDisclosureUnknown is set while the newest batch record in the file has an IsUndisclosed that is not valid.
+	isDisclosureUnknown bool
 }
 
 func openOutboxLog(directory string) (*outboxLog, error) {
@@ -214,6 +216,9 @@ func (l *outboxLog) writeRecordsOnce(records []outboxRecord, isDurable bool) (er
 		return errors.Join(err, l.recordFailure(l.file.Truncate(l.sizeBytes)), l.syncFile())
 	}
 	l.sizeBytes += int64(len(lines))
+	if len(records) > 0 && records[0].Type == recordBatch {
+		l.isDisclosureUnknown = false
+	}
 	if isDurable && l.releaseIfDiskFull(l.syncFile()) != nil {
 		return errors.Join(l.failure, l.file.Truncate(l.sizeBytes-int64(len(lines))), l.file.Sync())
 	}

@@ -53,6 +53,9 @@ type outboxRecord struct {
 	IsUndisclosed bool `json:"undisclosed,omitzero"`
 
 	SyncedBytes int64 `json:"synced_bytes,omitzero"`
+	// TracksDisclosure, in the sync marker, makes IsUndisclosed valid. A client of release 0.3.0 clears no
+	// IsUndisclosed before a result, but replaces the marker by one without this field when it opens the log.
+	TracksDisclosure bool `json:"tracks_disclosure,omitzero"`
 }
 
 // setsReference is false for a lost entry whose reference is unknown, and for a record that only repeats one.

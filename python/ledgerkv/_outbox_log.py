@@ -66,6 +66,8 @@ class OutboxLog:
         self.abandoned_sequence = 0
         # The newest batch record.
         self.batch: JsonObject | None = None
+        # Set while the newest batch record in the file has an "undisclosed" that is not valid.
+        self._is_disclosure_unknown = False
         self._path = directory / "outbox.log"
         self._reserve = SpaceReserve(directory)
         self._size_bytes = self._synced_bytes = 0
@@ -157,6 +159,8 @@ class OutboxLog:
                 os.ftruncate(self._descriptor, previous_size_bytes)
             else:
                 self._size_bytes += len(lines)
+                if records and records[0]["type"] == "batch":
+                    self._is_disclosure_unknown = False
             try:
                 if is_durable or write_error:
                     with self._reserve.release_if_full():
@@ -238,17 +242,22 @@ class OutboxLog:
             self._reserve.retry_if_full(self._write_sync_marker)
 
     def _write_sync_marker(self) -> None:
-        os.pwrite(self._marker_descriptor, encode_record({"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes}, 0), 0)
+        marker = {"type": "sync", "sequence": self._header_sequence, "synced_bytes": self._synced_bytes, "tracks_disclosure": not self._is_disclosure_unknown}
+        os.pwrite(self._marker_descriptor, encode_record(marker, 0), 0)
         sync_file(self._marker_descriptor)
 
     def _check_synced_records(self) -> int:
-        """Returns the size through which the log is known to be synced."""
+        """Returns the size through which the log is known to be synced. Takes the batch as disclosed unless the marker has "tracks_disclosure"."""
         marker = decode_record(os.pread(self._marker_descriptor, MAX_SYNC_MARKER_BYTES, 0).partition(b"\n")[0] + b"\n") or {}
         # A compaction raises the header's sequence, and changes every offset.
         if (marker.get("sequence", 0), marker.get("synced_bytes", 0)) > (self._header_sequence, self._size_bytes):
             raise OutboxFileError(
                 f"{self._path}: the synced record at offset {self._size_bytes} is damaged or missing; to accept a loss of entries after sequence {self.last_sequence}, delete {SYNC_MARKER_NAME}"
             )
+        # A client of release 0.3.0 clears no "undisclosed" before a result, but replaces the marker when it opens the log.
+        self._is_disclosure_unknown = bool(self.batch and self.batch.get("undisclosed") and not marker.get("tracks_disclosure"))
+        if self.batch and self._is_disclosure_unknown:
+            self.batch["undisclosed"] = False
         return int(marker.get("synced_bytes", 0)) if marker.get("sequence") == self._header_sequence else 0
 
     def _recover_file(self) -> None:

@@ -2,7 +2,7 @@ package main
 
 import "hubbard.example/ledgerkv/internal/testkit/overlay"
 
-// These mutations let a guard stall the members or the clients that it protects.
+// These mutations let a guard stall the members or the clients that it protects, or trust an outdated outbox batch.
 func init() {
 	newMutation := func(name, packagePath, test, expectedFailure string, edit overlay.Replacement) mutation {
 		return mutation{name: "guards/" + name, edits: []overlay.Replacement{edit}, packagePath: packagePath, test: test, expectedFailure: expectedFailure}
@@ -15,5 +15,7 @@ func init() {
 			replaceText(share, "reservation.DelayFrom(now)", "time.Hour")),
 		newMutation("known-credential-is-paced", clientport, testProbes, "of 200",
 			replaceText(share, "if hasCredential() {", "if false {")),
+		newMutation("batch-outlasts-previous-client", "./tests", "TestConformanceOfABatchThatAnotherClientMayHaveDisclosed", "the first batch for the successor",
+			overlay.Replacement{Path: "client/outbox_sync_marker.go", Old: " && !marker.TracksDisclosure", New: " && false"}),
 	)
 }

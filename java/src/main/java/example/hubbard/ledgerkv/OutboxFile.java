@@ -56,6 +56,11 @@ final class OutboxFile implements Closeable {
   long sizeBytes;
   /** A compaction raises it, and changes every offset. */
   long headerSequence;
+  /**
+   * It is set while the newest batch record has an "undisclosed" that is not valid, because the marker lacked "tracks_disclosure".
+   * A client of release 0.3.0 clears no "undisclosed" before a result, but replaces the marker when it opens the log.
+   */
+  boolean isDisclosureUnknown;
   private final Path path;
   private final OutboxLock lock;
   private final RandomAccessFile marker;
@@ -91,6 +96,7 @@ final class OutboxFile implements Closeable {
     openLog();
     sizeBytes = 0;
     boolean isDamaged = false;
+    boolean isUndisclosed = false;
     BufferedSource source = openSourceAt(0);
     byte[] line;
     for (long offset = 0; !isDamaged && (line = readLine(source)).length > 0; offset += line.length) {
@@ -99,17 +105,20 @@ final class OutboxFile implements Closeable {
         headerSequence = sizeBytes == 0 ? record.get("sequence").getAsLong() : headerSequence;
         isDamaged = !visitor.visitRecord(record, sizeBytes + line.length);
         sizeBytes += isDamaged ? 0 : line.length;
+        isUndisclosed = isBatch(record) ? Codec.isTrue(record, "undisclosed") : isUndisclosed;
       } else if (record != null) {
         isDamaged = isLossAccepted || offset - record.get("unsynced_bytes").getAsLong() > sizeBytes;
       }
     }
-    long markedBytes = readMarkedBytes();
+    JsonObject markerRecord = decodeRecord(readLine(new Buffer().write(readBytes(marker, 0, marker.length()))));
+    long markedBytes = getMarkedBytes(markerRecord);
     if (isDamaged || sizeBytes == 0 || markedBytes > sizeBytes) {
       if (isLossAccepted) {
         return false;
       }
       throw new IOException(path + ": the synced record at offset " + sizeBytes + " is damaged or missing; to continue with the intact records, delete outbox.synced");
     }
+    isDisclosureUnknown = isUndisclosed && (markerRecord == null || !Codec.isTrue(markerRecord, "tracks_disclosure"));
     try {
       log.setLength(sizeBytes);
       // After a failed writeback the tail is only in clean pages of the cache, which no sync writes.
@@ -163,6 +172,7 @@ final class OutboxFile implements Closeable {
       appender.write(lines);
       sizeBytes += lines.length;
       isWritten = true;
+      isDisclosureUnknown &= records.stream().noneMatch(OutboxFile::isBatch);
       if (isDurable) {
         syncLog();
       }
@@ -283,8 +293,11 @@ final class OutboxFile implements Closeable {
     }
   }
 
-  private long readMarkedBytes() throws IOException {
-    JsonObject record = decodeRecord(readLine(new Buffer().write(readBytes(marker, 0, marker.length()))));
+  private static boolean isBatch(JsonObject record) {
+    return record.get("type").getAsString().equals("batch");
+  }
+
+  private long getMarkedBytes(JsonObject record) {
     int order = record == null ? -1 : Long.compare(record.get("sequence").getAsLong(), headerSequence);
     return order < 0 ? 0 : order > 0 ? Long.MAX_VALUE : record.get("synced_bytes").getAsLong();
   }
@@ -301,7 +314,9 @@ final class OutboxFile implements Closeable {
   /** The marker is synced too, so that a power loss cannot hide later damage. The records are durable by now, so a failure must not report them as lost. */
   private boolean writeMarker() {
     try {
-      writeBytes(marker, 0, encodeRecord(Codec.createObject("type", "sync", "sequence", headerSequence, "synced_bytes", syncedBytes), 0));
+      JsonObject record = Codec.createObject("type", "sync", "sequence", headerSequence, "synced_bytes", syncedBytes);
+      record.addProperty("tracks_disclosure", !isDisclosureUnknown);
+      writeBytes(marker, 0, encodeRecord(record, 0));
       marker.getFD().sync();
       return true;
     } catch (IOException error) {

@@ -169,12 +169,19 @@ final class OutboxLog implements Closeable {
     OutboxState recovered = new OutboxState();
     if (file.recoverFile((record, endOffset) -> recovered.applyRecord(record))) {
       state = recovered;
+      if (file.isDisclosureUnknown) {
+        state.batch.remove("undisclosed");
+      }
       return;
     }
     OutboxSalvage salvage = new OutboxSalvage();
     file.readIntactRecords(salvage);
     List<JsonObject> entries = salvage.listPendingEntries();
     state = salvage.state;
+    // The record of a disclosure may be among the damaged ones.
+    if (state.batch != null) {
+      state.batch.remove("undisclosed");
+    }
     acknowledgedReference = salvage.getAcknowledgedReference();
     rewriteFile(entries);
   }
