@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -38,6 +39,19 @@ func TestTypeScriptClientBoundsTheConnectionsOfABurst(t *testing.T) {
 	d := startDriver(newContext(t), t, getDriverCommand(t, "typescript"), conformance.Configuration{Endpoints: []string{server.URL}, AttemptTimeoutSeconds: 3600})
 	d.runCommand(conformance.Command{Operation: conformance.Update, Key: "key", Number: callCount})
 	require.Less(t, connectionCount.Load(), int64(maxConnectionCount))
+}
+
+func TestTypeScriptCallLeavesItsQueueBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	// Timers fire in the order of their times, however late.
+	const script = `
+const queue = new (require(process.argv[1]).WaitQueue)(() => undefined, "exhausted");
+queue.acquireResource(performance.now() + 1000).catch((error) => console.log(error.code));
+setTimeout(() => console.log("too late to start"), 900);`
+	modulePath := filepath.Join(filepath.Dir(getDriverCommand(t, "typescript")[1]), "../src/wait_queue.js")
+	output, err := exec.CommandContext(newContext(t), "node", "--eval", script, modulePath).CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.Equal(t, "timeout\ntoo late to start\n", string(output))
 }
 
 func TestConformanceOfConcatenatedCAFiles(t *testing.T) {

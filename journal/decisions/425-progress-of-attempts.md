@@ -17,4 +17,7 @@ By calculation, a first write of about 60 to 100 kB at 20 kB/s can now time out 
 | A fixed bound on calls | 32 limits a distant client, and 256 starts that many handshakes at once |
 | **A window for each route that grows from 32 to 256 by one for four completed calls** | Chosen. 3,000 puts commit in 4.1 s, where one did |
 
+The first queue let a call wait until its deadline. At 2,000 reads a second against a mock that served 850, every call then started too late, none succeeded, and each cost a connection.
+A call now leaves the queue after three quarters of its time, and the same load keeps 840 a second without a new connection.
+
 Each attempt also has its own timer until its response starts. It restarts with the connection, and with each 16 KiB that the socket takes.

@@ -96,8 +96,11 @@ export class Attempt {
     }
   }
 
-  /** Later attempts prefer another endpoint, and another address of this one. */
-  penalizeAddress(): void {
+  /** Later attempts prefer another endpoint, and another address of this one. A load balancer diverts only new connections. */
+  penalizeAddress(closesIdleConnections = true): void {
+    if (closesIdleConnections) {
+      this.endpoint.closeIdleConnections();
+    }
     this.endpoint.recordFailedAddress(this.#address);
     this.endpoint.penalizeEndpoint();
   }

@@ -150,7 +150,9 @@ export class Call {
   /** The next call starts at another endpoint. A large request that several nodes left unanswered suggests a slow link. */
   #recordTimeout(): void {
     const silent = this.#running.filter((attempt) => !attempt.response);
-    silent.forEach((attempt) => attempt.penalizeAddress());
+    // A short timeout is no reason to close the idle connections.
+    const maxStartTime = performance.now() - this.plan.attemptTimeoutMs / 2;
+    silent.forEach((attempt) => attempt.penalizeAddress(attempt.startTime < maxStartTime));
     if (!this.#hasResponse && silent.length > 1 && silent.length === this.#running.length) {
       this.plan.hedging.recordTransfer(this.plan.request.body?.length ?? 0, Infinity);
     }

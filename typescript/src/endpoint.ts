@@ -64,10 +64,8 @@ export class Endpoint {
     this.#penaltyEnd = Math.max(this.#penaltyEnd, performance.now() + durationMs);
   }
 
-  /** It also closes the idle connections, because a load balancer diverts only new ones. */
   recordFailedAddress(address: string): void {
     this.#failedAddress = address;
-    this.closeIdleConnections();
   }
 
   /** `uris` name removed nodes, whose certificates stay valid. */

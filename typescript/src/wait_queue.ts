@@ -7,6 +7,8 @@ const MAX_WINDOW = 256;
 const WINDOW_GROWTH_PER_CALL = 0.25;
 /** After this long without a call, a server may have closed the connections. */
 const WINDOW_IDLE_MS = 10_000;
+/** A call waits for this share of its remaining time. Under a lasting overload, every call would otherwise start just before its deadline. */
+const MAX_WAIT_SHARE = 0.75;
 
 /** Gives a bounded resource to calls in the order of their arrival. */
 export class WaitQueue<T> {
@@ -35,8 +37,9 @@ export class WaitQueue<T> {
         removeWaiter();
         reject(new LedgerError(signal?.aborted ? "canceled" : "timeout", this.cause));
       };
+      const waitMs = MAX_WAIT_SHARE * Math.max(deadline - performance.now(), 0);
       // Node fires a timer of 2³¹ ms or more at once.
-      const timer = deadline - performance.now() < 2 ** 31 ? setTimeout(failWaiter, Math.max(deadline - performance.now(), 0)) : undefined;
+      const timer = waitMs < 2 ** 31 ? setTimeout(failWaiter, waitMs) : undefined;
       this.#waiters.add(grantResource);
       signal?.addEventListener("abort", failWaiter);
       if (signal?.aborted) {

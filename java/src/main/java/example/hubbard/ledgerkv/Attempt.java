@@ -105,9 +105,12 @@ final class Attempt implements Callback {
     }
   }
 
-  /** Later attempts prefer another endpoint, and another address of this one. */
-  synchronized void penalizeAddress() {
+  /** Later attempts prefer another endpoint, and another address of this one. A load balancer diverts only new connections. */
+  synchronized void penalizeAddress(boolean closesIdleConnections) {
     endpoint.recordFailedAddress(address);
+    if (closesIdleConnections) {
+      endpoint.closeIdleConnections();
+    }
   }
 
   @Override
@@ -190,7 +193,7 @@ final class Attempt implements Callback {
     if (isDone) {
       return;
     } else if (hasAddressFailed && !call.isCanceled()) {
-      penalizeAddress();
+      penalizeAddress(true);
     }
     error = failure;
     action = nextAction;

@@ -100,7 +100,9 @@ final class Call {
 
   /** The next call starts at another endpoint. A large request that several nodes left unanswered suggests a slow link. */
   private void recordTimeout() {
-    running.stream().filter(attempt -> attempt.response == null).forEach(Attempt::penalizeAddress);
+    // A short timeout is no reason to close the idle connections.
+    long maxStartMs = Deadline.readClockMs() - transport.attemptTimeoutMs / 2;
+    running.stream().filter(attempt -> attempt.response == null).forEach(attempt -> attempt.penalizeAddress(attempt.startMs < maxStartMs));
     if (!hasResponse && running.size() > 1 && running.stream().allMatch(attempt -> attempt.response == null)) {
       hedging.recordTransfer(getSizeBytes(), Long.MAX_VALUE);
     }

@@ -104,11 +104,10 @@ final class Endpoint {
     penaltyEndMs = Math.max(penaltyEndMs, Deadline.readClockMs() + durationMs);
   }
 
-  /** It also closes the idle connections, because a load balancer diverts only new ones. The address is null without a connection. */
+  /** The address is null without a connection. */
   void recordFailedAddress(String address) {
     failedAddress = address == null ? dialedAddress : address;
     penalizeEndpoint();
-    closeIdleConnections();
   }
 
   void closeIdleConnections() {

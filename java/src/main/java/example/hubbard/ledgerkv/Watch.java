@@ -124,7 +124,7 @@ public final class Watch implements Cursor<Event>, Closeable {
     if (error != null && !error.isTemporary() && !error.hasCode("wrong_ledger")) {
       throw error;
     }
-    failed.penalizeAddress();
+    failed.penalizeAddress(true);
     deadline.sleepForBackoff(failureCount++, "none");
   }
 
