@@ -13,6 +13,8 @@ type Build struct {
 	// MaxClusterVersion is the highest cluster version that the binary supports.
 	// It understands that version's peer messages and routes even before an upgrade is finalized.
 	MaxClusterVersion ledger.ClusterVersion `json:"max_cluster_version,omitempty"`
+	// LacksTimeEvidence is set for a peer of release 0.3.0 or earlier, which as leader expires keys by record times alone.
+	LacksTimeEvidence bool `json:"-"`
 }
 
 // OwnBuild is the running binary.

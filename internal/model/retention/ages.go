@@ -18,6 +18,8 @@ const (
 	minStoredSampleInterval            = time.Second
 	// thinningInterval samples are added between two thinnings.
 	thinningInterval = 4096
+	// A leader of release 0.3.0 writes a cut within maxCutLag of its time.
+	maxCutLag = time.Second
 )
 
 // Ages bounds the age of each version from below. It is safe for concurrent use, and its zero value knows no age.
@@ -128,13 +130,17 @@ func (a *Ages) selectSamples(now time.Time, exactVersions []ledger.Version, coun
 	return selected
 }
 
-// AdoptRecordTimes dates the buckets of a release that wrote no ledger.TimeEvidence as that release did. Record lastVersion has lastTime, and was written by now.
-// A policy with a backlog is left out, since it may be new: this release writes the evidence before it ends a backlog.
-func (a *Ages) AdoptRecordTimes(now time.Time, state *State, lastVersion ledger.Version, lastTime ledger.Timestamp) {
+// AdoptRecordTimes dates the buckets through lastVersion as release 0.3.0 did, for which the ledger's time at now was ledgerTime. It skips the buckets through
+// the time uncertainUntil, and each policy with a backlog, which may be new: this release writes the evidence before it ends a backlog.
+// It adopts nothing if a cut is overdue at ledgerTime. That release would have written the cut, so it has never seen that time.
+func (a *Ages) AdoptRecordTimes(now time.Time, state *State, lastVersion ledger.Version, ledgerTime, uncertainUntil ledger.Timestamp) {
+	if addDuration(state.GetNextCutTime(), maxCutLag) < ledgerTime {
+		return
+	}
 	for _, policy := range state.GetPolicies() {
 		for _, adopted := range policy.buckets {
-			if !policy.HasBacklog && adopted.lastVersion <= lastVersion && adopted.latestTime < lastTime {
-				a.AddSample(now, adopted.lastVersion, min(lastTime.Subtract(adopted.latestTime), ledger.MaxVersionAge))
+			if !policy.HasBacklog && adopted.lastVersion <= lastVersion && uncertainUntil < adopted.latestTime && adopted.latestTime < ledgerTime {
+				a.AddSample(now, adopted.lastVersion, min(ledgerTime.Subtract(adopted.latestTime), ledger.MaxVersionAge))
 			}
 		}
 	}

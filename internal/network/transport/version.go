@@ -21,6 +21,7 @@ import (
 // new cluster version never reaches an old binary, or a disk that one would open.
 const (
 	releaseHeader           = "Ledger-Release"
+	timeEvidenceHeader      = "Ledger-Time-Evidence"
 	maxClusterVersionHeader = "Ledger-Max-Cluster-Version"
 	minClusterVersionHeader = "Ledger-Min-Cluster-Version"
 
@@ -47,6 +48,7 @@ var (
 func (t *Transport) setVersionHeaders(header http.Header) {
 	header.Set(minClusterVersionHeader, strconv.Itoa(int(t.options.MinVersion.GetMinClusterVersion())))
 	header.Set(releaseHeader, buildinfo.Version)
+	header.Set(timeEvidenceHeader, "1")
 	header.Set(maxClusterVersionHeader, strconv.Itoa(int(ledger.MaxClusterVersion)))
 }
 
@@ -98,7 +100,7 @@ func (l *link) isHandshakeOutdated(stream *outboundStream) bool {
 }
 
 func parseBuildHeaders(header http.Header) cluster.Build {
-	build := cluster.Build{MaxClusterVersion: parseVersionHeader(header, maxClusterVersionHeader)}
+	build := cluster.Build{MaxClusterVersion: parseVersionHeader(header, maxClusterVersionHeader), LacksTimeEvidence: header.Get(timeEvidenceHeader) == ""}
 	if build.MaxClusterVersion == ledger.ClusterVersion1 {
 		build.Release = firstRelease
 	} else if release := header.Get(releaseHeader); len(release) <= maxReleaseBytes && releasePattern.MatchString(release) {

@@ -32,6 +32,8 @@ type JumpDetector struct {
 	previousLedgerTime ledger.Timestamp
 	// pending holds the times that jumps have skipped or repeated, until the stored periods have them. Its End is 0 if there are none.
 	pending ledger.UncertainPeriod
+	// previousStored is the argument stored of the last call.
+	previousStored []ledger.UncertainPeriod
 }
 
 // UpdatePeriods returns stored with what status adds to it. The caller stores the result if that differs, and calls again either way.
@@ -41,6 +43,13 @@ func (d *JumpDetector) UpdatePeriods(stored []ledger.UncertainPeriod, status Sta
 	}
 	now := ledger.NewTimestamp(status.MajorityTime)
 	latest := now + ledger.Timestamp(status.TimeBound.Microseconds())
+	// Only a change shows that pending was stored. A new jump can lie within an old period, and still counts toward the sum.
+	if !slices.Equal(stored, d.previousStored) && slices.ContainsFunc(stored, func(period ledger.UncertainPeriod) bool {
+		return !period.IsOpen && period.Start <= d.pending.Start && d.pending.End <= period.End
+	}) {
+		d.pending = ledger.UncertainPeriod{}
+	}
+	d.previousStored = stored
 	d.observeStatus(status, ledgerTime)
 	periods := slices.Clone(stored)
 	openIndex := slices.IndexFunc(periods, func(period ledger.UncertainPeriod) bool { return period.IsOpen })
@@ -55,11 +64,7 @@ func (d *JumpDetector) UpdatePeriods(stored []ledger.UncertainPeriod, status Sta
 		}
 		closed.End, closed.IsOpen = max(closed.End, latest), false
 	}
-	if slices.ContainsFunc(stored, func(period ledger.UncertainPeriod) bool {
-		return !period.IsOpen && period.Start <= d.pending.Start && d.pending.End <= period.End
-	}) {
-		d.pending = ledger.UncertainPeriod{}
-	} else if d.pending.End != 0 {
+	if d.pending.End != 0 {
 		periods = addJump(periods, d.pending)
 	}
 	for len(periods) > maxPeriodCount {
@@ -69,17 +74,26 @@ func (d *JumpDetector) UpdatePeriods(stored []ledger.UncertainPeriod, status Sta
 	return periods
 }
 
-// addJump extends the period of the previous jump if jump undoes that, since the clocks were then wrong all the time in between.
+// addJump extends the period of an earlier jump if the jumps since then undo it, since the clocks were wrong all the time in between.
+// That period keeps a remainder above maxRightLead as its jump, which a later one can undo.
 func addJump(periods []ledger.UncertainPeriod, jump ledger.UncertainPeriod) []ledger.UncertainPeriod {
+	joined := jump
 	for index, previous := range slices.Backward(periods) {
 		if previous.Jump == 0 {
 			continue
 		}
-		if remainder := previous.Jump + jump.Jump; max(remainder, -remainder) <= max(jump.Jump, -jump.Jump)/maxRemainderDivisor+maxRightLead.Microseconds() {
-			periods[index] = ledger.UncertainPeriod{Start: min(previous.Start, jump.Start), End: max(previous.End, jump.End)}
-			return periods
+		joined = ledger.UncertainPeriod{Start: min(previous.Start, joined.Start), End: max(previous.End, joined.End), Jump: previous.Jump + joined.Jump}
+		remainder := max(joined.Jump, -joined.Jump)
+		if remainder > max(jump.Jump, -jump.Jump)/maxRemainderDivisor+maxRightLead.Microseconds() {
+			continue
+		} else if remainder <= maxRightLead.Microseconds() {
+			joined.Jump = 0
 		}
-		break
+		for later := index + 1; later < len(periods); later++ {
+			periods[later].Jump = 0
+		}
+		periods[index] = joined
+		return periods
 	}
 	return append(periods, jump)
 }

@@ -267,6 +267,7 @@ func (n *Node) serveUntilStopped(ctx context.Context, clientListener net.Listene
 	n.logger.Info("stopping")
 	n.stopping.Store(true)
 	if current := n.replicas.Load(); current != nil {
+		current.Backlogs.StoreAges()
 		current.WaitUntilTailIsSigned()
 		if n.peers.HasOtherVoter(n.config.NodeID) {
 			current.Resign()

@@ -69,6 +69,7 @@ type backlogReplica struct {
 func (r backlogReplica) GetPosition() prefixdelete.Position {
 	position, status := r.indexedReplica.GetPosition(), r.current.GetStatus()
 	return prefixdelete.Position{
+		Term: status.Term, Leader: r.node.peers.GetMemberBuild(status.LeaderID),
 		Retention: position.Expiry.Retention, LastVersion: position.LastID.Version, Time: position.Time, Clock: status.Clock,
 		MayWrite: status.LeaderID == r.node.config.NodeID && position.ClusterVersion >= ledger.ClusterVersion3 && r.node.succession.GetView().CheckServing() == nil,
 	}

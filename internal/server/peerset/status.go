@@ -15,7 +15,8 @@ func (s *Set) ListLiveVoters() (ids []ledger.NodeID) {
 	return ids
 }
 
-func (s *Set) getMemberBuild(id ledger.NodeID) cluster.Build {
+// GetMemberBuild returns the zero Build for a node that is not connected.
+func (s *Set) GetMemberBuild(id ledger.NodeID) cluster.Build {
 	if id == s.config.NodeID {
 		return cluster.OwnBuild
 	}
@@ -33,7 +34,7 @@ func (s *Set) ListStatuses() (statuses []cluster.MemberStatus) {
 				ClientAddress: node.ClientAddress,
 				IsLearner:     node.IsLearner,
 				Connected:     node.ID == s.config.NodeID || s.Transport.IsConnected(node.ID),
-				Build:         s.getMemberBuild(node.ID),
+				Build:         s.GetMemberBuild(node.ID),
 			})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/retention"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/replication/ledgerclock"
@@ -30,6 +31,8 @@ import (
 const (
 	pollInterval = 500 * time.Millisecond
 	retryDelay   = time.Second
+	// For up to startupDuration a worker polls at startupPollInterval until it knows the leader and the time, since an upgrade may replace that leader at once.
+	startupDuration, startupPollInterval = 5 * time.Second, 10 * time.Millisecond
 	// A pass starts at most the duration of its policy over passesPerDuration after the last one, and sooner if it then takes at most one part in passDelayFactor of the time.
 	passesPerDuration = 8
 	passDelayFactor   = 10
@@ -50,6 +53,9 @@ type Position struct {
 	// Time is that of the last batch.
 	Time  ledger.Timestamp
 	Clock ledgerclock.Status
+	Term  ledger.Term
+	// Leader is the build of the leader of Term, or zero if that is unknown.
+	Leader cluster.Build
 	// MayWrite is set on the leader of a ledger that has cluster version 3, and neither a fence nor a successor.
 	MayWrite bool
 }
@@ -78,11 +84,15 @@ type BacklogWorker struct {
 	CreatedAt ledger.Timestamp
 	Logger    *slog.Logger
 
-	passes   map[policyID]*pass
-	start    startRecord
-	evidence storedEvidence
-	jumps    ledgerclock.JumpDetector
-	status   atomic.Pointer[Status]
+	passes     map[policyID]*pass
+	inherited  inheritedTime
+	leadership leadership
+	evidence   storedEvidence
+	jumps      ledgerclock.JumpDetector
+	status     atomic.Pointer[Status]
+	// hasAgesToStore is set on a leader with keys under a policy. Run closes each channel from storeRequests after its write.
+	hasAgesToStore atomic.Bool
+	storeRequests  chan chan struct{}
 }
 
 // policyID differs after a policy was removed and set again.
@@ -108,7 +118,9 @@ type pass struct {
 
 // Run follows LoadEvidence, and returns when ctx ends.
 func (w *BacklogWorker) Run(ctx context.Context) {
-	for delay := pollInterval; timing.SleepContext(ctx, delay); {
+	startedAt := w.GetTime()
+	for delay := startupPollInterval; w.waitForPoll(ctx, delay); {
+		isStarting := w.GetTime().Sub(startedAt) < startupDuration && !w.Replica.GetPosition().hasLeaderAndTime()
 		hasProgress, err := w.advancePasses(ctx)
 		switch {
 		case err != nil && ctx.Err() == nil:
@@ -116,10 +128,32 @@ func (w *BacklogWorker) Run(ctx context.Context) {
 			delay = retryDelay
 		case hasProgress:
 			delay = 0
+		case isStarting:
+			delay = startupPollInterval
 		default:
 			delay = timing.GetTickDelay(pollInterval)
 		}
 	}
+}
+
+func (p Position) hasLeaderAndTime() bool {
+	return p.Leader.MaxClusterVersion != 0 && !p.Clock.MajorityTime.IsZero()
+}
+
+// waitForPoll serves StoreAges during delay, and reports false once ctx has ended.
+func (w *BacklogWorker) waitForPoll(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	case done := <-w.storeRequests:
+		if err := w.writeFinalEvidence(ctx); err != nil && ctx.Err() == nil {
+			w.Logger.Warn("could not write the time evidence before stopping, so keys under a retention policy may expire late", "error", err)
+		}
+		close(done)
+		// A later poll would write after the final checkpoint.
+		timing.SleepContext(ctx, pollInterval)
+	}
+	return ctx.Err() == nil
 }
 
 // advancePasses takes one step for each policy, so that a large backlog delays no other.
@@ -130,7 +164,9 @@ func (w *BacklogWorker) advancePasses(ctx context.Context) (hasProgress bool, er
 	maps.DeleteFunc(w.passes, func(id policyID, _ *pass) bool {
 		return !slices.ContainsFunc(policies, func(policy retention.Policy) bool { return id == policyID{policy.Prefix, policy.Since} })
 	})
+	w.hasAgesToStore.Store(position.MayWrite && slices.ContainsFunc(policies, func(policy retention.Policy) bool { return policy.HasBacklog || policy.CountKeys() > 0 }))
 	if err := w.readEvidence(position); err != nil || !position.MayWrite {
+		w.observeLeader(position)
 		// The monotonic clock of a follower can stop unnoticed, which would look like a jump.
 		w.jumps = ledgerclock.JumpDetector{}
 		return false, err

@@ -18,7 +18,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// memoryReplica has one record per minute. Only the test advances now, which is both its ledger time and its monotonic time.
+// memoryReplica has one record per minute. Only the test advances now, its ledger time. Its monotonic clock is a year ahead of that.
 type memoryReplica struct {
 	t      *testing.T
 	mutex  sync.Mutex
@@ -39,6 +39,8 @@ const (
 	minute                      = ledger.Timestamp(60_000_000)
 	// driftAllowance exceeds what retention.Ages adds to the durations of these tests.
 	driftAllowance = minute / 10
+	// exactAllowance is what it adds to 80 minutes.
+	exactAllowance = 80 * minute / 2000
 )
 
 func newMemoryReplica(t *testing.T) *memoryReplica {
@@ -76,7 +78,7 @@ func (r *memoryReplica) setPolicy(duration time.Duration) {
 	r.applyWrites(transaction.Write{Key: []byte(ledger.RetentionKey), Value: settings.Encode()})
 }
 
-func (r *memoryReplica) getTime() time.Time                         { return r.now.GetTime() }
+func (r *memoryReplica) getTime() time.Time                         { return r.now.GetTime().AddDate(1, 0, 0) }
 func (r *memoryReplica) GetEntry([]byte) (transaction.Entry, error) { return r.evidence, nil }
 func (r *memoryReplica) WaitUntilCurrent(context.Context) error     { return nil }
 
@@ -133,7 +135,10 @@ func TestBacklogLosesEachKeyOnceItIsDue(t *testing.T) {
 	r := newMemoryReplica(t)
 	worker := newTestWorker(r)
 	r.setPolicy(80 * time.Minute)
-	r.now += driftAllowance
+	r.now += exactAllowance - 1
+	require.Equal(t, 81*keysPerRecord, r.runWorker(worker), "keys are deleted before they are due")
+	worker = newTestWorker(r)
+	r.now++
 	require.Equal(t, 80*keysPerRecord, r.runWorker(worker))
 	r.now += 70 * minute
 	require.Equal(t, 10*keysPerRecord, r.runWorker(worker))

@@ -284,7 +284,8 @@ func TestBucketsOfTheEarlierReleaseKeepTheirAge(t *testing.T) {
 	c.trueTime = c.trueTime.Add(50 * time.Minute)
 	c.commitWrites(ledger.Write{Key: []byte("a/2")})
 	c.startProcess()
-	c.runFor(11 * time.Minute)
+	c.runFor(time.Second)
+	c.runFor(11*time.Minute - time.Second)
 	require.Equal(t, []string{"a/2"}, slices.Collect(maps.Keys(c.keys)))
 }
 
@@ -296,6 +297,9 @@ func TestUncertainPeriodsCoverEveryWrongReadByTime(t *testing.T) {
 		"briefly ahead": {0, 5 * time.Minute, 0, 0},
 		"behind":        {0, 0, 0, -90 * time.Minute, 0, 0},
 		"long behind":   {0, -20 * time.Minute, 0, 0},
+		"two steps":     {0, 10 * time.Minute, 10 * time.Minute, 4 * time.Minute, 0, 0},
+		"remainder":     {0, 0, 0, -100 * time.Minute, -100 * time.Minute, -4 * time.Minute, -4 * time.Minute, 0, 0},
+		"overshoot":     {0, 10 * time.Minute, -5 * time.Minute, 0, 0},
 		"reset":         {0, 0, -50 * 365 * 24 * time.Hour, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

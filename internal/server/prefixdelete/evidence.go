@@ -12,7 +12,8 @@ import (
 )
 
 // The leader writes the ages that it knows to ledger.TimeEvidenceKey, and every node adds them to its own.
-// A restart of all nodes, or a restore, therefore loses only the time since the last write.
+// A restart of all nodes, or a restore, therefore loses only the time since the last write. A leader writes at the start of its
+// term, whenever the term's length has doubled, and before it stops, so no frequency of restarts keeps the ages from growing.
 
 const (
 	// That loss is at most half of a bucket, so the cuts go on.
@@ -20,6 +21,7 @@ const (
 	minEvidenceInterval, maxEvidenceInterval = 5 * time.Second, time.Hour
 	// Without keys under a policy, the evidence serves only later policies. It then waits for more than its own record and its checkpoint.
 	maxIdleRecordCount = 4
+	storeTimeout       = time.Second
 )
 
 var errEvidenceChanged = errors.New("another leader has written the time evidence")
@@ -41,29 +43,44 @@ func (e *storedEvidence) getCondition() transaction.Condition {
 	return transaction.Condition{Kind: transaction.IDEquals, Key: []byte(ledger.TimeEvidenceKey), ID: e.id}
 }
 
-// startRecord is the newest record that the node had before its loop ran. Any later one can have the time of wrong clocks.
-type startRecord struct {
-	version  ledger.Version
-	time     ledger.Timestamp
-	loadedAt time.Time
+// leadership is the term in which this node leads.
+type leadership struct {
+	term ledger.Term
+	// writtenAt is zero until this node has written the evidence in term.
+	startedAt, writtenAt time.Time
 }
 
 // LoadEvidence precedes the replica's first round. lastRecord is the newest one in the chunks, or zero.
 func (w *BacklogWorker) LoadEvidence(lastRecord *ledger.Record) error {
 	defer w.publishStatus()
-	w.start = startRecord{lastRecord.ID.Version, lastRecord.Time, w.GetTime()}
+	w.inherited, w.storeRequests = inheritedTime{lastRecord.ID.Version, lastRecord.Time, w.GetTime()}, make(chan chan struct{})
 	return w.readEvidence(w.Replica.GetPosition())
 }
 
-// adoptRecordTimes waits for the start record, since the store opens at a flush point, and has all buckets of an earlier release only once it has replayed its log.
-func (w *BacklogWorker) adoptRecordTimes(position Position) {
-	if w.start.version == 0 || position.LastVersion < w.start.version {
+// StoreAges makes a leader with keys under a policy write its ages before it stops, since a peer that has restarted knows only the stored ones.
+// Any goroutine may call it, also on a nil worker. It returns within storeTimeout.
+func (w *BacklogWorker) StoreAges() {
+	if w == nil || !w.hasAgesToStore.Load() {
 		return
 	}
-	if w.evidence.id.IsZero() {
-		w.Ages.AdoptRecordTimes(w.start.loadedAt, position.Retention, w.start.version, w.start.time)
+	done, timeout := make(chan struct{}), time.After(storeTimeout)
+	select {
+	case w.storeRequests <- done:
+	case <-timeout:
+		return
 	}
-	w.start = startRecord{}
+	select {
+	case <-done:
+	case <-timeout:
+	}
+}
+
+func (w *BacklogWorker) writeFinalEvidence(ctx context.Context) error {
+	position := w.Replica.GetPosition()
+	if err := w.readEvidence(position); err != nil || !position.MayWrite {
+		return err
+	}
+	return w.writeEvidence(ctx, position, w.evidence.UncertainPeriods)
 }
 
 func (w *BacklogWorker) readEvidence(position Position) error {
@@ -75,7 +92,9 @@ func (w *BacklogWorker) readEvidence(position Position) error {
 		return err
 	}
 	if now := w.GetTime(); entry.ID != w.evidence.id || w.evidence.readAt.IsZero() {
-		w.evidence = storedEvidence{id: entry.ID, readAt: now}
+		if w.evidence = (storedEvidence{id: entry.ID, readAt: now}); !entry.ID.IsZero() {
+			w.inherited = inheritedTime{}
+		}
 		if entry.HasValue() {
 			// An invalid value proves no age, and the next write replaces it.
 			w.evidence.TimeEvidence, err = ledger.DecodeTimeEvidence(entry.Value, entry.ID.Version)
@@ -85,16 +104,35 @@ func (w *BacklogWorker) readEvidence(position Position) error {
 		}
 	}
 	w.evidence.readVersion = position.LastVersion
-	w.adoptRecordTimes(position)
 	return err
+}
+
+// startLeadership applies the evidence of the previous leader, so that the first write neither conflicts with it nor adopts record times after it.
+func (w *BacklogWorker) startLeadership(ctx context.Context, term ledger.Term) error {
+	if err := w.Replica.WaitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	w.leadership = leadership{term: term, startedAt: w.GetTime()}
+	return w.readEvidence(w.Replica.GetPosition())
 }
 
 // writeDueEvidence runs on the leader.
 func (w *BacklogWorker) writeDueEvidence(ctx context.Context, position Position) error {
+	if w.inherited.version != 0 && position.Clock.MajorityTime.IsZero() {
+		return nil // A write would discard the inherited time, whose adoption needs the clocks.
+	}
+	if len(position.Retention.GetPolicies()) > 0 && (w.leadership.startedAt.IsZero() || w.leadership.term != position.Term) {
+		if err := w.startLeadership(ctx, position.Term); err != nil {
+			return err
+		}
+	}
 	interval, isNeeded := maxEvidenceInterval, position.LastVersion > w.evidence.id.Version+maxIdleRecordCount
 	for _, policy := range position.Retention.GetPolicies() {
-		if policy.HasBacklog || policy.CountKeys() > 0 {
-			interval, isNeeded = min(interval, max(policy.GetDuration()/writesPerDuration, minEvidenceInterval)), true
+		if w.leadership.writtenAt.IsZero() {
+			interval, isNeeded = 0, true
+		} else if policy.HasBacklog || policy.CountKeys() > 0 {
+			termLength := w.leadership.writtenAt.Sub(w.leadership.startedAt)
+			interval, isNeeded = min(interval, max(min(policy.GetDuration()/writesPerDuration, termLength), minEvidenceInterval)), true
 		}
 	}
 	periods := w.jumps.UpdatePeriods(w.evidence.UncertainPeriods, position.Clock, position.Time, w.CreatedAt)
@@ -106,6 +144,7 @@ func (w *BacklogWorker) writeDueEvidence(ctx context.Context, position Position)
 
 // writeEvidence returns once this node has applied the write. The value covers every version that is due under a policy.
 func (w *BacklogWorker) writeEvidence(ctx context.Context, position Position, periods []ledger.UncertainPeriod) error {
+	w.adoptRecordTimes()
 	now := w.GetTime()
 	var dueVersions []ledger.Version
 	for _, policy := range position.Retention.GetPolicies() {
@@ -125,6 +164,7 @@ func (w *BacklogWorker) writeEvidence(ctx context.Context, position Position, pe
 	if err != nil {
 		return err
 	}
+	w.leadership.writtenAt = now
 	return w.readEvidence(w.Replica.GetPosition())
 }
 

@@ -86,6 +86,9 @@ func init() {
 		edits:       []overlay.Replacement{replaceText("model/retention/state.go", "p.buckets[index].latestTime, p.GetDuration())", "p.buckets[index].firstTime, p.GetDuration())")},
 		packagePath: "./internal/model/retention", test: "TestKeysExpireWithinOneBucketOfTheirDuration", expectedFailure: "is not greater than or equal to",
 	})
+	registerMutations(newSimulationMutation("cuts/key-expires-early-without-ages", "TestRandomRetention", "P1: it removes key",
+		replaceText("model/retention/state.go", "p.buckets[index].latestTime, p.GetDuration())", "p.buckets[index].firstTime, p.GetDuration())"),
+		replaceText("replication/sequencer/retention.go", " && state.IsCutSafe(recordTime, s.ages, s.now)", "")))
 }
 
 // This mutation lets an audit read a put and the cuts at different versions.
