@@ -150,9 +150,11 @@ class Driver:
                 client.put_retention(key, command["number"], transaction_id=client.get_retention().transaction_id, confirm=command["confirm"])
                 for policy in client.get_retention().policies:
                     print_message(key=policy.prefix, sequence=policy.seconds)
+            case "delete_prefix" if command["position"]:
+                through = TransactionId.parse_text(command["position"])
+                print_message(sequence=client.delete_prefix(key, confirm=command["confirm"], through=through, start_after=command["scan"]["start_after"]))
             case "delete_prefix":
-                through = TransactionId.parse_text(command["position"]) if command["position"] else None
-                deleted = client.delete_prefix_with_result(key, confirm=command["confirm"], through=through, start_after=command["scan"]["start_after"])
+                deleted = client.delete_prefix_with_result(key, confirm=command["confirm"], start_after=command["scan"]["start_after"])
                 print_message(sequence=deleted.deleted_count, reference="lower bound" if deleted.is_lower_bound else "")
             case "open_outbox":
                 self.outbox = Outbox(client, key)

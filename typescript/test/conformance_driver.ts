@@ -106,7 +106,10 @@ async function executeCommand({ operation, key, session, position, number, confi
     case "count_keys":
       return printMessage({ sequence: await client.countKeys(key, { ...range, reverse: scan.reverse }) });
     case "delete_prefix": {
-      const deleted = await client.deletePrefixWithResult(key, { confirm, through: position || undefined, startAfter: scan.start_after });
+      if (position) {
+        return printMessage({ sequence: await client.deletePrefix(key, { confirm, through: position, startAfter: scan.start_after }) });
+      }
+      const deleted = await client.deletePrefixWithResult(key, { confirm, startAfter: scan.start_after });
       return printMessage({ sequence: deleted.deletedCount, reference: deleted.isLowerBound ? "lower bound" : "" });
     }
     case "set_retention":

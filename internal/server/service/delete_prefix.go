@@ -32,7 +32,7 @@ type PrefixDeleteResult struct {
 }
 
 // DeletePrefix deletes some of the keys of request, in transactions of its principal. The request may be repeated after any failure.
-// It fails only if it has no progress to report, so a rule's refusal follows the page that ends before the protected key.
+// After some progress it fails only with an unknown outcome, when no count would be certain. So a rule's refusal follows the page that ends before the protected key.
 func (s *Service) DeletePrefix(call *Call, request *PrefixDelete) (result PrefixDeleteResult, _ *Error) {
 	if failure := s.checkPrefixDelete(call, request); failure != nil {
 		return result, failure
@@ -41,7 +41,7 @@ func (s *Service) DeletePrefix(call *Call, request *PrefixDelete) (result Prefix
 	deadline, _ := call.Deadline()
 	for end, hasProgress := time.Now().Add(min(maxPrefixDeleteTime, time.Until(deadline)/4)), false; !deletion.IsComplete && (!hasProgress || time.Now().Before(end)); {
 		id, isPassed, failure := s.deletePage(call, &deletion)
-		if failure != nil && !hasProgress {
+		if failure != nil && (!hasProgress || failure.Code.Outcome == outcomeUnknown) {
 			return result, failure
 		} else if failure != nil {
 			break

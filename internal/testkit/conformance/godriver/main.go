@@ -160,7 +160,14 @@ func (d *driver) executeCommand(ctx context.Context, command conformance.Command
 		return d.setRetention(ctx, client.RetentionChange{Prefix: command.Key, Duration: time.Duration(command.Number) * time.Second, Confirm: command.Confirm})
 	case conformance.DeletePrefix:
 		through, _ := ledger.ParseTransactionID(command.Position) // The empty position gives the zero ID.
-		deleted, err := d.client.DeletePrefixWithResult(ctx, client.PrefixDelete{Prefix: command.Key, Confirm: command.Confirm, Through: through, StartAfter: command.Scan.StartAfter})
+		selection := client.PrefixDelete{Prefix: command.Key, Confirm: command.Confirm, Through: through, StartAfter: command.Scan.StartAfter}
+		// Each driver uses the method that returns only the count if the command has a position.
+		var deleted client.PrefixDeleteResult
+		if through.IsZero() {
+			deleted, err = d.client.DeletePrefixWithResult(ctx, selection)
+		} else {
+			deleted.DeletedCount, err = d.client.DeletePrefix(ctx, selection)
+		}
 		if err != nil {
 			return err
 		}

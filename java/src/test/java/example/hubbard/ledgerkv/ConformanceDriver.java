@@ -114,6 +114,10 @@ public final class ConformanceDriver {
         OUTPUT.println(Codec.createObject("sequence", client.countKeys(key, read)));
         break;
       case "delete_prefix":
+        if (position != null) {
+          OUTPUT.println(Codec.createObject("sequence", client.deletePrefix(key, command.get("confirm").getAsString(), position, read.startAfter)));
+          break;
+        }
         PrefixDeleteResult deleted = client.deletePrefixWithResult(key, command.get("confirm").getAsString(), position, read.startAfter);
         OUTPUT.println(Codec.createObject("sequence", deleted.deletedCount, "reference", deleted.isLowerBound ? "lower bound" : ""));
         break;
