@@ -74,6 +74,9 @@ func (r *replayer) sortRecords(ctx context.Context) (err error) {
 	case r.snapshot != nil:
 		err = r.snapshot.confirmSigners(coverage)
 	}
+	if err == nil && coverage.lastVersion+1 < r.options.From {
+		err = fmt.Errorf("cannot replay from version %d: ledger ends at version %d", r.options.From, coverage.lastVersion)
+	}
 	return err
 }
 

@@ -38,7 +38,7 @@ func TestPreviousReleaseRestoresAnExtractOfAFinalizedArchive(t *testing.T) {
 	require.NoError(t, cluster.Stop(ctx))
 
 	backup := filepath.Join(t.TempDir(), "backup")
-	runCommand(ctx, t, "audit", "extract", backup, "--archive", location, "--before-upgrade")
+	require.Contains(t, runCommand(ctx, t, "audit", "extract", backup, "--archive", location, "--before-upgrade"), "--include-unsigned")
 	output, err := exec.CommandContext(ctx, oldBinary, listDryRunArguments(t, cluster, "restore", backup, "--to", keptVersion)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

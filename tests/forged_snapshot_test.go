@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"hubbard.example/ledgerkv/internal/admin/backup"
 	"hubbard.example/ledgerkv/internal/admin/restore"
 	"hubbard.example/ledgerkv/internal/storage/archive"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
@@ -103,12 +104,12 @@ func TestAuditNeverUsesAnAlteredSnapshot(t *testing.T) {
 	ctx, c, id := startForgeableCluster(t, localcluster.Options{NodeCount: 3})
 	for _, removesStatement := range []bool{false, true} {
 		location := t.TempDir()
-		runCommand(ctx, t, listBackupArguments(c.Cluster, location)...)
+		snapshotVersion := runJSONCommand[backup.Result](ctx, t, listBackupArguments(c.Cluster, location)...).SnapshotVersion
 		listArguments := func(arguments ...string) []string {
 			return slices.Concat([]string{"audit"}, arguments, []string{"--archive", location, "--trust", c.TrustPath})
 		}
 		oldKey, _ := formatStorageItem(0)
-		replay, get := listArguments("replay", "--from", "1000000"), listArguments("get", oldKey)
+		replay, get := listArguments("replay", "--from", fmt.Sprint(snapshotVersion+1)), listArguments("get", oldKey)
 		expectedWrite := runCommand(ctx, t, append(get, "--ignore-snapshots")...)
 		require.Equal(t, runCommand(ctx, t, listArguments("replay")...), runCommand(ctx, t, replay...))
 		require.Equal(t, expectedWrite, runCommand(ctx, t, get...))

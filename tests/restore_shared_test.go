@@ -61,7 +61,12 @@ func TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem(t *testing.T) {
 
 	removeFile(t, chunks[20])
 	require.Contains(t, runFailingCommand(ctx, t, 1, listArguments(location)...), "--accept-missing-history", "an old chunk is missing")
+	fromBackup = runJSONCommand[restore.Result](ctx, t, listArguments(backupLocation)...)
+	require.Equal(t, lost.FirstVersion-1, fromBackup.Parent.SharedVersion, "the backup has the missing chunk")
+	require.Zero(t, fromBackup.UncheckedVersion)
 	require.NoError(t, os.WriteFile(chunks[20], original, 0o600))
 	damageFile(t, damageInvert, chunks[len(chunks)-200], "", 0.5)
 	require.Contains(t, runFailingCommand(ctx, t, 1, listArguments(location)...), "--accept-missing-history", "a recent chunk is altered")
+	removeFile(t, chunks[len(chunks)-200])
+	require.Contains(t, runFailingCommand(ctx, t, 1, listArguments(location)...), "--accept-missing-history", "a recent chunk is missing")
 }

@@ -162,7 +162,13 @@ func newAuditSources(directories []string, archived audit.Archive) (sources []au
 }
 
 func (r compareReport) checkAllVotersAttested() error {
-	if r.Attestations == nil || len(r.Attestations.Missing) == 0 {
+	switch {
+	case r.Attestations == nil:
+		return nil
+	case len(r.Attestations.Missing) == 0 && r.Attestations.FirstOpenVersion != 0 && r.CompareResult == nil:
+		return fmt.Errorf("the audit is incomplete: the selected versions from %d on are in the open chunk, which no voter has attested; "+
+			"add the voters' directories, or use --to %d or --allow-missing-attestations", r.Attestations.FirstOpenVersion, r.Attestations.FirstOpenVersion-1)
+	case len(r.Attestations.Missing) == 0:
 		return nil
 	}
 	var nodeIDs []ledger.NodeID
@@ -200,6 +206,9 @@ func (r compareReport) printText(stdout io.Writer) {
 		}
 		for _, implied := range r.Attestations.Implied {
 			fmt.Fprintf(stdout, "node %d attests the records of the %d chunks from version %d to %d only through a later chunk, as after a rebuild\n", implied.NodeID, implied.ChunkCount, implied.FirstVersion, implied.LastVersion)
+		}
+		if first := r.Attestations.FirstOpenVersion; first != 0 {
+			fmt.Fprintf(stdout, "no voter has attested the open chunk, from version %d on\n", first)
 		}
 		for _, missing := range r.Attestations.Missing {
 			fmt.Fprintf(stdout, "voter %d has not attested the %d chunks from version %d to %d\n", missing.NodeID, missing.ChunkCount, missing.FirstVersion, missing.LastVersion)

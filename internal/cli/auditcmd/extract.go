@@ -54,7 +54,9 @@ node's files. The command checks no signature: verify the directory afterwards.`
 			if isBeforeUpgrade {
 				last, err := extractBackupBeforeUpgrade(command.Context(), source, directory)
 				if err == nil {
-					_, err = fmt.Fprintf(command.OutOrStdout(), "wrote a backup of the versions through %d to %s; restore it with the previous release\n", last, directory)
+					_, err = fmt.Fprintf(command.OutOrStdout(), "wrote a backup of the versions through %d to %s; restore it with the previous release and --include-unsigned, "+
+						"because the signature of the last versions follows the finalize step; this command has checked it\n"+
+						"the backup lacks every later change, so repeat each revocation of a principal or a right after the restore\n", last, directory)
 				}
 				return explainAuditError(err)
 			}

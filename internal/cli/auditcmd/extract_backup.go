@@ -43,6 +43,13 @@ func extractBackupBeforeUpgrade(ctx context.Context, source *archiveaudit.Source
 	if err := archiveaudit.CheckChunksAreConsecutive(names, versions); err != nil {
 		return 0, fmt.Errorf("%s: %w", source.GetLocation(), err)
 	}
+	// The backup lacks the checkpoint of its last records, so the restore cannot check them. It checks that the keys of the first record are the trusted ones.
+	if signedVersion, err := (audit.Source{Archive: source}).FindSignedVersion(ctx, versions); err != nil {
+		return 0, err
+	} else if signedVersion < last {
+		return 0, fmt.Errorf("%w: the checkpoints in %s cover version %d, and the finalize step follows version %d; "+
+			"repeat the command once the nodes have archived a later checkpoint", audit.ErrUnsigned, source.GetLocation(), signedVersion, last)
+	}
 	return last, createDirectoryAtomically(directory, func(temporaryDirectory string) error {
 		bucket, err := objectstore.Open(objectstore.Location{Directory: temporaryDirectory}, objectstore.Options{})
 		if err != nil {

@@ -36,6 +36,8 @@ type AttestationReport struct {
 	// no longer a voter. That of one in Implied has attested a later chunk, whose header has the root of all earlier records.
 	Removed []AttestedRange `json:"removed"`
 	Implied []AttestedRange `json:"implied"`
+	// FirstOpenVersion is the first version of the open chunk if Source.LastComparedVersion is in that chunk, which no voter has attested yet.
+	FirstOpenVersion ledger.Version `json:"first_open_version,omitempty"`
 }
 
 // CompareAttestations checks the signature of every attestation from version
@@ -70,6 +72,10 @@ func (s *Source) CompareAttestations(genesis *ledger.Genesis, from ledger.Versio
 			return nil, &audit.CheckError{Location: audit.Location{File: s.GetLocation()}, Err: err}
 		}
 	}
+	var firstOpenVersion ledger.Version
+	if isArchive && versions.To != 0 && len(names) > 0 && !names[len(names)-1].IsSealed() {
+		firstOpenVersion = names[len(names)-1].FirstVersion
+	}
 	names = slices.DeleteFunc(names, func(name ledger.ChunkName) bool { return !name.IsSealed() })
 	var missing []AttestedRange
 	if isArchive {
@@ -77,9 +83,9 @@ func (s *Source) CompareAttestations(genesis *ledger.Genesis, from ledger.Versio
 			return nil, err
 		}
 	}
-	report := &AttestationReport{ChunkCount: len(names), Replicas: []AttestedRange{}, Missing: []AttestedRange{}, Removed: []AttestedRange{}, Implied: []AttestedRange{}}
+	report := &AttestationReport{ChunkCount: len(names), FirstOpenVersion: firstOpenVersion, Replicas: []AttestedRange{}, Missing: []AttestedRange{}, Removed: []AttestedRange{}, Implied: []AttestedRange{}}
 	for _, gap := range missing {
-		if err := comparison.addGap(report, gap, names); err != nil {
+		if err := comparison.addGap(report, genesis, gap, names); err != nil {
 			return nil, err
 		}
 	}

@@ -36,44 +36,77 @@ func (c *attestationComparison) waitForVoters(genesis *ledger.Genesis, chunks []
 	}
 }
 
-// addGap appends gap to Missing, unless other voters have attested its chunks and its node can never do so.
-func (c *attestationComparison) addGap(report *AttestationReport, gap AttestedRange, chunks []ledger.ChunkName) error {
+// addGap appends gap to Missing, unless other voters have attested its chunks, its node can never do so, and no minority can have altered them.
+func (c *attestationComparison) addGap(report *AttestationReport, genesis *ledger.Genesis, gap AttestedRange, chunks []ledger.ChunkName) error {
 	category := &report.Missing
 	first := sort.Search(len(chunks), func(index int) bool { return chunks[index].FirstVersion >= gap.FirstVersion })
-	hasUnattestedChunk := slices.ContainsFunc(chunks[first:first+gap.ChunkCount], func(name ledger.ChunkName) bool { return len(c.attesterIDs[name.LastVersion]) == 0 })
+	gapChunks, laterChunks := chunks[first:first+gap.ChunkCount], chunks[first+gap.ChunkCount:]
+	hasUnattestedChunk := slices.ContainsFunc(gapChunks, func(name ledger.ChunkName) bool { return len(c.attesterIDs[name.LastVersion]) == 0 })
 	switch {
 	case hasUnattestedChunk:
 	case !c.verifier.GetMembership().IsVoter(gap.NodeID):
-		category = &report.Removed
-	default:
-		if isImplied, err := c.hasLaterAttestation(gap); err != nil {
+		if isAuthentic, err := c.authenticateChunks(genesis, gapChunks); err != nil {
 			return err
-		} else if isImplied {
-			category = &report.Implied
+		} else if isAuthentic {
+			category = &report.Removed
 		}
+	default:
+		laterVersion, err := c.findLaterAttestation(gap, laterChunks)
+		if err != nil {
+			return err
+		} else if laterVersion == 0 {
+			break
+		}
+		// The read compares each chunk's header with the tree of the records before it.
+		versions := audit.Range{From: gap.FirstVersion, To: laterVersion}
+		if err := (audit.Source{Archive: c.Source}).ReadUnverifiedRecords(c.ctx, versions, func(*ledger.Record) error { return nil }); err != nil {
+			return fmt.Errorf("compare the versions %d to %d with the later chunk that node %d attested: %w", gap.FirstVersion, gap.LastVersion, gap.NodeID, err)
+		}
+		category = &report.Implied
 	}
 	*category = append(*category, gap)
 	return nil
 }
 
-// hasLaterAttestation reports whether the node of gap has attested the archived bytes of a later chunk, also one after the compared range.
-func (c *attestationComparison) hasLaterAttestation(gap AttestedRange) (bool, error) {
-	if attested := c.ranges[gap.NodeID]; attested != nil && attested.LastVersion > gap.LastVersion {
+// authenticateChunks reports whether a majority of the voters has attested each of the consecutive chunks, or else has signed its records.
+func (c *attestationComparison) authenticateChunks(genesis *ledger.Genesis, chunks []ledger.ChunkName) (bool, error) {
+	var versions audit.Range
+	for _, chunk := range chunks {
+		voterIDs := c.verifier.GetSigningMembership(chunk.LastVersion).GetVoterIDs()
+		attesterIDs := slices.DeleteFunc(slices.Clone(c.attesterIDs[chunk.LastVersion]), func(id ledger.NodeID) bool { return !slices.Contains(voterIDs, id) })
+		if 2*len(attesterIDs) <= len(voterIDs) {
+			versions = audit.Range{From: cmp.Or(versions.From, chunk.FirstVersion), To: chunk.LastVersion}
+		}
+	}
+	if versions.To == 0 {
 		return true, nil
+	}
+	signedVersion, err := audit.Source{Archive: c.Source, Signatures: &audit.SignatureOptions{Genesis: genesis}}.FindSignedVersion(c.ctx, versions)
+	return signedVersion >= versions.To, err
+}
+
+// findLaterAttestation returns a version of the first chunk after gap whose archived bytes its node has attested, also one after laterChunks, or 0.
+func (c *attestationComparison) findLaterAttestation(gap AttestedRange, laterChunks []ledger.ChunkName) (ledger.Version, error) {
+	for _, chunk := range laterChunks {
+		if c.hasMatch(archive.AttestationKey{LastVersion: chunk.LastVersion, NodeID: gap.NodeID}) {
+			return chunk.FirstVersion, nil
+		}
 	}
 	for object, err := range c.archive.IterateAttestations(c.ctx, gap.LastVersion+1) {
 		if err != nil {
-			return false, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+			return 0, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
 		}
 		if key, isValid := c.archive.ParseAttestationName(object.Name); isValid && key.NodeID == gap.NodeID {
 			later := c.newComparison(c.verifier)
 			if err := later.compareChunk(c.ctx, []archive.AttestationKey{key}); err != nil {
-				return false, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+				return 0, fmt.Errorf("%w: %w", audit.ErrArchiveUnreadable, err)
+			} else if later.failure != nil {
+				return 0, nil
 			}
-			return later.failure == nil, nil
+			return later.ranges[gap.NodeID].FirstVersion, nil
 		}
 	}
-	return false, nil
+	return 0, nil
 }
 
 // findMissingRanges omits the chunks that end before genesis, since the voters of a parent ledger wrote those.

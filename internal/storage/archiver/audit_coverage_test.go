@@ -51,7 +51,9 @@ func TestComparisonMatchesAModelOfTheRange(t *testing.T) {
 		expected, hasAttested := true, map[ledger.NodeID]bool{}
 		for index, name := range slices.Backward(sealed) {
 			isLost, isAttested := random.IntN(12) == 0, false
-			bucket.hiddenNames[names.GetChunkObjectName(name)] = isLost
+			if bucket.hiddenNames[names.GetChunkObjectName(name)] = isLost; isLost {
+				clear(hasAttested) // No later header can be compared with the records before a lost chunk.
+			}
 			for _, id := range c.liveIDs {
 				isHidden := isLost || random.IntN(3) == 0
 				bucket.hiddenNames[names.GetAttestationName(archive.AttestationKey{LastVersion: name.LastVersion, NodeID: id})] = isHidden

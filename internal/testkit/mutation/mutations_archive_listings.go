@@ -23,6 +23,8 @@ func init() {
 		replaceText("storage/archiveaudit/audit_attestations.go", "CheckChunksAreConsecutive(names, versions); err != nil", "CheckChunksAreConsecutive(names, versions); err != nil && false"))
 	register("unattested-chunk-is-implied", archiver, comparisonTest, "wrong verdict",
 		replaceText("storage/archiveaudit/audit_voters.go", "case hasUnattestedChunk:", "case hasUnattestedChunk && false:"))
+	register("later-root-is-not-compared", archiver, "TestAlteredChunkOfOneVoterIsNotImplied", "An error is expected but got nil",
+		replaceText("storage/archiveaudit/audit_voters.go", "From: gap.FirstVersion, To: laterVersion}", "From: laterVersion, To: laterVersion}"))
 	register("export-passes-a-short-copy", archiver, "TestReadsOfARangeBeyondTheEndFail", "wrong verdict",
 		replaceText("../audit/signatures.go", "if selector.needsWholeRange {", "if false {"))
 	register("expired-snapshot-is-damage", archiver, "TestSnapshotThatExpiresDuringAnAuditIsNoDamage", "reported as damage",
