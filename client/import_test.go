@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -82,7 +84,11 @@ func TestImportOmitsOnlyTheRowsThatANodeHasFound(t *testing.T) {
 	const rowCount = 10
 	for _, row := range []struct {
 		executedCount, missingNumber, expectedSentCount int
-	}{{0, 0, 10}, {1, 0, 9}, {6, 0, 4}, {10, 0, 0}, {6, 4, 5}, {6, 1, 5}} {
+		hasDeadline                                     bool
+	}{
+		{0, 0, 10, false}, {1, 0, 9, false}, {6, 0, 4, false}, {10, 0, 0, false}, {6, 4, 5, false}, {6, 1, 5, false},
+		{0, 0, 10, true}, {1, 0, 9, true}, {6, 0, 4, true}, {10, 0, 0, true}, {6, 4, 5, true}, {6, 1, 5, true},
+	} {
 		var sentCount atomic.Int64
 		var node *mockNode
 		node = startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -109,7 +115,12 @@ func TestImportOmitsOnlyTheRowsThatANodeHasFound(t *testing.T) {
 			fmt.Fprintf(&input, `{"key":"%d","value":"%s"}`, number, strings.Repeat("v", minLinkLimitBytes))
 		}
 		c := newMockClient(t, Options{}, node)
-		result, err := c.Import(t.Context(), strings.NewReader(input.String()), ImportOptions{})
+		ctx, cancel := t.Context(), func() {}
+		if row.hasDeadline {
+			ctx, cancel = context.WithTimeout(ctx, time.Hour)
+		}
+		result, err := c.Import(ctx, strings.NewReader(input.String()), ImportOptions{})
+		cancel()
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, int(c.GetSessionToken().Version), rowCount, "session token, which must include the skipped rows")
 		require.Equal(t, []int{row.expectedSentCount, row.expectedSentCount, rowCount - row.expectedSentCount},
@@ -129,4 +140,19 @@ func TestImportRowPrintsALargeRequestNumberAsAString(t *testing.T) {
 		}
 		require.Equal(t, []string{fmt.Sprintf(format, expected)}, printed)
 	}
+}
+
+func TestImportQueryLeavesMostOfTheDeadlineToTheRows(t *testing.T) {
+	node := startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == whoamiPath {
+			fmt.Fprint(writer, `{"name":"","grants":[{"prefix":"","rights":["read","write"]}],"read_at":"2.50"}`)
+			return
+		}
+		<-request.Context().Done()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	result := newMockClient(t, Options{}, node).executeImportQuery(ctx, request{target: importSearchPath, contentType: contentTypeJSON, body: []byte("{}"), class: classBulk})
+	require.NotNil(t, result.failure)
+	require.NoError(t, ctx.Err(), "an unanswered query has used the whole deadline")
 }

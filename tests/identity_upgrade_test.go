@@ -24,28 +24,36 @@ const outboxBatchEntries = 4
 
 // wireOutbox counts in one key. It keeps every batch, as images of its directory would.
 type wireOutbox struct {
-	// formatLine takes the number of the entry. Before the finalize step, no line can have after.
-	formatLine func(number uint64) (line string, headers []string)
+	// formatLine takes the number of the entry, and its field after, which is empty before the finalize step.
+	formatLine func(number uint64, afterField string) (line string, headers []string)
 	key        string
 	headers    []string
-	batches    []string
-	results    [][]wireResult
+	// orderedBatches are batches with after in each line.
+	batches, orderedBatches []string
+	results                 [][]wireResult
+	// sentOrderedCount is the number of batches that executed with after.
+	sentOrderedCount int
 }
 
-// sendBatch tries the nodes in turn until one commits the whole batch.
+// sendBatch tries the nodes in turn until one commits the whole batch. Like an outbox, it omits after only once a node has refused that.
 func (o *wireOutbox) sendBatch(ctx context.Context, senders []*wireClient, firstNumber uint64) error {
-	var body string
-	for index := range uint64(outboxBatchEntries) {
+	var unorderedBody, orderedBody string
+	for index, after := uint64(0), uint64(0); index < outboxBatchEntries; index++ {
 		number := firstNumber + uint64(len(o.batches))*outboxBatchEntries + index
-		var line string
-		line, o.headers = o.formatLine(number)
-		body += line
+		orderedLine, _ := o.formatLine(number, fmt.Sprintf(`"after":"%d",`, after))
+		line, headers := o.formatLine(number, "")
+		unorderedBody, orderedBody, after, o.headers = unorderedBody+line, orderedBody+orderedLine, number, headers
 	}
+	body := orderedBody
 	for attempt := len(o.batches); ctx.Err() == nil; attempt++ {
 		results := senders[attempt%len(senders)].sendOnce(streamPath, body, o.headers...)
 		// A node of release 0.2.0 rejects a session without naming a part.
 		if len(results) != outboxBatchEntries || results[0].Error.Code == "invalid_request" && results[0].Error.Part == "" {
 			time.Sleep(5 * time.Millisecond)
+			continue
+		}
+		if results[0].Error.Code == "upgrade_required" && body != unorderedBody {
+			body = unorderedBody
 			continue
 		}
 		for index, result := range results {
@@ -54,15 +62,19 @@ func (o *wireOutbox) sendBatch(ctx context.Context, senders []*wireClient, first
 			}
 		}
 		o.batches, o.results = append(o.batches, body), append(o.results, results)
+		if o.orderedBatches = append(o.orderedBatches, orderedBody); body == orderedBody {
+			o.sentOrderedCount++
+		}
 		return nil
 	}
 	return ctx.Err()
 }
 
-// requireSameResults sends the recent batches again.
+// requireSameResults sends the recent batches again. It follows the finalize step, so it also sends each with after.
 func (o *wireOutbox) requireSameResults(t *testing.T, sender *wireClient) {
 	for index := max(len(o.batches)-200, 0); index < len(o.batches); index++ {
 		require.Equal(t, o.results[index], sender.sendLines(streamPath, o.batches[index], o.headers...), "results of a copy of %s", o.key)
+		require.Equal(t, o.results[index], sender.sendLines(streamPath, o.orderedBatches[index], o.headers...), "results of an ordered copy of %s", o.key)
 	}
 }
 
@@ -81,11 +93,11 @@ func TestUpgradeRepeatsNoEntryOfAnOutbox(t *testing.T) {
 	newOutboxes := func(name string) []*wireOutbox {
 		opening := strings.Repeat(name, 16)
 		return []*wireOutbox{
-			{key: opening, formatLine: func(number uint64) (string, []string) {
+			{key: opening, formatLine: func(number uint64, _ string) (string, []string) {
 				return formatOutboxEntry(opening, int(number%outboxBatchEntries), number, ledgerID, ledgerID)
 			}},
-			{key: name, formatLine: func(number uint64) (string, []string) {
-				return formatAddition(name, `"session":%q,"request_number":"%d","first_ledger":%q,`, name+testSecret, number, ledgerID), nil
+			{key: name, formatLine: func(number uint64, afterField string) (string, []string) {
+				return formatAddition(name, `"session":%q,"request_number":"%d",%s"first_ledger":%q,`, name+testSecret, number, afterField, ledgerID), nil
 			}},
 		}
 	}
@@ -117,6 +129,10 @@ func TestUpgradeRepeatsNoEntryOfAnOutbox(t *testing.T) {
 	isStopped.Store(true)
 	require.NoError(t, writers.Wait())
 	require.NoError(t, errors.Join(c.Nodes[1].Kill(), c.Nodes[1].Start(), c.WaitUntilReady(ctx)))
+	for _, outbox := range busy {
+		require.NoError(t, outbox.sendBatch(ctx, []*wireClient{copySender}, firstNumber))
+		require.Positive(t, outbox.sentOrderedCount, "batches of %s with after", outbox.key)
+	}
 	for _, outbox := range append(busy, offline...) {
 		outbox.requireSameResults(t, copySender)
 	}

@@ -2,14 +2,17 @@ package promotion
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -119,11 +122,37 @@ func (p *promoter) findDecision(ctx context.Context) (*decision, error) {
 			}
 		}
 	}
+	if published := p.findPublishedPromotion(recorded); published != nil {
+		return published, nil
+	}
+	p.recorded = recorded
 	if p.hasTrustFile() {
 		p.voters, refusal = nil, fmt.Errorf("%s shows that this standby was promoted, but neither %s nor a node that answers has that promotion; start a promoted node, and repeat this command",
 			config.GetTrustPath(p.directory), decisionFileName)
 	}
 	return nil, refusal
+}
+
+// findPublishedPromotion returns the promotion whose statement a voter has learned, or nil. Only a node that has decided publishes one.
+// The candidates are the accepted promotions and recorded, which may be nil.
+func (p *promoter) findPublishedPromotion(recorded *decision) *decision {
+	var candidates []*decision
+	var genesisHashes []string
+	for _, voter := range p.voters {
+		if voter.Err == nil && voter.Value.Vote.Statement != "" {
+			candidates = append(candidates, p.decodeDecision(voter.Value))
+		}
+		if voter.Err == nil && voter.Value.Successor != nil {
+			genesisHashes = append(genesisHashes, voter.Value.Successor.GenesisHash)
+		}
+	}
+	for _, candidate := range append(candidates, recorded) {
+		if candidate != nil && slices.Contains(genesisHashes, candidate.Promotion.Genesis.ComputeHash().String()) {
+			candidate.IsDecided = true
+			return candidate
+		}
+	}
+	return nil
 }
 
 func (p *promoter) hasStatement(ctx context.Context, member config.Member, expected succession.SignedStatement) bool {
@@ -150,13 +179,22 @@ func (p *promoter) collectPromises(ctx context.Context) (err error) {
 func (p *promoter) findProposal() (_ *decision, isBinding bool) {
 	var votes []succession.Vote
 	for _, voter := range p.voters {
-		votes = append(votes, voter.Value.Vote)
+		vote := voter.Value.Vote
+		// Release 0.3.0 made a node a member on its own acceptance, so a silent one may have the recorded promotion.
+		// A node that is still held with its state counts as having accepted it, under a ballot below all others.
+		if p.recorded != nil && len(p.voters) < len(p.members) && vote.Accepted == 0 && voter.Value.StateID == p.recorded.Promotion.StateID {
+			vote.Statement = p.recorded.Promotion.Statement
+		}
+		votes = append(votes, vote)
 	}
 	statement, isBinding := succession.FindStatement(votes, len(p.members))
 	if statement == "" {
 		return nil, false
 	}
-	proposal := p.decodeDecision(p.voters[slices.IndexFunc(votes, func(vote succession.Vote) bool { return vote.Statement == statement })].Value)
+	proposal := p.recorded
+	if index := slices.IndexFunc(p.voters, func(voter NodeResult[standby.Report]) bool { return voter.Value.Vote.Statement == statement }); index >= 0 {
+		proposal = p.decodeDecision(p.voters[index].Value)
+	}
 	preparedCount := 0
 	for _, voter := range p.voters {
 		if voter.Value.StateID == proposal.Promotion.StateID {
@@ -181,11 +219,24 @@ func (p *promoter) checkContinuation(ctx context.Context, earlier *decision) err
 	case !earlier.IsDecided:
 		// The fence was final, so a cluster that is gone has confirmed nothing later.
 		state, err := p.Cluster.GetState(ctx)
-		if err == nil && (state.FencedFor != earlier.LedgerID || state.FinalVersion == 0 || state.FinalVersion > earlier.LastKeptID.Version) {
+		// A cluster that has stopped for this very successor names it in its refusal.
+		isSuperseded := getStatusCode(err) == http.StatusMisdirectedRequest && strings.Contains(err.Error(), earlier.LedgerID)
+		if isClusterRefusal(err) && !isSuperseded {
+			return fmt.Errorf("the cluster has refused to show whether the fence of an earlier switch is still in force; correct the credentials or endpoints, "+
+				"or give --accept-loss if the cluster is lost: %w", err)
+		} else if err == nil && (state.FencedFor != earlier.LedgerID || state.FinalVersion == 0 || state.FinalVersion > earlier.LastKeptID.Version) {
 			return errors.New("`ledgerkv standby remove` has lifted the fence of an earlier switch, which would now lose writes; start every node of the standby, and run `ledgerkv standby cancel`")
 		}
 	}
 	return nil
+}
+
+// isClusterRefusal reports whether err is an answer that says nothing about the cluster's state, which may therefore serve.
+func isClusterRefusal(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	operation, isNetworkError := errors.AsType[*net.OpError](err)
+	// Package tls reports the alert of the server as a "remote error".
+	return getStatusCode(err)/100 == 4 || isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || isNetworkError && operation.Op == "remote error"
 }
 
 // checkForgottenPromotion fails if the silent nodes and those whose vote may be an older copy are a majority, which could have served.
@@ -267,7 +318,9 @@ func (p *promoter) commitPromotion(ctx context.Context, proposal *decision) erro
 			proposal.IsDecided, err = proposal.IsDecided || result.Err == nil, errors.Join(err, result.Err)
 		}
 	}
-	if !proposal.IsDecided {
+	if !proposal.IsDecided && proposal.IsPlanned {
+		return fmt.Errorf("the promotion is incomplete, and the fence is final; repeat this command: %w", err)
+	} else if !proposal.IsDecided {
 		return fmt.Errorf("the promotion is incomplete; repeat this command, or run `ledgerkv standby cancel`: %w", err)
 	}
 	return nil

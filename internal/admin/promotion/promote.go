@@ -83,6 +83,8 @@ type promoter struct {
 	*Standby
 	Options
 	ballot succession.Ballot
+	// recorded is nil unless release 0.3.0 has left a decisionFileName that no node has confirmed.
+	recorded *decision
 	// voters hold the answers to the query, and then to the promise. participants are the nodes that have completed each step so far.
 	voters, participants []NodeResult[standby.Report]
 	inspections          []NodeResult[standby.Report]

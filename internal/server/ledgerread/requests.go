@@ -3,6 +3,7 @@ package ledgerread
 import (
 	"context"
 	"errors"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/instance"
@@ -53,6 +54,30 @@ func (s *Service) HasOutcomeBefore(ctx context.Context, clientKeys [][]byte, num
 		}
 		return false, nil
 	})
+}
+
+// VisitKeyDecisions implements service.LedgerBackend.
+func (s *Service) VisitKeyDecisions(ctx context.Context, minID ledger.TransactionID, clientKeys [][]byte, visit func(int, ledger.TransactionID, time.Time)) error {
+	current, err := s.Replicas.GetInstance()
+	if err == nil {
+		err = current.WaitUntilReadable(ctx, service.Consistency{Session: true, MinID: minID})
+	}
+	if err != nil {
+		return err
+	}
+	decisions, err := instance.QueryStore(ctx, current, func(committed *store.Store) (decisions []store.KeyDecision, err error) {
+		decisions = make([]store.KeyDecision, len(clientKeys))
+		for index := 0; index < len(clientKeys) && err == nil; index++ {
+			decisions[index], err = committed.GetKeyDecision(clientKeys[index])
+		}
+		return decisions, err
+	})
+	for index, decision := range decisions {
+		if err == nil && decision.Exists {
+			visit(index, decision.ID, decision.Time.GetTime())
+		}
+	}
+	return err
 }
 
 // SelectClients implements service.LedgerBackend.

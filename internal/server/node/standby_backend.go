@@ -129,7 +129,12 @@ func (s *standbyNode) ExecuteStep(ctx context.Context, step standby.Step, reques
 		s.markPromoted()
 		return report, nil
 	case step == standby.StepQuery, step == standby.StepPromise, step == standby.StepCommit:
-		mark, err := s.directory.SyncMarker.ReadStandbyMark()
+		readMark := s.directory.SyncMarker.ReadStandbyMark
+		if step == standby.StepCommit {
+			// The command has excluded a promotion that has served. One that continues an earlier run sends no StepPrepare, which would record that.
+			readMark = s.directory.SyncMarker.RecordUnclaimed
+		}
+		mark, err := readMark()
 		report.NodeID, report.Successor, report.MayHaveBeenMember = s.config.NodeID, view.Successor, mark != rejoin.MarkUnclaimed
 		return report, err
 	}

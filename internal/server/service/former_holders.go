@@ -20,6 +20,7 @@ import (
 
 // An Idempotency-Key is scoped to its principal, but a retry only has the same credential, which an admin can move. The request
 // is therefore first looked up under each principal that lost the credential recently. The ledger's changes of principals name those.
+// Only an outcome from before that loss counts, since the former holder goes on using keys of its own.
 
 const (
 	// formerHolderRetention is twice the lifetime of an idempotency key, which covers the errors of the clocks.
@@ -33,8 +34,16 @@ const (
 // formerHolder is a principal that lost a credential. name is empty if a certificate was pinned, and so left the holder of its common name.
 type formerHolder struct {
 	name   string
+	lostID ledger.TransactionID
 	lostAt time.Time
+	// isAssumed is set if the ledger lacks the record that the change replaced, which may have had any credential.
+	isAssumed bool
+	// isCurrent is set for the caller's principal, all of whose outcomes count.
+	isCurrent bool
 }
+
+// anyCredential is the key of the assumed holders. No request presents it.
+var anyCredential = access.Credential{CertificateSHA256: "*"}
 
 // formerHolders is read from the ledger on demand.
 type formerHolders struct {
@@ -65,65 +74,131 @@ func (h *formerHolders) getCompleteVersion() ledger.Version {
 
 // submitAfterFormerHolders is submitWithinBudget, except that a request keeps an outcome that it has under a former holder of its credential.
 func (s *Service) submitAfterFormerHolders(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool) {
-	names, err := s.listFormerHolders(call, requests)
-	if err != nil {
-		s.formerHolders.warnings.Do(func() {
-			s.logger.Warn("a request with an Idempotency-Key may be a retry under another principal, and the recent changes of principals cannot be read", "error", err)
-		})
-		for index := range results {
-			results[index] = transaction.Result{Code: transaction.Unavailable}
-		}
-		return
-	} else if len(names) == 0 {
+	holders, err := s.listFormerHolders(call, requests)
+	if err == nil && len(holders) == 0 {
 		s.submitWithinBudget(call, requests, results, waitAccepted)
 		return
 	}
 	clear(results)
-	for _, name := range names {
-		// The leader returns a known outcome first. Any other request gets PrincipalChanged, since every principal is newer than the genesis record.
-		if !s.submitUnanswered(call, requests, results, false, func(lookup *transaction.Request) {
-			lookup.Principal, lookup.AuthorizedAt = []byte(name), ledger.GenesisID.Version
-		}) {
-			return
+	if err == nil {
+		err = s.readFormerResults(call, holders, requests, results)
+	}
+	if err != nil {
+		s.formerHolders.warnings.Do(func() {
+			s.logger.Warn("a request with an Idempotency-Key may be a retry under another principal, and that cannot be decided", "error", err)
+		})
+	}
+	// No line passes an undecided one.
+	var indexes []int
+	isBlocked := false
+	for index := range results {
+		switch code := results[index].Code; {
+		case code != 0:
+			isBlocked = isBlocked || code.IsUndecided()
+		case isBlocked || err != nil:
+			results[index].Code = transaction.Unavailable
+		default:
+			indexes = append(indexes, index)
 		}
-		for index := range results {
-			if results[index].Code == transaction.PrincipalChanged {
-				results[index] = transaction.Result{}
+	}
+	for position, answer := range s.submitCopies(call, requests, indexes, waitAccepted, func(*transaction.Request) {}) {
+		results[indexes[position]] = answer
+	}
+}
+
+// readFormerResults sets the result of each request that must not execute. The oldest of holders with an outcome of the same content
+// answers, and then the caller's principal. No former holder can gain an outcome that counts, so every retry gets the same answer.
+func (s *Service) readFormerResults(call *Call, holders []formerHolder, requests []transaction.Request, results []transaction.Result) error {
+	call.detachTask()
+	// fallbacks apply unless the caller's principal has an outcome of the same content.
+	fallbacks := make([]transaction.Result, len(requests))
+	for _, holder := range holders {
+		indexes, err := s.selectDecidedRequests(call, holder, requests, func(index int) bool { return results[index].Code == 0 })
+		if err != nil {
+			return err
+		}
+		for position, answer := range s.lookUpResults(call, holder.name, requests, indexes) {
+			switch index := indexes[position]; {
+			case answer.Code == transaction.PrincipalChanged:
+			case answer.Code == transaction.RequestConflict && answer.ID.IsZero():
+				if !holder.isAssumed && fallbacks[index].Code == 0 {
+					fallbacks[index] = answer
+				}
+			case holder.isAssumed && !answer.Code.IsUndecided():
+				// The request is either a retry or another client's first attempt, so neither that outcome nor an execution is safe.
+				fallbacks[index] = transaction.Result{Code: transaction.Timeout}
+				s.formerHolders.warnings.Do(func() {
+					s.logger.Warn("a request with an Idempotency-Key equals one of a principal whose earlier credentials this ledger lacks, so its outcome is unknown",
+						"principal", call.principal.Name, "former_principal", holder.name)
+				})
+			default:
+				results[index] = answer
 			}
 		}
 	}
-	s.submitUnanswered(call, requests, results, waitAccepted, func(*transaction.Request) {})
-}
-
-// submitUnanswered submits a copy of each request without a result, after adapt has changed it. It reports whether all of them got a final
-// result or PrincipalChanged. If not, it has replaced each PrincipalChanged, so that the caller does not take it for that of its own principal.
-func (s *Service) submitUnanswered(call *Call, requests []transaction.Request, results []transaction.Result, waitAccepted bool, adapt func(*transaction.Request)) bool {
-	var copies []transaction.Request
-	var indexes []int
-	for index := range requests {
+	current := formerHolder{name: call.principal.Name, lostID: holders[0].lostID, isCurrent: true}
+	indexes, err := s.selectDecidedRequests(call, current, requests, func(index int) bool { return results[index].Code == 0 && fallbacks[index].Code != 0 })
+	if err != nil {
+		return err
+	}
+	for position, answer := range s.lookUpResults(call, current.name, requests, indexes) {
+		if answer.Code != transaction.PrincipalChanged && answer.Code != transaction.RequestConflict {
+			results[indexes[position]] = answer
+		}
+	}
+	for index := range results {
 		if results[index].Code == 0 {
-			copies, indexes = append(copies, requests[index]), append(indexes, index)
-			adapt(&copies[len(copies)-1])
+			results[index] = fallbacks[index]
 		}
 	}
-	answers := make([]transaction.Result, len(copies))
-	s.submitWithinBudget(call, copies, answers, waitAccepted)
-	isComplete := !slices.ContainsFunc(answers, func(answer transaction.Result) bool {
-		return answer.Code.IsUndecided() && answer.Code != transaction.PrincipalChanged
-	})
-	for position, index := range indexes {
-		if results[index] = answers[position]; !isComplete && results[index].Code == transaction.PrincipalChanged {
-			results[index].Code = transaction.Unavailable
-		}
-	}
-	return isComplete
+	return nil
 }
 
-// listFormerHolders returns the other principals as which the credentials of call were recently accepted. It may omit those without an outcome of requests.
-func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) (names []string, _ error) {
+// selectDecidedRequests returns the indexes of the candidates among requests that were decided under holder before it lost the credential.
+func (s *Service) selectDecidedRequests(call *Call, holder formerHolder, requests []transaction.Request, isCandidate func(index int) bool) (indexes []int, _ error) {
+	var candidates []int
+	var clientKeys [][]byte
+	for index := range requests {
+		if isCandidate(index) {
+			candidates = append(candidates, index)
+			clientKeys = append(clientKeys, transaction.AppendClientKey(nil, ledger.ClusterVersion3, []byte(holder.name), requests[index].ClientID))
+		}
+	}
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	err := s.ledger.VisitKeyDecisions(call, holder.lostID, clientKeys, func(position int, id ledger.TransactionID, decidedAt time.Time) {
+		// A refusal has no version. One with the time of the change may precede it.
+		if holder.isCurrent || id.Version < holder.lostID.Version && (!id.IsZero() || !decidedAt.After(holder.lostAt)) {
+			indexes = append(indexes, candidates[position])
+		}
+	})
+	return indexes, err
+}
+
+// lookUpResults executes nothing. The leader returns a known outcome first. Any other request gets PrincipalChanged, since every principal is newer than the genesis record.
+func (s *Service) lookUpResults(call *Call, name string, requests []transaction.Request, indexes []int) []transaction.Result {
+	return s.submitCopies(call, requests, indexes, false, func(lookup *transaction.Request) {
+		lookup.Principal, lookup.AuthorizedAt = []byte(name), ledger.GenesisID.Version
+	})
+}
+
+// submitCopies submits a copy of the request at each of indexes, after adapt has changed it.
+func (s *Service) submitCopies(call *Call, requests []transaction.Request, indexes []int, waitAccepted bool, adapt func(*transaction.Request)) []transaction.Result {
+	copies, answers := make([]transaction.Request, len(indexes)), make([]transaction.Result, len(indexes))
+	for position, index := range indexes {
+		copies[position] = requests[index]
+		adapt(&copies[position])
+	}
+	s.submitWithinBudget(call, copies, answers, waitAccepted)
+	return answers
+}
+
+// listFormerHolders returns the principals as which the credentials of call were recently accepted, oldest first. It may omit those without an outcome of requests.
+func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) (holders []formerHolder, _ error) {
 	// A credential reaches a principal by a change of that principal, except for a certificate that another one no longer pins.
-	requiredVersion := call.principal.ID.Version
-	if s.GetAuthentication(call).CertificateSHA256 != "" {
+	requiredVersion, hasCertificate := call.principal.ID.Version, s.GetAuthentication(call).CertificateSHA256 != ""
+	if hasCertificate {
 		requiredVersion = s.principals.GetRevision()
 	}
 	if s.formerHolders.getCompleteVersion() < requiredVersion && len(requests) > 0 && !s.tryReadFormerHolders(call, requiredVersion) {
@@ -136,19 +211,38 @@ func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) 
 	}
 	s.formerHolders.mutex.RLock()
 	defer s.formerHolders.mutex.RUnlock()
-	for _, credential := range call.Credentials {
-		for _, holder := range s.formerHolders.byCredential[credential] {
-			if holder.name == "" {
-				if named := s.principals.FindPrincipal(call.Credentials[1]); named != nil && !named.ID.IsZero() {
-					holder.name = named.Name
-				}
-			}
-			if holder.name != "" && holder.name != call.principal.Name && holder.lostAt.After(s.getFormerHolderCutoff()) && !slices.Contains(names, holder.name) {
-				names = append(names, holder.name)
-			}
+	for _, holder := range s.formerHolders.byCredential[anyCredential] {
+		if holder.name != call.principal.Name && holder.lostID.Version <= requiredVersion {
+			holders = append(holders, holder)
 		}
 	}
-	return names, nil
+	var newestPin formerHolder
+	for _, holder := range s.formerHolders.byCredential[call.Credentials[0]] {
+		if holder.name == "" {
+			if holder.lostID.Version > newestPin.lostID.Version {
+				newestPin = holder
+			}
+			if named := s.principals.FindPrincipal(call.Credentials[1]); named != nil && !named.ID.IsZero() {
+				holder.name = named.Name
+			}
+		}
+		holders = append(holders, holder)
+	}
+	for _, holder := range s.formerHolders.byCredential[call.Credentials[1]] {
+		// A pinned certificate has left the holder of its common name with the pin at the latest.
+		if holder.lostID.Version > newestPin.lostID.Version && slices.Contains(call.principal.Credentials, call.Credentials[0]) {
+			holder.lostID, holder.lostAt = newestPin.lostID, newestPin.lostAt
+		}
+		holders = append(holders, holder)
+	}
+	holders = slices.DeleteFunc(holders, func(holder formerHolder) bool {
+		return holder.name == "" || !holder.lostAt.After(s.getFormerHolderCutoff())
+	})
+	if !slices.ContainsFunc(holders, func(holder formerHolder) bool { return holder.name != call.principal.Name }) {
+		return nil, nil
+	}
+	slices.SortStableFunc(holders, func(left, right formerHolder) int { return cmp.Compare(left.lostID.Version, right.lostID.Version) })
+	return holders, nil
 }
 
 // getFormerHolderCutoff returns the time before which a change no longer matters.
@@ -264,6 +358,7 @@ func (s *Service) readPrincipalChanges(ctx context.Context) error {
 // recordLostCredentials takes a record that cannot be decoded for one without credentials, as access.Table does.
 func (s *Service) recordLostCredentials(ctx context.Context, change *principalChange) error {
 	var previous access.Record
+	isUnknown := false
 	if change.previousVersion != 0 {
 		err := s.ledger.VisitRecords(ctx, change.previousVersion, change.previousVersion, func(record *ledger.Record) bool {
 			if index := slices.IndexFunc(record.Writes, func(write ledger.Write) bool { return bytes.Equal(write.Key, change.key) }); index >= 0 {
@@ -271,7 +366,7 @@ func (s *Service) recordLostCredentials(ctx context.Context, change *principalCh
 			}
 			return true
 		})
-		if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) {
+		if isUnknown = errors.Is(err, cluster.ErrHistoryUnavailable); err != nil && !isUnknown {
 			return err
 		}
 	}
@@ -280,9 +375,12 @@ func (s *Service) recordLostCredentials(ctx context.Context, change *principalCh
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	addHolder := func(credential access.Credential, name string) {
-		if holder := (formerHolder{name, change.time}); !slices.Contains(h.byCredential[credential], holder) {
+		if holder := (formerHolder{name: name, lostID: change.id, lostAt: change.time, isAssumed: credential == anyCredential}); !slices.Contains(h.byCredential[credential], holder) {
 			h.byCredential[credential] = append(h.byCredential[credential], holder)
 		}
+	}
+	if isUnknown {
+		addHolder(anyCredential, string(change.key[len(transaction.PrincipalKeyPrefix):]))
 	}
 	for _, credential := range previous.Credentials {
 		if !slices.Contains(current.Credentials, credential) {

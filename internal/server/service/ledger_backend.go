@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/internal/server/history"
@@ -41,6 +42,8 @@ type LedgerBackend interface {
 	ReadRecord(ctx context.Context, id ledger.TransactionID) ([]byte, error)
 	// VisitRecords passes the committed versions from first through last to visit, until that reports false. A record is valid only during its call.
 	VisitRecords(ctx context.Context, first, last ledger.Version, visit func(*ledger.Record) bool) error
+	// VisitKeyDecisions visits each of clientKeys, which are idempotency keys, that has an outcome once minID is applied. id is zero for a refusal.
+	VisitKeyDecisions(ctx context.Context, minID ledger.TransactionID, clientKeys [][]byte, visit func(index int, id ledger.TransactionID, decidedAt time.Time)) error
 	// HasOutcomeBefore reports whether number has, under one of clientKeys, a refusal or a commit before version. It is linearizable.
 	HasOutcomeBefore(ctx context.Context, clientKeys [][]byte, number uint64, version ledger.Version) (bool, error)
 	// SelectClients reads all keys of this node's request table, and returns those that isSelected accepts, some possibly twice.

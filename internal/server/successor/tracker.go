@@ -6,6 +6,7 @@
 //  3. A node serves only after it has asked each standby that was registered before its start, however late its store applies that.
 //  4. A node never returns to a succession key that it has seen replaced, also while it replays the ledger on an empty disk.
 //     Only a registered standby, which may have missed the replacement, is believed that such a key has promoted it.
+//     A replacement that the ledger itself has lost, in a forced rejoin, ends once the node has caught up.
 package successor
 
 import (
@@ -171,7 +172,19 @@ func (v *View) recordKey(key succession.PublicKey, version ledger.Version) {
 
 // MarkCaughtUp follows the first linearizable read of the process. A standby that is registered afterwards pauses no client.
 func (t *Tracker) MarkCaughtUp() {
-	t.updateView(func(view *View) { view.isCaughtUp = true })
+	isKeyDiscarded := false
+	t.updateView(func(view *View) {
+		view.isCaughtUp = true
+		// The store has every committed key by now, so a forced rejoin has discarded any other. The polls with that one count for nothing.
+		if stored := (VersionedKey{view.PublicKey, view.SettingsVersion}); stored != view.NewestKey {
+			t.logger.Warn("the ledger lacks the saved succession key, as after a forced rejoin; using the ledger's key",
+				"saved_key", view.NewestKey.PublicKey, "saved_version", view.NewestKey.Version, "key", stored.PublicKey, "version", stored.Version)
+			view.NewestKey, view.awaitsPoll, isKeyDiscarded = stored, len(view.StandbyAddresses) > 0, true
+		}
+	})
+	if isKeyDiscarded {
+		t.requestPoll()
+	}
 }
 
 // GetView returns an empty View for a nil Tracker.
@@ -210,9 +223,12 @@ func (t *Tracker) ApplyItems(items []transaction.Item) {
 			view.KeyCount++
 		}
 	})
-	if t.view.Load().SettingsVersion == formerVersion {
-		return
+	if t.view.Load().SettingsVersion != formerVersion {
+		t.requestPoll()
 	}
+}
+
+func (t *Tracker) requestPoll() {
 	select {
 	case t.settingsChanged <- struct{}{}:
 	default:
@@ -332,7 +348,7 @@ func (t *Tracker) PollStandbys(ctx context.Context, httpClient *http.Client, sch
 		}
 		if view.awaitsPoll {
 			t.updateView(func(current *View) {
-				current.awaitsPoll = current.awaitsPoll && (ctx.Err() != nil || current.SettingsVersion != view.SettingsVersion)
+				current.awaitsPoll = current.awaitsPoll && (ctx.Err() != nil || current.SettingsVersion != view.SettingsVersion || current.NewestKey != view.NewestKey)
 			})
 		}
 		select {

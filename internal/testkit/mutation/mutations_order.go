@@ -9,6 +9,7 @@ func init() {
 		evaluate         = "replication/sequencer/evaluate.go"
 		process, httpapi = "./tests", "./internal/server/httpapi"
 		imports, moves   = "TestInterruptedImportsReportWhatTheLedgerHolds", "TestIdempotencyKeyFollowsItsCredential"
+		tokens           = "TestMovingTokensKeepTheirOutcomesAndGainNoOthers"
 		restored         = "TestRestoredLedgerServesNewSessionsBeforeTheFinalizeStep"
 	)
 	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
@@ -27,9 +28,15 @@ func init() {
 		{"rate-limit-ends-stream", "./client", "TestStreamWaitsForTheRateLimitBeyondItsTimeout", "overloaded", "../client/stream.go", "return !hasDeadline(ctx) &&", "return false &&"},
 		{"rate-limit-ends-keyed-stream", httpapi, "TestStreamWithAnIdempotencyKeyWaitsForTheRateLimit", "overloaded", "server/httpapi/stream_execute.go", "len(s.call.Scope.IdempotencyKey) == 0", "true"},
 		{"trailer-is-ignored", httpapi, "TestStreamReportsAnUnannouncedTrailer", "to match", "server/httpapi/stream_input.go", "s.getTrailerNames()", "nil"},
-		{"former-holder-is-ignored", process, moves, "results under holder", "server/service/former_holders.go", "len(names) == 0", "len(names) >= 0"},
-		{"former-holder-executes", process, moves, "results under holder", "server/service/former_holders.go", "[]byte(name), ledger.GenesisID.Version", "[]byte(name), lookup.AuthorizedAt"},
+		{"former-holder-is-ignored", process, moves, "results under holder", "server/service/former_holders.go", "len(holders) == 0", "len(holders) >= 0"},
+		{"later-commit-of-former-holder-counts", process, tokens, "at step", "server/service/former_holders.go", "id.Version < holder.lostID.Version && (", "("},
+		{"later-refusal-of-former-holder-counts", process, tokens, "at step", "server/service/former_holders.go", "!decidedAt.After(holder.lostAt)", "!decidedAt.IsZero()"},
+		{"newest-former-holder-answers", process, tokens, "at step", "server/service/former_holders.go", "left.lostID.Version, right.lostID.Version", "right.lostID.Version, left.lostID.Version"},
 		{"retry-executes-without-archive", process, "TestOnlyARetryUnderAMovedCredentialWaitsForTheArchive", "retry without the archive", "server/service/former_holders.go", "err != nil || !mayBeRetry", "true || !mayBeRetry"},
+		{"refusing-cluster-counts-as-lost", "./internal/admin/promotion", "TestOnlyASilentOrSupersededClusterLetsASwitchContinueUnchecked", "refusal of the continuation",
+			"admin/promotion/decision.go", "isClusterRefusal(err) && !isSuperseded", "isClusterRefusal(nil) && !isSuperseded"},
+		{"discarded-succession-key-remains", "./internal/server/successor", "TestSavedKeyEndsIfTheLedgerHasLostIt", "a discarded key is accepted",
+			"server/successor/tracker.go", "stored != view.NewestKey {", "false {"},
 		{"unrelated-ledger-is-accepted", process, "TestRequestOfAnUnrelatedLedgerNeverExecutes", "code under another first_ledger", "server/service/identity.go", "return genesis.Parent == nil", "return false"},
 		{"inherited-session-executes", process, restored, "code of a session from before the restore", "server/service/inherited_sessions.go", "hashes[xxhash.Sum64(name)] = true", "_ = name"},
 		{"new-session-lacks-tag", process, restored, "sum of a new session", "server/service/identity_version2.go", " || kind == transaction.SessionClient && s.needsClientTag() {", " {"},
