@@ -18,4 +18,4 @@ The first version answered 503 whenever that read failed. With pruned records an
 Now a request waits 250 ms for the read at most. The node then looks its key up under every principal in its own store, and executes it unless one has an outcome from before the change.
 That costs a lookup per principal and request during such an outage. Only a request with such an outcome gets 503, since executing it could repeat it.
 
-A key that the former holder used with another credential also counts as used.
+A key that the former holder used with another credential also counts as used. [444](444-only-earlier-outcomes-follow-a-credential.md) limits that to the time before the move.

@@ -11,6 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/client"
+	"hubbard.example/ledgerkv/internal/model/succession"
+	"hubbard.example/ledgerkv/internal/replication/standby"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 func TestOnlyASilentOrSupersededClusterLetsASwitchContinueUnchecked(t *testing.T) {
@@ -53,6 +57,48 @@ func TestOnlyASilentOrSupersededClusterLetsASwitchContinueUnchecked(t *testing.T
 	untrusted.StartTLS()
 	defer untrusted.Close()
 	require.ErrorContains(t, checkEndpoint(untrusted.URL), "certificate")
+}
+
+func newTestDecision(name string) *decision {
+	return &decision{Promotion: &standby.Promotion{Genesis: &ledger.Genesis{Name: name, Parent: &ledger.Parent{}}, Statement: succession.SignedStatement(name), StateID: "state"}}
+}
+
+func newTestPromoter(reports ...standby.Report) *promoter {
+	p := &promoter{Standby: &Standby{members: make([]config.Member, 3)}}
+	for index := range reports {
+		p.voters = append(p.voters, NodeResult[standby.Report]{Value: &reports[index]})
+	}
+	return p
+}
+
+func TestOwnStatementProvesTheDecision(t *testing.T) {
+	own := newTestDecision("own")
+	accepted := standby.Report{Vote: succession.Vote{Accepted: 1, Statement: "own"}, Promotion: own.Promotion, Summary: "{}"}
+	newInformedReport := func(name string) standby.Report {
+		return standby.Report{Successor: &succession.Statement{GenesisHash: newTestDecision(name).Promotion.Genesis.ComputeHash().String()}}
+	}
+	require.Nil(t, newTestPromoter(accepted, accepted).findPublishedPromotion(own))
+	require.Nil(t, newTestPromoter(accepted, newInformedReport("other")).findPublishedPromotion(own), "another statement proves the decision")
+	expected := &decision{Promotion: own.Promotion, IsDecided: true}
+	require.Equal(t, expected, newTestPromoter(accepted, newInformedReport("own")).findPublishedPromotion(nil), "published promotion")
+	require.Equal(t, expected, newTestPromoter(newInformedReport("own")).findPublishedPromotion(own), "published promotion of release 0.3.0")
+}
+
+func TestPromotionOfRelease030BindsWhileANodeIsSilent(t *testing.T) {
+	held, resumed := standby.Report{StateID: "state"}, standby.Report{}
+	overtaken := standby.Report{StateID: "state", Vote: succession.Vote{Promised: 1, Accepted: 1}}
+	for index, row := range []struct {
+		reports   []standby.Report
+		isBinding bool
+	}{
+		{[]standby.Report{held, held}, true}, {[]standby.Report{resumed, held}, true},
+		{[]standby.Report{held, held, held}, false}, {[]standby.Report{resumed, resumed}, false}, {[]standby.Report{held, overtaken}, false},
+	} {
+		p := newTestPromoter(row.reports...)
+		p.recorded = newTestDecision("recorded")
+		proposal, isBinding := p.findProposal()
+		require.Equal(t, []bool{row.isBinding, row.isBinding}, []bool{proposal == p.recorded, isBinding}, "continuation in row %d", index)
+	}
 }
 
 type transportFunction func(*http.Request) (*http.Response, error)
