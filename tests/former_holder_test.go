@@ -84,4 +84,15 @@ func TestMovingTokensKeepTheirOutcomesAndGainNoOthers(t *testing.T) {
 		}
 		owned[holders[token]] = append(owned[holders[token]], outcome{key, line, actual})
 	}
+
+	// A token passes a principal that has an outcome of its own for the same key and content.
+	first := senders[0].sendTransaction(lines[0], "Idempotency-Key", "shared")
+	require.NotEqual(t, first, senders[tokenCount+(holders[0]+1)%principalCount].sendTransaction(lines[0], "Idempotency-Key", "shared"))
+	for step := range principalCount {
+		former := holders[0]
+		holders[0] = (former + 1) % principalCount
+		putPrincipal(former)
+		putPrincipal(holders[0])
+		require.Equal(t, first, senders[0].sendTransaction(lines[0], "Idempotency-Key", "shared"), "result at step %d of the round trip", step)
+	}
 }
