@@ -12,15 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// startPortWithoutSharedRate echoes each line, whose length counts as its body. The shared queue never advances.
+// startPortWithoutSharedRate echoes each line, whose length counts as its body. The shared queue never advances,
+// and a line with a credential that waits ends its connection.
 func startPortWithoutSharedRate(t *testing.T) (dial func() *tls.Conn, anonymousCount *atomic.Int64) {
 	anonymousCount = new(atomic.Int64)
 	port, address := startPort(t, loadIdentity(t), func(connection *Connection) {
 		for connection.WaitForRequest(time.Hour) == nil {
 			line, _ := connection.Input.ReadString('\n')
 			hasCredential := strings.HasPrefix(line, "token")
-			if connection.PaceAnonymousRequest(len(line), func() bool { return hasCredential }); !hasCredential {
+			if hasWaited := connection.PaceAnonymousRequest(len(line), func() bool { return hasCredential }); !hasCredential {
 				anonymousCount.Add(1)
+			} else if hasWaited {
+				return
 			}
 			_, _ = connection.Write([]byte(line))
 			connection.YieldPeriodically()
