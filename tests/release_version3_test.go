@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"hubbard.example/ledgerkv/client"
 	"hubbard.example/ledgerkv/internal/testkit/conformance"
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // This file writes and checks the parts of a release's fixture that came with release 0.3.0.
@@ -44,12 +46,25 @@ type releaseSettings struct {
 	TimeBounds []time.Duration `json:"time_bounds"`
 }
 
+var afterPattern = regexp.MustCompile(`"after":"\d+",`)
+
 func (e releaseExchange) sendRequest(ctx context.Context, t *testing.T, c *localcluster.Cluster, directory string) []wireResult {
 	credentials, err := client.LoadCredentials(filepath.Join(directory, e.Principal))
 	require.NoError(t, err)
 	options := c.GetClientOptions()
 	options.Token = credentials.Token
-	return newWireClient(ctx, t, options, c.Nodes[0]).sendLines(e.Path, e.Body, e.Headers...)
+	wire, body := newWireClient(ctx, t, options, c.Nodes[0]), e.Body
+	// Until the finalize step a node refuses "after", and the clients send the request again without it.
+	if afterPattern.MatchString(body) && getStatus(ctx, t, c.Nodes[0]).ClusterVersion == ledger.ClusterVersion2 {
+		require.Equal(t, "upgrade_required", wire.sendLines(e.Path, body, e.Headers...)[0].Error.Code)
+		body = afterPattern.ReplaceAllString(body, "")
+	}
+	results := wire.sendLines(e.Path, body, e.Headers...)
+	for index := range results {
+		// The fixtures do not record this field, which follows from the code.
+		results[index].Outcome = ""
+	}
+	return results
 }
 
 // releaseWriter sends exchanges to the cluster of a fixture, and records them.
