@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,13 +18,6 @@ var ErrTimeNotCovered = errors.New("no signed record follows the requested time"
 
 // errSearchDone ends a read at the record that a search needs.
 var errSearchDone = errors.New("the search is complete")
-
-const (
-	// A jump of the clocks leaves a gap of at least minJumpGap between two record times.
-	minJumpGap = time.Second
-	// The leader states a jump in a ledger.TimeEvidence within about a second, which is fewer records at any rate.
-	jumpSearchRecordCount = 1 << 17
-)
 
 // timeBoundary is what signed records prove about a time.
 type timeBoundary struct {
@@ -42,7 +36,8 @@ type timeBoundary struct {
 
 // FindLastVersion returns the version of the last record whose time is at most instant, or 1 if instant
 // precedes the ledger. It reads the first record of a logarithmic number of chunks, and verifies one chunk.
-// Like FindFirstVersion, it fails with ledger.ErrTimeUncertain if instant is within a wide time bound, or in the gap that a jump of the clocks has left.
+// Like FindFirstVersion, it fails with ledger.ErrTimeUncertain if instant is within a wide time bound, or in a period that a jump of the clocks has spoiled.
+// For those periods it reads from the end of the source back to the newest ledger.TimeEvidence, snapshot or that record.
 func (s Source) FindLastVersion(ctx context.Context, instant time.Time) (ledger.Version, error) {
 	boundary, err := s.findTimeBoundary(ctx, ledger.NewTimestamp(instant))
 	switch version := max(boundary.lastID.Version, ledger.GenesisID.Version); {
@@ -70,24 +65,46 @@ func (s Source) FindFirstVersion(ctx context.Context, instant time.Time) (ledger
 
 func (s Source) checkCertain(ctx context.Context, b *timeBoundary, limit ledger.Timestamp) error {
 	last := ledger.Record{ID: b.lastID, Time: b.lastTime, TimeBound: b.lastTimeBound}
-	if err := last.CheckWrittenBy(limit); err != nil || !b.hasSuccessor || b.nextTime.Subtract(b.lastTime) < minJumpGap {
+	if err := last.CheckWrittenBy(limit); err != nil || !b.hasSuccessor {
 		return err
 	}
-	var evidence ledger.TimeEvidence
-	s, _ = s.deferCoverageReport()
-	// The boundary stands without these records, so a ledger that ends or is damaged among them still answers.
-	_ = s.ReadRecords(ctx, Range{From: b.lastID.Version + 1, To: b.lastID.Version + jumpSearchRecordCount}, func(record *ledger.Record) (err error) {
-		if len(record.Writes) == 1 && string(record.Writes[0].Key) == ledger.TimeEvidenceKey {
-			evidence, err = ledger.DecodeTimeEvidence(record.Writes[0].Value, record.ID.Version)
-		}
-		return err
-	})
+	evidence, err := s.findNewestEvidence(ctx, b.lastID.Version+1)
+	if err != nil {
+		return fmt.Errorf("search the records after version %d for jumps of the clocks: %w", b.lastID.Version, err)
+	}
 	for _, period := range evidence.UncertainPeriods {
 		if period.Overlaps(limit, b.nextTime) {
 			return period.NewError()
 		}
 	}
-	return ctx.Err()
+	return nil
+}
+
+// findNewestEvidence returns the value that a node would use, or zero if no record from version first on writes it.
+// Only the newest value is complete, because a jump spoils all the time since an opposite one, however long ago that was.
+func (s Source) findNewestEvidence(ctx context.Context, first ledger.Version) (ledger.TimeEvidence, error) {
+	s, _ = s.deferCoverageReport()
+	search := writeSearch{source: s, key: []byte(ledger.TimeEvidenceKey)}
+	record, err := search.findRecord(ctx, first)
+	if errors.Is(err, ErrDeleteExpired) {
+		return ledger.TimeEvidence{}, nil // The key is never deleted.
+	} else if err != nil {
+		// A source that is damaged after first shows as much as one that ends at the damage.
+		record = nil
+		err = s.ReadRecords(ctx, Range{From: first}, func(later *ledger.Record) error {
+			if len(later.Writes) == 1 && string(later.Writes[0].Key) == ledger.TimeEvidenceKey {
+				record = &ledger.Record{ID: later.ID, Writes: []ledger.Write{{Value: bytes.Clone(later.Writes[0].Value)}}}
+			}
+			return nil
+		})
+		if _, isDamage := errors.AsType[*CheckError](err); err != nil && !isDamage && !errors.Is(err, ErrUnsigned) {
+			return ledger.TimeEvidence{}, err
+		}
+	}
+	if record == nil {
+		return ledger.TimeEvidence{}, ctx.Err()
+	}
+	return ledger.DecodeTimeEvidence(record.Writes[0].Value, record.ID.Version)
 }
 
 // getTimestampBefore returns the last record time that precedes instant.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,44 @@ func TestTimeInTheGapOfAClockJumpIsUncertain(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, before.ID.Version, version)
 			}
+		}
+	}
+}
+
+func TestTimeBetweenOppositeClockJumpsIsUncertain(t *testing.T) {
+	for _, isEndDamaged := range []bool{false, true} {
+		l := newTestLedger(t, 1, 4096, 1000)
+		appendLoad := func() ledger.Record {
+			for range 100 {
+				l.appendTransaction(ledger.Write{Key: []byte("load"), Value: make([]byte, 100)})
+			}
+			l.appendCheckpoint(l.getLastVersion())
+			return l.records[len(l.records)-50]
+		}
+		stateJumps := func(periods ...ledger.UncertainPeriod) {
+			evidence := ledger.TimeEvidence{UncertainPeriods: periods}
+			l.appendRetentionWrites(0, ledger.Write{Key: []byte(ledger.TimeEvidenceKey), Value: evidence.Encode()})
+		}
+		before, firstJump := appendLoad(), appendLoad()
+		stateJumps(ledger.UncertainPeriod{Start: firstJump.Time, End: firstJump.Time})
+		between, secondJump := appendLoad(), appendLoad()
+		stateJumps(ledger.UncertainPeriod{Start: firstJump.Time, End: secondJump.Time})
+		after := appendLoad()
+		appendLoad()
+		appendLoad()
+		chunks := l.encodeChunks()
+		if isEndDamaged {
+			chunks = slices.Delete(chunks, len(chunks)-2, len(chunks)-1)
+		}
+		source := Source{Directory: writeChunks(t, chunks), Signatures: &SignatureOptions{Genesis: l.genesis}}
+		_, err := source.FindLastVersion(t.Context(), between.Time.GetTime())
+		require.ErrorIs(t, err, ledger.ErrTimeUncertain, "the audit trusts a misdated record")
+		_, err = source.FindFirstVersion(t.Context(), between.Time.GetTime())
+		require.ErrorIs(t, err, ledger.ErrTimeUncertain)
+		for _, record := range []ledger.Record{before, after} {
+			version, err := source.FindLastVersion(t.Context(), record.Time.GetTime())
+			require.NoError(t, err)
+			require.Equal(t, record.ID.Version, version)
 		}
 	}
 }
