@@ -106,9 +106,20 @@ func (r *Replica) advanceMemberChanges() {
 		r.decideUpgradeRequest(caughtUpIDs, hasCheckEnded)
 	} else if state.request != nil {
 		r.decideChangeRequest(r.addConfiguredAddresses(current), caughtUpIDs, hasCheckEnded)
-	} else if next := membership.PlanRemainingStep(current, caughtUpIDs, r.consensus.GetIncompleteIDs(caughtUpIDs), r.listLostIDs(current)...); next != nil {
+	} else if next := membership.PlanRemainingStep(current, caughtUpIDs, r.listUnfinishedIDs(current, caughtUpIDs), r.listLostIDs(current)...); next != nil {
 		r.proposeMembership(next)
 	}
+}
+
+// listUnfinishedIDs returns the members that lack old chunks, and the replacements of those that may have undeclared ones.
+func (r *Replica) listUnfinishedIDs(current *ledger.Membership, caughtUpIDs []ledger.NodeID) []ledger.NodeID {
+	ids := slices.Clone(r.consensus.GetIncompleteIDs(caughtUpIDs))
+	for _, node := range current.Nodes {
+		if node.ReplacedID != 0 && !node.IsLearner && r.options.MayHoldUndeclaredChunks != nil && r.options.MayHoldUndeclaredChunks(node.ReplacedID, r.now) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 // listLostIDs needs IsMemberLost because a member with a closed replica, or without a link to the leader, is silent too.

@@ -77,6 +77,8 @@ type Options struct {
 	GetPeerBuild func(ledger.NodeID) cluster.Build
 	// IsMemberLost reports whether member id is lost, and its chunks have other verified copies. It must not block.
 	IsMemberLost func(id ledger.NodeID, now time.Time) bool
+	// MayHoldUndeclaredChunks, if set, keeps the replaced member id while it reports true. It must not block.
+	MayHoldUndeclaredChunks func(id ledger.NodeID, now time.Time) bool
 	// ResetDataStream discards the undelivered data to a peer. HandleConnect follows when the stream is replaced.
 	ResetDataStream func(ledger.NodeID)
 	Build           cluster.Build

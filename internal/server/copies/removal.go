@@ -216,7 +216,7 @@ func (g *Guard) IsLostAndRemovable(id ledger.NodeID, now time.Time) bool {
 		return false
 	}
 	members := g.current.GetStatus().Membership
-	return members != nil && members.Version == result.membershipVersion && g.isLost(id)
+	return members != nil && members.Version == result.membershipVersion && g.isLost(id) && !g.MayHoldUndeclaredChunks(id, now)
 }
 
 // checkLostMembers lets the leader remove a lost member before its replacement has ended its copy.

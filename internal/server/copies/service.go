@@ -53,6 +53,7 @@ type Guard struct {
 	unreachableSince   sync.Map
 	interruptedRemoval atomic.Pointer[interruptedRemoval]
 	lostMemberCheck    atomic.Pointer[lostMemberCheck]
+	oldDiskCheck       atomic.Pointer[lostMemberCheck]
 }
 
 // NewGuard precedes the publication of current in Replicas.
@@ -72,14 +73,16 @@ func (s *Service) GetGuard() *Guard {
 
 // ListWorkers returns the tasks that run while the replica is open.
 func (g *Guard) ListWorkers() []func(context.Context) {
-	return []func(context.Context){g.copyDeferredChunks, g.confirmDeferredCopies, g.trackLostMembers, g.checkLostMembers, g.maintainDeclaration}
+	return []func(context.Context){g.copyDeferredChunks, g.confirmDeferredCopies, g.trackLostMembers, g.checkLostMembers, g.checkOldDisks, g.maintainDeclaration}
 }
 
 // ListAlarms describes a replaced member that cannot be removed.
 func (s *Service) ListAlarms() []string {
 	if guard := s.GetGuard(); guard != nil {
-		if result := guard.lostMemberCheck.Load(); result != nil && result.alarm != "" {
-			return []string{result.alarm}
+		for _, result := range []*lostMemberCheck{guard.lostMemberCheck.Load(), guard.oldDiskCheck.Load()} {
+			if result != nil && result.alarm != "" {
+				return []string{result.alarm}
+			}
 		}
 	}
 	return nil

@@ -92,6 +92,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	options.IsSuspended = func() bool { return n.succession.GetView().MayHaveSuccessor() }
 	options.LookupCounters, options.IsStateUnconfirmed = &n.commitMetrics.lookups, n.scrubs.IsStateUnconfirmed
 	options.IsMemberLost, options.Clock = guard.IsLostAndRemovable, n.ledgerClock
+	options.MayHoldUndeclaredChunks = guard.MayHoldUndeclaredChunks
 	current.Replica, err = replica.Open(options, time.Now())
 	if err != nil {
 		current.Runner.Stop()

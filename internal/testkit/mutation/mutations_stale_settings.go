@@ -18,5 +18,9 @@ func init() {
 			replaceText("replication/continuation/settings.go", "if remainingCount <= ledger.MaxRuleCount {", "if remainingCount > 0 {")),
 		newMutation("repair-wait-restarts", "./internal/storage/deletionindex", "TestRestartsDoNotPreventTheRepairOfARun", "each restart begins the wait again",
 			replaceText("storage/deletionindex/repair_wait.go", "state.completeAt = startedAt", "_ = startedAt")),
+		newMutation("oldest-evidence-used", "./audit", "TestTimeBetweenOppositeClockJumpsIsUncertain", "the audit trusts a misdated record",
+			replaceText("../audit/time_search.go", "key: []byte(ledger.TimeEvidenceKey)}", "key: []byte(ledger.TimeEvidenceKey), to: first}")),
+		newMutation("old-disk-ignored", "./tests", "TestReplacedSilentVoterStaysUntilTheChunksBeforeItsDeclarationAreRead", "the possible holder of the last copy is removed",
+			replaceText("server/copies/old_disks.go", "	return declared - 1", "	return 0")),
 	)
 }
