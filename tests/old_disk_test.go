@@ -4,6 +4,7 @@ package tests
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/testkit/localcluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // No member can tell whether the silent one has an old disk with the damaged chunk.
@@ -18,10 +20,16 @@ func TestReplacedSilentVoterStaysUntilTheChunksBeforeItsDeclarationAreRead(t *te
 	t.Parallel()
 	c := startPruningCluster(t, localcluster.Options{NodeCount: 3})
 	c.writeUntilDeclared(2000)
+	declared := c.getFirstHeldVersions()
 	// The member with the highest ID scrubs the archive, and would find the damage by itself.
 	silent, running := c.Nodes[2], slices.Clone(c.Nodes[:2])
 	require.NoError(t, silent.Kill())
-	flipMiddleByte(t, c.listArchivedChunks()[2])
+	// The new node's scrub starts with a burst of a few chunks.
+	const damagedIndex = 14
+	damagedPath := c.listArchivedChunks()[damagedIndex]
+	name, _ := ledger.ParseChunkName(filepath.Base(damagedPath))
+	require.Less(t, name.LastVersion, declared[silent.ID])
+	flipMiddleByte(t, damagedPath)
 	added, err := c.AddMember(c.ctx, silent.ID)
 	require.NoError(t, err)
 	c.startWithSetting(added, `scrub_per_second = "1 KiB"`)

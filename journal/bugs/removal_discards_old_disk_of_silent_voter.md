@@ -10,4 +10,4 @@ Case: `removal_discards_old_disk_of_silent_voter`. A model tester found it on re
 
 **Test.** The case, `TestOldDiskMayHoldEveryChunkAfterAnAcceptedLoss` and its mutation.
 
-**Cost and limits.** That removal reads every pruned chunk from the archive, and is refused during an outage of the archive. A replacement still trusts the declaration while no node knows of the damage.
+**Cost and limits.** That removal reads every pruned chunk from the archive, and is refused during an outage of the archive. [Decision 433](../decisions/433-old-disks-in-a-replacement.md) extends it to every replacement.

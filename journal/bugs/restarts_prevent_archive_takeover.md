@@ -10,4 +10,4 @@ Case: `restarts_prevent_archive_takeover`. A model tester found it on release 0.
 
 **Test.** The case, `TestWaitsForATakeoverContinueAfterARestart` and its mutation.
 
-**Cost and limits.** Three optional fields in `DATA/archive.json`. The wait before a member repairs a missing run of the deletion index still begins again in each process; no failure of it was reproduced.
+**Cost and limits.** Three optional fields in `DATA/archive.json`. [The deletion index](restarts_prevent_deletion_index_repair.md) had the same fault.
