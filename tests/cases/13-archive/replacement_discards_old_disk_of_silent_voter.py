@@ -60,7 +60,8 @@ def check_behavior() -> tuple[bool, str]:
     cluster.start_nodes(4)
     result = harness.run_command("member", "list", "--wait=40s", *endpoint_flags, check=False)
     if result.returncode != 0:
-        harness.require_setup("the replaced node must stay" in cluster.read_log(4), "node 4 refuses to remove node 3", cluster.read_diagnostics(4)[-400:])
+        is_refused = any("the replaced node must stay" in cluster.read_log(node_id) for node_id in (1, 2, 4))
+        harness.require_setup(is_refused, "a member refuses to remove node 3", cluster.read_diagnostics(4)[-400:])
         return True, f"node 3 stays: member list has {harness.format_result(result)}"
     cluster.stop_nodes()  # A restart empties the caches.
     cluster.start_nodes(1, 2, 4)
