@@ -128,8 +128,8 @@ func (h *cutHistory) readEarlierTime(ctx context.Context, version ledger.Version
 		h.lastBoundary = timeSample{boundary.lastID.Version, boundary.lastTime}
 		return boundary.lastTime, nil
 	}
-	if files, err := source.listFiles(Range{From: version}); err == nil && source.Archive == nil && len(files) > 0 && files[0].name.FirstVersion > version {
-		return 0, ErrPruned // An auditor may keep only the chunks after its saved state.
+	if files, err := source.listFiles(Range{From: version}); err == nil && len(files) > 0 && files[0].name.FirstVersion > version {
+		return 0, ErrPruned // An auditor may keep only the chunks after its saved state, and a backup may omit the history.
 	}
 	err := source.ReadRecords(ctx, Range{From: version, To: version}, func(record *ledger.Record) error {
 		recordTime = record.Time

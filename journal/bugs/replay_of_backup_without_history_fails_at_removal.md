@@ -1,4 +1,4 @@
-# A replay from the snapshot of an intact backup without history reports missing chunks at the first removal by a retention policy (open)
+# A replay from the snapshot of an intact backup without history reports missing chunks at the first removal by a retention policy
 
 Case: `replay_of_backup_without_history_fails_at_removal`. A model developer found it while writing [another case](replay_from_snapshot_leaves_removals_unchecked.md). No release has it.
 
@@ -8,4 +8,6 @@ Case: `replay_of_backup_without_history_fails_at_removal`. A model developer fou
 
 **Cause.** `readEarlierTime` in `audit/due_removals.go` takes absent early chunks for pruned ones only if the source has no archive, and a backup is read as one.
 
-**Fix.** None is built.
+**Fix.** Any source that lacks the chunk counts the removal as unchecked, which fails the replay unless `--accept-unchecked-removals` is given.
+
+**Test.** The case, which failed before the fix.
