@@ -54,6 +54,11 @@ func (g *Guard) surveyPeers(ctx context.Context, verified *archiver.VerifiedChun
 		}
 	}
 	check := g.newCopyCheck(peerIDs, cluster.GetMajority(len(members)), verified)
+	if g.Archiver != nil && !g.Archiver.MayReplaceLocalCopies() {
+		check.VerifyArchive = func(context.Context, chunkstore.VersionRange) error {
+			return errors.New("its bucket has versioning or Object Lock")
+		}
+	}
 	// After an error, OwnDetached is empty, which only makes the check stricter.
 	own, _ := g.current.Replica.GetChunks().VerifyHolding(chunkstore.VersionRange{}, 0, nil)
 	check.OwnDetached = own.Detached

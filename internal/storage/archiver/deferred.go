@@ -35,7 +35,7 @@ func (a *Archiver) HasInspected() bool {
 // Merkle tree of replica. Damage to a chunk of which replica has no copy raises an alarm.
 // It skips the unchanged objects in earlier, which may be nil, and adds those that it reads.
 func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions chunkstore.VersionRange, earlier *VerifiedChunks) error {
-	isTrusted := a.HasInspected() && !a.IsImpaired() && !a.hasRefusedBucket()
+	isTrusted := a.HasInspected() && !a.IsImpaired()
 	if !isTrusted {
 		return errNotTrusted
 	}
@@ -63,6 +63,11 @@ func (a *Archiver) VerifyVersions(ctx context.Context, replica Replica, versions
 		next = last + 1
 	}
 	return nil
+}
+
+// MayReplaceLocalCopies is false for a bucket in which nothing is pruned. No node omits a chunk because of it, but it still proves the chunks that were pruned earlier.
+func (a *Archiver) MayReplaceLocalCopies() bool {
+	return !a.hasRefusedBucket()
 }
 
 // GetAcceptedLossVersion returns the setting accept_loss_through.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -34,6 +35,9 @@ func TestBucketWithNonconformingListingsNeverHoldsTheOnlyCopy(t *testing.T) {
 	require.NotZero(t, status.RestorableVersion, "the uploads stop")
 	require.Len(t, status.Alarms, 1)
 	require.Contains(t, status.Alarms[0], "versioning or Object Lock")
+	require.False(t, node.MayReplaceLocalCopies())
+	versions := chunkstore.VersionRange{First: 1, Last: node.Chunks.ListSealedChunks()[0].LastVersion}
+	require.NoError(t, node.VerifyVersions(t.Context(), node.Replica, versions, nil), "a removal cannot check the archive")
 
 	node.options.Bucket = c.bucket
 	node.restartArchiver()
