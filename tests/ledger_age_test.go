@@ -47,7 +47,7 @@ type agingLedger struct {
 	first ledger.TransactionID
 }
 
-// Each age has a membership change in its middle. The full audit and the scrub are exempt, and so are the listings of a node, with which its scrub starts.
+// Each age has a membership change in its middle. The full audit, the scrub and the check of a restore's whole history are exempt, and so are the listings of a node, with which its scrub starts.
 func TestCostOfOperationsGrowsLogarithmicallyWithAge(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
@@ -150,7 +150,7 @@ func (l *agingLedger) measureCommands(middle, last ledger.Version, middleTime st
 		"get as of a version":       fmt.Sprintf("audit get key/0 --as-of %d %s%s", middle, source, trust),
 		"members":                   "audit members " + source + trust,
 		"replay from a snapshot":    fmt.Sprintf("audit replay --from %d --quiet %s%s", last, source, trust),
-		"restore":                   "restore " + l.location + restoreFlags,
+		"restore":                   "restore --accept-unchecked-history " + l.location + restoreFlags,
 	}
 	for _, command := range []string{"export", "verify", "snapshots"} {
 		commands[command+" of the start"] = "audit " + command + formatRange(agedRangeVersions+1) + source + trust

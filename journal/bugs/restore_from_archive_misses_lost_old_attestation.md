@@ -1,4 +1,4 @@
-# A restore whose only source is the shared archive succeeds although an old chunk has lost each attestation (open)
+# A restore whose only source is the shared archive succeeds although an old chunk has lost each attestation
 
 Case: `restore_from_archive_misses_lost_old_attestation`. A model developer wrote it for a known limit of [the fix for a lost chunk](restore_misses_lost_chunk_before_newest_256.md).
 
@@ -8,4 +8,8 @@ Case: `restore_from_archive_misses_lost_old_attestation`. A model developer wrot
 
 **Cause.** The command lists the old chunks, but not their attestations ([decision 388](../decisions/388-checking-shared-chunks.md)).
 
-**Fix.** None is built.
+**Fix.** The command reads every chunk and attestation that it shares, unless `--accept-unchecked-history` is given ([455](../decisions/455-restore-reads-the-whole-shared-history.md)). From the chunk without an attestation on, it copies the chunks and attests them anew, so the new cluster serves the history.
+
+**Test.** The case.
+
+**Cost.** The time of a restore grows with the history.

@@ -1,4 +1,4 @@
-# A restore whose only source is the shared archive succeeds although an old chunk is altered (open)
+# A restore whose only source is the shared archive succeeds although an old chunk is altered
 
 Case: `restore_from_archive_shares_altered_old_chunk`. A model developer wrote it for a known limit of [the fix for a restore from a backup](restore_shares_altered_archived_chunk.md).
 
@@ -8,4 +8,8 @@ Case: `restore_from_archive_shares_altered_old_chunk`. A model developer wrote i
 
 **Cause.** Without a second source, the command reads only the newest 256 chunks ([decision 388](../decisions/388-checking-shared-chunks.md)).
 
-**Fix.** None is built.
+**Fix.** The command reads every chunk and attestation that it shares, unless `--accept-unchecked-history` is given ([455](../decisions/455-restore-reads-the-whole-shared-history.md)). It now fails, and names the chunk.
+
+**Test.** The case, and `TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem`.
+
+**Cost.** The time of a restore grows with the history.

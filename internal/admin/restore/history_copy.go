@@ -19,12 +19,12 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// checkedChunkCount shared chunks are checked if the archive is the only source of the old ones.
+// checkedChunkCount shared chunks are checked even with Target.AcceptUncheckedHistory.
 const checkedChunkCount = 256
 
 // historyCopier carries a parent's chunks into a new ledger. The nodes receive all of
 // them or, if the new cluster has an archive, its local retention; the archive receives the rest,
-// unless it holds them under the parent's ID. The time of a restore then does not grow with the history.
+// unless it holds them under the parent's ID. A restore then reads the history, but does not copy it.
 type historyCopier struct {
 	genesis *ledger.Genesis
 	// sources starts with directoryCount ledger directories.
@@ -40,7 +40,7 @@ type historyCopier struct {
 	localStart []byte
 	// sharedSource is the parent's part of archiveBucket.
 	sharedSource chunkSource
-	// skipsOldChunks is set if only archiveBucket can have the old chunks, and no loss is accepted.
+	// skipsOldChunks is set with Target.AcceptUncheckedHistory if only archiveBucket can have the old chunks, and no loss is accepted.
 	skipsOldChunks bool
 	// uncheckedVersion ends the chunks that findSharedEnd has left to the new nodes, or is 0.
 	uncheckedVersion ledger.Version
@@ -68,7 +68,7 @@ func (t Target) newHistoryCopier(ctx context.Context, genesis *ledger.Genesis, p
 		if len(parent.buckets) > 0 {
 			locations = append(locations, parent.sourceLocation)
 		}
-		c.skipsOldChunks = !t.AcceptMissingHistory && len(t.HistoryLocations) == len(t.HistoryBuckets) && !slices.ContainsFunc(locations, func(location string) bool {
+		c.skipsOldChunks = t.AcceptUncheckedHistory && !t.AcceptMissingHistory && len(t.HistoryLocations) == len(t.HistoryBuckets) && !slices.ContainsFunc(locations, func(location string) bool {
 			parsed, err := objectstore.ParseLocation(location)
 			return err != nil || parsed != archiveConfig.Location
 		})

@@ -51,6 +51,8 @@ type Target struct {
 	SkipHistory bool
 	// AcceptMissingHistory starts the new ledger after a chunk that its source should have, and that no location has intact.
 	AcceptMissingHistory bool
+	// AcceptUncheckedHistory only lists the old chunks of a shared archive, if no other source could have them.
+	AcceptUncheckedHistory bool
 	// Checkpoint is the content of a kept checkpoint file or a receipt that the source must extend, or nil.
 	Checkpoint []byte
 	// AcceptUnsignedState allows a snapshot without a valid statement, and a survivor's store.
@@ -183,7 +185,7 @@ func (t Target) CreateLedger(ctx context.Context, genesis *ledger.Genesis, load 
 	}
 	if result.UncheckedVersion = min(history.uncheckedVersion, result.Parent.SharedVersion); result.UncheckedVersion != 0 {
 		parent.AddWarning("the state is verified, but the archived chunks through version %d are not read. If one is altered, the new nodes raise an alarm, the records through it get 503, and each full backup fails. "+
-			"Only another restore corrects that, so if you doubt the archive, check every chunk now: repeat the command with --accept-missing-history, or with --history LOCATION of a backup", result.UncheckedVersion)
+			"Only another restore corrects that, so if you doubt the archive, check every chunk now: repeat the command without --accept-unchecked-history", result.UncheckedVersion)
 	}
 	if result.Parent.KeepsClientIDs, result.Warnings = t.KeepClientIDs, parent.Warnings; t.DryRun {
 		return result, nil

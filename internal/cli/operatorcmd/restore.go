@@ -23,18 +23,19 @@ import (
 type newLedgerFlags struct {
 	droppedRuleNames []string
 	initFlags
-	trustPath            string
-	dryRun               bool
-	keepClientIDs        bool
-	outputJSON           bool
-	skipHistory          bool
-	acceptUnsignedState  bool
-	acceptMissingHistory bool
-	ignoreSuccessor      bool
-	checkpointPath       string
-	successionKeyPath    string
-	historyLocations     []string
-	credentialsPath      *string
+	trustPath              string
+	dryRun                 bool
+	keepClientIDs          bool
+	outputJSON             bool
+	skipHistory            bool
+	acceptUnsignedState    bool
+	acceptMissingHistory   bool
+	acceptUncheckedHistory bool
+	ignoreSuccessor        bool
+	checkpointPath         string
+	successionKeyPath      string
+	historyLocations       []string
+	credentialsPath        *string
 }
 
 func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
@@ -53,6 +54,9 @@ func addNewLedgerFlags(command *cobra.Command) *newLedgerFlags {
 	command.MarkFlagsMutuallyExclusive("history", "skip-history")
 	command.Flags().BoolVar(&f.acceptMissingHistory, "accept-missing-history", false, "if a chunk that the state does not need is lost, give up that chunk and all earlier records")
 	command.MarkFlagsMutuallyExclusive("accept-missing-history", "skip-history")
+	command.Flags().BoolVar(&f.acceptUncheckedHistory, "accept-unchecked-history", false,
+		"if the archive that the new cluster shares is the only source, read only its newest 256 chunks; damage in an older one then shows only in the new cluster")
+	command.MarkFlagsMutuallyExclusive("accept-unchecked-history", "skip-history")
 	command.Flags().StringVar(&f.checkpointPath, "checkpoint", "", "kept checkpoint or receipt `file` that the source must contain")
 	command.Flags().BoolVar(&f.acceptUnsignedState, "accept-unsigned-state", false,
 		"use a snapshot or a store that no majority signed, instead of replaying the records; whoever could write to it may have changed it")
@@ -72,7 +76,7 @@ func addDropRuleFlag(command *cobra.Command, names *[]string) {
 func (f *newLedgerFlags) parseTarget(command *cobra.Command) (target restore.Target, genesis *ledger.Genesis, err error) {
 	target = restore.Target{OutputDirectory: f.outputDirectory, DryRun: f.dryRun, KeepClientIDs: f.keepClientIDs, SkipHistory: f.skipHistory, CredentialsFile: *f.credentialsPath}
 	target.AcceptUnsignedState, target.AcceptMissingHistory, target.IgnoreSuccessor = f.acceptUnsignedState, f.acceptMissingHistory, f.ignoreSuccessor
-	target.DroppedRuleNames = f.droppedRuleNames
+	target.DroppedRuleNames, target.AcceptUncheckedHistory = f.droppedRuleNames, f.acceptUncheckedHistory
 	if target.Cluster, err = f.parseClusterOptions(); err != nil {
 		return target, nil, err
 	}

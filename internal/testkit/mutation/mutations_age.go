@@ -30,6 +30,8 @@ func init() {
 		replaceText("storage/archive/snapshot.go", "len(kept) < 2 || !stored.IsInterim ||", "true ||"))
 	register("restore-leaves-a-backup-unused", "./tests", "TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem", "the backup has the lost chunk",
 		replaceText("admin/restore/history_copy.go", "if !c.skipsOldChunks {", "if false {"))
+	register("restore-skips-old-chunks-by-default", "./tests", "TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem", "Error Trace",
+		replaceText("admin/restore/history_copy.go", "t.AcceptUncheckedHistory && ", ""))
 	register("restore-keeps-an-accepted-gap", "./tests", "TestRestoreChecksOldSharedChunksOnlyIfAnotherSourceHasThem", "the new ledger starts after the lost chunk",
 		replaceText("admin/restore/history_copy.go", "!t.AcceptMissingHistory && ", ""))
 }
