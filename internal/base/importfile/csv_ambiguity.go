@@ -10,12 +10,8 @@ import (
 	"unicode"
 )
 
-const (
-	// maxTitleCount bounds the titles of a layout that have the form of its rows.
-	maxTitleCount = 10
-	// minDataRowCount different rows that have the key column's name in one column show that it is a value there.
-	minDataRowCount = 3
-)
+// minDataRowCount different rows that have the key column's name in one column show that it is a value there.
+const minDataRowCount = 3
 
 // sampleRecord is a record with content, after skippedLines lines of the file. It has no cells if it does not parse.
 type sampleRecord struct {
@@ -97,14 +93,14 @@ func isPossibleHeader(records []sampleRecord, headerIndex, keyIndex int, options
 	if _, err := newMapping(columns, options); err != nil || slices.ContainsFunc(rows, func(row sampleRecord) bool { return !hasColumnCount(row.cells, len(columns)) }) {
 		return false
 	}
-	// Sorting can move a header to any line, so a line without a digit is suspected everywhere.
+	// Sorting can move a header to any line, so a line without a digit is suspected even as the last.
 	// A table of one row also has the form of a title above an empty table.
 	hasDigit := strings.ContainsFunc(strings.Join(columns, ""), unicode.IsDigit)
 	if len(records[0].cells) == len(records[headerIndex].cells) && (!hasDigit || len(records) == 2) {
 		return true
 	}
 	hasKey := func(row sampleRecord) bool { return !isNamed(row.cells[keyIndex], columns[keyIndex]) }
-	return headerIndex <= maxTitleCount && slices.ContainsFunc(rows, hasKey)
+	return slices.ContainsFunc(rows, hasKey)
 }
 
 // newAmbiguityError lists the flags that select each of layouts.

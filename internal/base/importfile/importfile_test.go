@@ -261,6 +261,17 @@ func TestSecondPossibleHeaderIsRefusedWithBothLines(t *testing.T) {
 	}
 }
 
+func TestSecondPossibleHeaderIsRefusedBelowAnyNumberOfTitles(t *testing.T) {
+	for _, titleCount := range []int{0, 9, 10, 11, 1000} {
+		text, headerLine := "Sorted by,Container\n"+strings.Repeat("Filter,Zone1\n", titleCount)+"Container,Address1\nAPZU4812090,Quay7\n", titleCount+2
+		_, _, err := formatRows(strings.NewReader(text), Options{KeyColumn: "container", RowAsJSON: true})
+		require.ErrorContains(t, err, fmt.Sprintf("--header-line %d ", headerLine))
+		rows, _, err := formatRows(strings.NewReader(text), Options{KeyColumn: "container", RowAsJSON: true, HeaderLine: headerLine})
+		require.NoError(t, err)
+		require.Equal(t, []string{`APZU4812090={"Container":"APZU4812090","Address1":"Quay7"}`}, rows)
+	}
+}
+
 func TestTitleOfOneCellDoesNotSelectTheSeparator(t *testing.T) {
 	options := Options{KeyColumn: "container", RowAsJSON: true}
 	for _, separator := range separators {
@@ -331,7 +342,7 @@ func TestKeyColumnNameInOrdinaryRowsIsData(t *testing.T) {
 		{"Container,Type\na,Container\nb,Pallet\nc,Container\nd,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
 		{"id,name,state\n1,Alice,ID\n", Options{KeyColumn: "id", ValueColumn: "name"}},
 		{"id,name,state\n1,Alice,ID\n2,Bob,WA\n", Options{KeyColumn: "id", RowAsJSON: true, HeaderLine: 1}},
-		{"id,address1,state\n" + customers.String() + "10,Pier,ID\n" + customers.String(), Options{KeyColumn: "id", RowAsJSON: true}},
+		{"id,address1,state\n" + customers.String() + "10,Pier,ID\n" + customers.String(), Options{KeyColumn: "id", RowAsJSON: true, HeaderLine: 1}},
 		{"No,Container,Hazardous\n9,APZU4812090,No\n10,MSKU1234565,No\n", Options{KeyColumn: "no", RowAsJSON: true}},
 		{"Container,Type\nP1,Pallet\nAPZU4812090,Container\nMSKU1234565,Container\n", Options{KeyColumn: "container", RowAsJSON: true}},
 		{"Container,Type\nAPZU4812090,Container\nMSKU1234565,Container\nP1,Pallet\n", Options{KeyColumn: "container", RowAsJSON: true, HeaderLine: 1}},

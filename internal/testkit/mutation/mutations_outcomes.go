@@ -80,7 +80,7 @@ func init() {
 	register("first-layout-is-guessed", "./internal/base/importfile", "TestRandomLayoutIsReadOrRefused", "keys of seed",
 		"internal/base/importfile/csv_layout.go", "; len(others) > 0 {", "; len(others) < 0 {")
 	register("header-with-digit-is-a-row", "./internal/base/importfile", "TestSecondPossibleHeaderIsRefusedWithBothLines", "An error is expected",
-		"internal/base/importfile/csv_ambiguity.go", "headerIndex <= maxTitleCount &&", "false &&")
+		"internal/base/importfile/csv_ambiguity.go", "return slices.ContainsFunc(rows, hasKey)", "return false && slices.ContainsFunc(rows, hasKey)")
 	register("decimal-comma-is-the-separator", "./internal/base/importfile", "TestTableWithOnlyDecimalCommasIsNotSplitAtThem", "An error is expected",
 		"internal/base/importfile/csv_ambiguity.go", "separator != first.separator && hasEqualCellCounts(records)", "false")
 	register("renamed-header-is-a-row", "./internal/base/importfile", "TestKeyThatNamesItsColumnNeedsAFlag", "An error is expected",
