@@ -84,7 +84,7 @@ class Attempt:
             self.body = yield from connection.read_body()
             # TLS 1.3 sends the ticket after the handshake.
             if connection.response_count == 1 and isinstance(connection.socket, ssl.SSLSocket):
-                endpoint.tls_session = (connection.socket.context, connection.socket.session)
+                endpoint.tls_session = (connection.socket.context, connection.socket.session, connection.certificate_expiry_time)
             # A new connection can present another certificate, or reach another node.
             is_reusable = connection.is_reusable() and head.status not in (401, 421)
             if head.status != 200:

@@ -67,7 +67,7 @@ class Endpoint:
         # The IP address and port of the latest dial, and those after which the next dial starts.
         self.last_address: tuple[str, int] | None = None
         self.failed_address: tuple[str, int] | None = None
-        self.tls_session: tuple[ssl.SSLContext, ssl.SSLSession | None] | None = None
+        self.tls_session: tuple[ssl.SSLContext, ssl.SSLSession | None, float] | None = None
         # Guarded by the lock of the balancer.
         self.attempt_count = 0
         self.failure_count = 0

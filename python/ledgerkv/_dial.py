@@ -53,10 +53,10 @@ def _connect_address(endpoint: Endpoint, address: _AddressInfo, tls_context: ssl
         if error_number := link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             raise OSError(error_number, os.strerror(error_number))
         if tls_context:
-            session_context, session = endpoint.tls_session or (None, None)
+            session_context, session, session_expiry_time = endpoint.tls_session or (None, None, math.inf)
             link = secured = tls_context.wrap_socket(link, server_hostname=endpoint.server_name, do_handshake_on_connect=False, session=session if session_context is tls_context else None)
             yield from retry_until_ready(secured, secured.do_handshake, selectors.EVENT_READ)
-            return Connection(link, _check_member_certificate(secured, endpoint), _check_expiry(secured, endpoint))
+            return Connection(link, _check_member_certificate(secured, endpoint), _check_expiry(secured, endpoint, session_expiry_time))
         return Connection(link)
     except BaseException:
         link.close()
@@ -74,13 +74,20 @@ def _check_member_certificate(secured: ssl.SSLSocket, endpoint: Endpoint) -> fro
     return uris
 
 
-def _check_expiry(secured: ssl.SSLSocket, endpoint: Endpoint) -> float:
-    """Returns when the certificate expires. A resumed session has that of its first handshake, which OpenSSL does not verify again."""
-    not_after = (secured.getpeercert() or {}).get("notAfter")
-    expiry_time = ssl.cert_time_to_seconds(str(not_after)) if not_after else math.inf
+def _get_chain_expiry(secured: ssl.SSLSocket) -> float:
+    """Returns when the first certificate of the verified chain expires."""
+    # SSLSocket has get_verified_chain only from Python 3.13, and returns DER. Its _sslobj has had the method since 3.10, and decodes the fields.
+    get_verified_chain = getattr(getattr(secured, "_sslobj", None), "get_verified_chain", list)
+    certificates = [secured.getpeercert() or {}, *(certificate.get_info() for certificate in get_verified_chain() or ())]
+    return min((ssl.cert_time_to_seconds(str(fields["notAfter"])) for fields in certificates if "notAfter" in fields), default=math.inf)
+
+
+def _check_expiry(secured: ssl.SSLSocket, endpoint: Endpoint, session_expiry_time: float) -> float:
+    """Returns when the server's chain expires. A resumed session has that of its first handshake, which OpenSSL neither keeps nor verifies again."""
+    expiry_time = session_expiry_time if secured.session_reused else _get_chain_expiry(secured)
     if time.time() > expiry_time:
         endpoint.tls_session = None
-        raise ConnectionError(f"the certificate of the resumed session expired at {not_after}")
+        raise ConnectionError(f"a certificate of the resumed session expired at {time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(expiry_time))}")
     return expiry_time
 
 
