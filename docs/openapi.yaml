@@ -1559,7 +1559,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     ConditionFailed:
-      description: "`condition_failed`, `not_an_integer`, `integer_overflow`, `out_of_bounds`, `already_exists`, `rule_violated` or `request_superseded`. Nothing was written, and with a request ID no delayed copy commits either. With `failures`, the body also has `read_at`, which includes the state that they show. `out_of_order` means that the request in `after` is not decided. `upgrade_required` needs a newer cluster version or client, and was not submitted."
+      description: "`condition_failed`, `not_an_integer`, `integer_overflow`, `out_of_bounds`, `already_exists`, `rule_violated` or `request_superseded`. Nothing was written, and with a request ID no delayed copy commits either. If a condition or a write refused the request, the body also has `read_at`, which includes the state that refused it, unless the node could not read that in time. `out_of_order` means that the request in `after` is not decided. `upgrade_required` needs a newer cluster version or client, and was not submitted."
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}

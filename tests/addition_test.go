@@ -5,6 +5,7 @@ package tests
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -35,7 +36,9 @@ func TestAdditionsKeepTheirAnswersOnEveryNodeAndAfterARestore(t *testing.T) {
 		fmt.Fprintf(&input, `{"client_id":"gate","request_number":%d,"writes":[%s]}`+"\n", index+1, line.writes)
 	}
 	sendLines := func(endpoint string) string {
-		return runWithInput(ctx, t, 1, strings.NewReader(input.String()), "txn", "--json", "--endpoints", endpoint)
+		output := runWithInput(ctx, t, 1, strings.NewReader(input.String()), "txn", "--json", "--endpoints", endpoint)
+		// Only read_at can differ between retries.
+		return regexp.MustCompile(`,"read_at":"[0-9.]+"`).ReplaceAllString(output, "")
 	}
 	first := sendLines(parent.GetEndpoints()[0])
 	for index, line := range lines {

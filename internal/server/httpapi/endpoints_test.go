@@ -34,7 +34,7 @@ func TestTransactionAndGet(t *testing.T) {
 		"conditions":[{"key":"x","exists":false},{"key":"a","transaction_id":"2.2"},{"key":"c","value":""}]}`
 	f.postTransaction("?wait=accepted", conditional).requireBody(202, `{"transaction_id":"2.3","status":"pending"}`)
 	f.postTransaction("?wait=accepted", conditional).
-		requireBody(409, `{"error":{"code":"condition_failed","message":"condition 1 does not hold","condition_index":1},"outcome":"refused"}`)
+		requireBody(409, `{"error":{"code":"condition_failed","message":"condition 1 does not hold","condition_index":1},"outcome":"refused","read_at":"2.3"}`)
 	f.sendRequest("GET", "/v1/kv/a", "").requireBody(404, `{"error":{"code":"not_found","message":"the key does not exist"},"read_at":"2.3"}`)
 	f.sendRequest("GET", "/v1/transactions/2.3", "").requireBody(200, `{"transaction_id":"2.3","status":"committed"}`)
 	f.sendRequest("GET", "/v1/transactions/2.4", "").requireBody(200, `{"transaction_id":"2.4","status":"unknown"}`)

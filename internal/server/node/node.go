@@ -206,18 +206,19 @@ func (n *Node) getTransportOptions(listener net.Listener) transport.Options {
 
 func (n *Node) getServiceOptions() service.Options {
 	return service.Options{
-		Backend:            clientBackend{n},
-		Ledger:             n.ledger,
-		Members:            memberBackend{n},
-		Backups:            n.backups,
-		Genesis:            n.config.Genesis,
-		Logger:             n.logger,
-		Principals:         n.security.Principals,
-		GetLocalPrincipals: n.security.GetLocalPrincipals,
-		GetMajorityTime:    func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
-		GetRules:           n.getRules,
-		Succession:         n.succession,
-		StandbySource:      standbySource{n.backups, n.ledger},
+		Backend:               clientBackend{n},
+		Ledger:                n.ledger,
+		Members:               memberBackend{n},
+		Backups:               n.backups,
+		Genesis:               n.config.Genesis,
+		Logger:                n.logger,
+		Principals:            n.security.Principals,
+		GetLocalPrincipals:    n.security.GetLocalPrincipals,
+		RequestPrincipalsSave: n.security.RequestPrincipalsSave,
+		GetMajorityTime:       func() time.Time { return n.replicas.GetStatus().Clock.MajorityTime },
+		GetRules:              n.getRules,
+		Succession:            n.succession,
+		StandbySource:         standbySource{n.backups, n.ledger},
 	}
 }
 

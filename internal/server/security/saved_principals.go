@@ -48,13 +48,23 @@ type savedPrincipals struct {
 	// loaded is nil without a file, and once the node was ready.
 	loaded  atomic.Pointer[access.Table]
 	changed timing.Signal
+	// requested ends the pause between two writes.
+	requested   timing.Signal
+	lastAttempt atomic.Pointer[saveAttempt]
 	// fileMutex guards the file and fileRevision.
 	fileMutex    sync.Mutex
 	fileRevision ledger.Version
 }
 
+// saveAttempt is a write of the file that has ended, with or without an error.
+type saveAttempt struct {
+	revision ledger.Version
+	// superseded is closed when the next attempt has ended.
+	superseded chan struct{}
+}
+
 func loadSavedPrincipals(path, ledgerID string, firstAdmin access.Record, live *access.Table, logger *slog.Logger) *savedPrincipals {
-	s := &savedPrincipals{path: path, ledgerID: ledgerID, logger: logger, live: live, changed: make(timing.Signal, 1)}
+	s := &savedPrincipals{path: path, ledgerID: ledgerID, logger: logger, live: live, changed: make(timing.Signal, 1), requested: make(timing.Signal, 1)}
 	var file principalsFile
 	content, err := os.ReadFile(path)
 	if err == nil {
@@ -72,7 +82,18 @@ func loadSavedPrincipals(path, ledgerID string, firstAdmin access.Record, live *
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("cannot read the saved principals", "path", path, "error", err)
 	}
+	s.lastAttempt.Store(&saveAttempt{revision: s.fileRevision, superseded: make(chan struct{})})
 	return s
+}
+
+// requestSave implements service.Options.RequestPrincipalsSave.
+func (s *savedPrincipals) requestSave(revision ledger.Version) <-chan struct{} {
+	attempt := s.lastAttempt.Load()
+	if attempt.revision >= revision {
+		return nil
+	}
+	s.requested.Send()
+	return attempt.superseded
 }
 
 // getNewestTable implements service.Options.GetLocalPrincipals.
@@ -101,9 +122,15 @@ func (s *savedPrincipals) maintainFile(ctx context.Context, isReady func() bool)
 		if hasFailed || s.loaded.Load() != nil {
 			retry = time.After(principalsSaveRetryDelay)
 		}
-		timing.SleepContext(ctx, max(minPrincipalsSaveDelay, time.Duration(sizeBytes)*time.Second/principalsSaveBytesPerSecond))
 		select {
 		case <-ctx.Done():
+		case <-time.After(max(minPrincipalsSaveDelay, time.Duration(sizeBytes)*time.Second/principalsSaveBytesPerSecond)):
+		case <-s.requested:
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.requested:
 		case <-s.changed:
 		case <-retry:
 		}
@@ -115,6 +142,9 @@ func (s *savedPrincipals) saveIfChanged() (sizeBytes int, err error) {
 	defer s.fileMutex.Unlock()
 	table := s.getNewestTable()
 	revision := table.GetRevision()
+	defer func() {
+		close(s.lastAttempt.Swap(&saveAttempt{revision: revision, superseded: make(chan struct{})}).superseded)
+	}()
 	if revision == s.fileRevision {
 		return 0, nil
 	}

@@ -67,6 +67,11 @@ func (s Authority) GetLocalPrincipals() *access.Table {
 	return s.saved.getNewestTable()
 }
 
+// RequestPrincipalsSave implements service.Options.RequestPrincipalsSave.
+func (s Authority) RequestPrincipalsSave(revision ledger.Version) <-chan struct{} {
+	return s.saved.requestSave(revision)
+}
+
 // MaintainFiles follows the TLS files and saves the principals until stop is called, which waits for the last save.
 func (s Authority) MaintainFiles(isReady func() bool) (stop func()) {
 	if s.Identity == nil {

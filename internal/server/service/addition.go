@@ -58,6 +58,10 @@ func (s *Service) completeResult(call *Call, request *transaction.Request, resul
 		refusal := newRefusal(result.ConditionIndex)
 		s.explainRefusal(call, request, result, refusal)
 		return result, refusal
+	} else if result.Code == transaction.ConditionFailed {
+		refusal := newRefusal(result.ConditionIndex)
+		refusal.ReadAt = s.fetchReadAt(call)
+		return result, refusal
 	}
 	mayBeReplayed := result.Code == transaction.RequestConflict && !result.ID.IsZero()
 	checksConditions := len(request.Conditions) > 0 && s.genesis != nil && result.ID.Version < s.genesis.GetID().Version

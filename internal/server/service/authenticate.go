@@ -11,6 +11,8 @@ import (
 // maxPrincipalsAge bounds how long a node that lags or is cut off accepts a revoked credential for a read.
 const maxPrincipalsAge = 5 * time.Second
 
+const maxPrincipalsSaveWait = time.Second
+
 var errUnknownCredential = NewError(CodeUnauthenticated, "the credential belongs to no principal: it was never issued, or has been revoked or replaced")
 
 // GetMajorityTime returns a recent time of the voters' majority, or zero if this node knows none.
@@ -79,10 +81,30 @@ func (s *Service) refreshPrincipal(call *Call) *Error {
 func (s *Service) reloadPrincipal(call *Call) *Error {
 	principal := s.findPrincipal(call)
 	if principal == nil {
+		s.waitForSavedPrincipals(call)
 		return errUnknownCredential
 	}
 	call.principal = principal
 	return call.checkExpectedPrincipal()
+}
+
+// waitForSavedPrincipals precedes the refusal of a credential, so that no restart accepts it again.
+// A disk that fails or stalls does not prevent the refusal.
+func (s *Service) waitForSavedPrincipals(call *Call) {
+	if s.requestSave == nil {
+		return
+	}
+	revision, deadline := s.principals.GetRevision(), time.Now().Add(maxPrincipalsSaveWait)
+	for saved := s.requestSave(revision); saved != nil; saved = s.requestSave(revision) {
+		call.detachTask()
+		select {
+		case <-saved:
+		case <-call.Done():
+			return
+		case <-time.After(time.Until(deadline)):
+			return
+		}
+	}
 }
 
 // RequirePrincipal follows Authorize, and restricts call to the principal with the given name.

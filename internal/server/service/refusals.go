@@ -22,6 +22,8 @@ const (
 	maxExplanationReadBytes = 32 << 20
 	maxExplanationTime      = 2 * time.Second
 	failureOverheadBytes    = 100
+	// maxReadAtTime bounds the linearizable read for the refusals without a version.
+	maxReadAtTime = 500 * time.Millisecond
 )
 
 // FailedCheck is a condition that did not hold, or a write that was forbidden.
@@ -43,6 +45,9 @@ type explanationBudget struct {
 	deadline               time.Time
 	listedBytes, readBytes int
 	isExhausted            bool
+	// readAt is the result of fetchReadAt once hasFetchedReadAt is set.
+	readAt           *ledger.TransactionID
+	hasFetchedReadAt bool
 }
 
 // explanation lists the failures of one refusal.
@@ -99,6 +104,22 @@ func (e *explanation) getReadAt() *ledger.TransactionID {
 		return nil
 	}
 	return &page.ReadAt
+}
+
+// fetchReadAt is getReadAt for a refusal without a version: that of an addition, or any below cluster version 3.
+// The state that refused it has committed, so a linearizable read includes that state. One read follows all results of a stream's group.
+func (s *Service) fetchReadAt(call *Call) *ledger.TransactionID {
+	budget := &call.explanations
+	if !budget.hasFetchedReadAt {
+		budget.hasFetchedReadAt = true
+		deadline, _ := call.Deadline()
+		call.resetContext(call.client, time.Now().Add(min(time.Until(deadline)/2, maxReadAtTime)))
+		defer call.resetContext(call.client, deadline)
+		if page, err := s.backend.GetItems(call, nil, 0, Consistency{}); err == nil {
+			budget.readAt = &page.ReadAt
+		}
+	}
+	return budget.readAt
 }
 
 func (e *explanation) listFailedConditions(request *transaction.Request, firstIndex int) {

@@ -42,6 +42,9 @@ type Options struct {
 	Principals *access.Table
 	// GetLocalPrincipals, unless nil, returns the table for ScopeLocal, which may be newer than Principals after a restart.
 	GetLocalPrincipals func() *access.Table
+	// RequestPrincipalsSave, unless nil, hastens the write of the table from which GetLocalPrincipals starts after a restart.
+	// It returns nil once a write of revision or a later one has ended, and otherwise a channel that the end of the next write closes.
+	RequestPrincipalsSave func(revision ledger.Version) <-chan struct{}
 	// GetRules, unless nil, returns the applied value of ledger.RulesKey, or nil.
 	GetRules func() []byte
 	// GetMajorityTime implements Service.GetMajorityTime. If it is nil, the local clock is used.
@@ -67,6 +70,7 @@ type Service struct {
 	principals         *access.Table
 	logger             *slog.Logger
 	getLocalPrincipals func() *access.Table
+	requestSave        func(revision ledger.Version) <-chan struct{}
 	getMajorityTime    func() time.Time
 	getRules           func() []byte
 	// principalsSyncedAt is a time before which every committed change is in principals.
@@ -99,6 +103,7 @@ func New(options Options) *Service {
 		slowLog:            usage.NewSlowLog(options.Logger),
 		principals:         options.Principals,
 		getLocalPrincipals: options.GetLocalPrincipals,
+		requestSave:        options.RequestPrincipalsSave,
 		getMajorityTime:    options.GetMajorityTime,
 		logger:             options.Logger,
 		formerHolders:      newFormerHolders(),
