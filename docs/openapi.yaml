@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: ledgerkv
-  version: 0.3.0
+  version: 0.4.0-dev
   description: |
     A replicated key-value store with an append-only, auditable ledger. Every node accepts every request over HTTP/1.1.
 

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>example.hubbard</groupId>
   <artifactId>ledgerkv</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0-dev</version>
   <description>Client of ledgerkv for Java and Android, with failover, exactly-once retries and a durable outbox</description>
   <properties>
     <maven.compiler.source>8</maven.compiler.source>

@@ -59,6 +59,12 @@ A new entry takes the next free number, and gets a row here.
 | [351](decisions/351-sorting-the-outcomes-before-the-upgrade.md) | How is that pause bounded? | An external sort before the record | 46 to 236 MiB and 0.5 to 0.8 s in 20 runs |
 | [352](decisions/352-the-owner-of-a-legacy-session.md) | Who can expire the entries of a 0.2.0 outbox? | Only its first sender | Not measured; a limit remains until the upgrade is finalized |
 | [155](decisions/155-clients-under-one-identity.md) | How do the clients use that identity? | Every generated ID is a session | Not measured; removes the cause of 16 open cases |
+| [400](decisions/400-order-is-decided-in-one-place.md) | How does no line pass an undecided one? | The leader ends the submission, and the forwarder resends from that line | Three wrong answers end, for 0.1 µs per request |
+| [401](decisions/401-an-import-finds-its-rows.md) | How does a repeated import know that its rows committed? | A node finds their records in the ledger | Exact counts without the right to read, in the same time |
+| [402](decisions/402-identity-before-finalizing.md) | What do `after` and sessions get before the finalize step? | `after` is refused and the clients omit it; only sessions from before a restore wait | No wrong order, and a restored ledger serves current clients |
+| [403](decisions/403-a-key-follows-its-credential.md) | How does an idempotency key survive a move of its credential? | Ask the leader under each former holder | No repeat, and no new format |
+| [444](decisions/444-only-earlier-outcomes-follow-a-credential.md) | Which outcomes follow a moved credential? | Those from before the move, dated in the entry node's request table | A former principal's later keys suppress no write |
+| [445](decisions/445-evidence-of-an-earlier-promotion.md) | What shows an earlier promotion? | Its published statement, or nodes held with the state of a file of 0.3.0 | A repeat completes it, and decides no second genesis |
 
 ## Ledger and write-ahead log
 
@@ -186,6 +192,13 @@ A new entry takes the next free number, and gets a row here.
 | [179](decisions/179-sites-in-bench.md) | How does `bench` model sites? | Its proxies share one link model | Not measured |
 | [180](decisions/180-site-model-against-tcp.md) | Does that model match real TCP? | It stays without a congestion window | Delay and goodput agree; loss does not, with CUBIC |
 | [181](decisions/181-sites-in-the-simulator.md) | How does the simulator model sites? | With the same link model | 3,100 seeds were safe; 27 of 100 missed the liveness targets |
+| [393](decisions/393-deciding-a-promotion.md) | Who decides a promotion? | Single-decree Paxos among the standby's nodes, and fence changes that name their version | A planned switch keeps 100 of 100 writes after a failed `--accept-loss`, where it kept 0 |
+| [394](decisions/394-what-a-node-knows-before-it-has-caught-up.md) | What may a node trust while it replays? | It asks each standby that it applies before catching up, and keeps the newest key and endpoints beside its configuration | No write is confirmed before the poll, where 51 were |
+| [415](decisions/415-the-sync-marker-of-a-standby-node.md) | How does a standby node know that it has never been a member? | An unclaimed sync marker | An old disk loses no write, and a restart waits for no absent node |
+| [416](decisions/416-a-successor-in-the-source-of-a-restore.md) | What does a restore do about a successor in its source? | It fails for a promoted one, and warns of any other | No silent loss of a successor's writes and revocations |
+| [420](decisions/420-repairs-on-a-standby.md) | How does a standby repair its files? | The members' scrub, repairer and marker, with its own sources | A switch verifies the standby before the fence |
+| [421](decisions/421-leaving-a-slow-member.md) | When does a standby leave a member? | After 2 s without a page, or a round that waited 1 s | Lag with a paused member 10.2 s to 2.2 s |
+| [422](decisions/422-index-of-refusals.md) | How are refusals exported under the fence? | An index in memory, built before the fence | `prepare` takes 0.27 s with 8,640,000 keys |
 
 ## Archive
 
@@ -198,6 +211,10 @@ A new entry takes the next free number, and gets a row here.
 | [119](decisions/119-the-bound-on-the-archives-lag.md) | Why did the lag exceed its bound? | Overlapping uploads, and backpressure on bulk writes | A peak lag of 2.2 to 8.5 s instead of 49 |
 | [86](decisions/86-archive-compression.md) | How small can the archive be? | Columns with Zstandard | JSON chunks take 26% of their size |
 | [120](decisions/120-the-archives-disk-traffic.md) | How often is each byte read and written? | Hashes from memory, and a shared read before pruning, since removed (144) | From 12.4 to 5.2 passes, counted from the code |
+| [385](decisions/385-confirming-listings.md) | How is the end of a listing confirmed? | By the listing of versions; nodes prune nothing in a bucket that needs it | A restore finds the objects behind any number of delete markers |
+| [386](decisions/386-reads-before-a-removal.md) | What must a removal read? | The whole ledger for a silent member, and no read from before its first attempt counts | Two ways to lose a last copy are closed |
+| [387](decisions/387-what-an-audit-covers.md) | What does an audit's verdict cover? | The whole selected range; a later attestation implies the earlier records | No "ok" across a gap, and no failure after a rebuild |
+| [388](decisions/388-checking-shared-chunks.md) | How are shared chunks checked? | Each checked chunk is read, and the rest are listed | A missing chunk of any age fails the restore |
 
 ## Backup, restore and recovery
 
@@ -214,6 +231,12 @@ A new entry takes the next free number, and gets a row here.
 | [62](decisions/62-authenticating-snapshots.md) | How is a snapshot authenticated? | The voters sign a hash of all rows | 0.7-0.9 µs per handoff, extrapolated, against 4 for LtHash |
 | [148](decisions/148-restore-to-an-unsigned-version.md) | May `restore --to` accept an unsigned version? | No | Not measured |
 | [165](decisions/165-unmarked-logs.md) | May `recover` trust a log without an end marker? | Only with `--accept-unmarked-log` | Not measured |
+| [390](decisions/390-merge-of-discarded-settings.md) | What does a new ledger take from discarded system keys? | One declared merge for each kind, which only restricts | Six cases fixed; a test fails for a kind without a merge |
+| [391](decisions/391-conditions-of-a-restored-request.md) | How can a restored ledger tell a retry from a reused ID with other conditions? | A hash of the conditions in the record, at cluster version 4 | None yet; the case is open |
+| [430](decisions/430-a-standby-that-missed-a-new-key.md) | What stops a cluster whose standby missed a new key? | A former key in a registered standby's answer; a second statement for clients | No two ledgers confirm writes |
+| [431](decisions/431-settings-in-replaced-entries.md) | What is merged from an entry that never committed, and beyond 32 rules? | Only a principal's restriction; the operator names the rules to drop | No policy or rule ends by default |
+| [432](decisions/432-what-an-audit-by-time-reads.md) | What must an audit check before it succeeds? | Every removal, and the newest time evidence | No exit status 0 for an unchecked removal or a misdated record |
+| [433](decisions/433-old-disks-in-a-replacement.md) | Who checks a replaced member's old disk? | The leader, before the removal | No last copy is given up, and readiness is as fast as before |
 
 ## Audit
 
@@ -234,6 +257,12 @@ A new entry takes the next free number, and gets a row here.
 | [23](decisions/23-principals.md) | How does a revocation reach a lagging node? | The leader compares the version of the entry node's table | One comparison and about 4 bytes per request |
 | [172](decisions/172-pins.md) | Who checks a certificate's pin? | The leader, by a system key | Not measured; a read per write had cut 3,005 writes/s to 552 |
 | [225](decisions/225-receipt-of-an-author.md) | Does an author get its own receipt? | Yes, for keys without an earlier write | Not measured |
+| [410](decisions/410-proof-of-the-member-key.md) | How does the peer port know a member? | A signature of the TLS key, and for old releases the member's address | A CA for clients in `ca.crt` creates no member |
+| [411](decisions/411-the-anonymous-share.md) | What do callers without a credential get? | One queue of 5,000 requests a second, and bounded parsed handshakes | The median write under a flood fell from over 300 ms to 6 ms |
+| [412](decisions/412-guards-in-the-node.md) | Where are the guards of principals? | In the node | HTTP and old clients get them too |
+| [440](decisions/440-confirmed-time-for-peers.md) | Which majority's time may refuse a peer? | One that a round confirmed in the last 13 s | Members reconnect after a corrected clock error |
+| [441](decisions/441-a-reserved-rate-for-each-connection.md) | How long may an anonymous request wait? | A rate for each connection, and a wait before the response | A first write beside a flood fell from 5 s to 0.03 s |
+| [442](decisions/442-the-marker-validates-undisclosed.md) | When is `undisclosed` valid? | Only with a field in the sync marker that 0.3.0 drops | A refusal that an older client showed never executes |
 
 ## API features
 
@@ -253,6 +282,13 @@ A new entry takes the next free number, and gets a row here.
 | [70](decisions/70-input-changed-in-silence.md) | Which input was changed in silence? | Strict flags, bodies, CSV cells and credentials | None of 297 variants is misread |
 | [38](decisions/38-openapi-and-release.md) | How does the OpenAPI file stay true? | It is tested against the server | Not measured |
 | [78](decisions/78-documented-procedures-and-proxies.md) | Why did documented procedures and proxies fail? | Trust from the members' files, and streams that suit nginx | Not measured |
+| [380](decisions/380-ages-from-monotonic-clocks.md) | How old is a key? | Monotonic clocks measure it, and the leader stores it in the ledger | No clock error removes a key early or stops expiry |
+| [381](decisions/381-reads-by-time-after-a-jump.md) | What does a read by time do after a jump of the clocks? | It fails in the periods that the leader has recorded | No stale answer, also after the future time has arrived |
+| [435](decisions/435-ages-at-an-upgrade.md) | Which ages do keys have after the upgrade from 0.3.0? | The next leader adopts that release's time once | No loss from a later wrong clock, and no restart of ages in a rolling upgrade |
+| [436](decisions/436-ages-across-restarts.md) | When does a leader store the ages? | Also at the start of its term, at each doubling of it, and before a stop | Frequent restarts do not stop expiry |
+| [437](decisions/437-gaps-in-attestations.md) | What excuses a gap in the attestations? | A checked later root, or a majority for a removed voter | One key cannot alter a chunk unnoticed |
+| [375](decisions/375-progress-of-prefix-checks.md) | How does a request keep its loaded prefixes? | A window for each missed prefix, apart from the cache | Eight ruled transactions commit in 0.8 s instead of never |
+| [376](decisions/376-the-cost-of-a-refusal.md) | What may the failures of a refusal cost? | The current state first, and the ledger for a few refusals at a time | 6,000 answers a second after a burst, instead of a few hundred |
 
 ## Clients
 
@@ -264,6 +300,13 @@ A new entry takes the next free number, and gets a row here.
 | [117](decisions/117-outbox-copies-and-restored-retries.md) | What may a copy of an outbox repeat? | Each entry stores its ID. Superseded by 155 | Not measured |
 | [105](decisions/105-the-python-client.md) | How does the Python client hedge? | Non-blocking sockets on the caller's thread | p99 of 9.3 ms with a paused follower |
 | [230](decisions/230-thin-clients.md) | How large must further clients be? | A required core, and optional features | About 1,500 lines for TypeScript and 2,350 for Java, against 3,800 |
+| [405](decisions/405-ownership-of-the-java-outbox.md) | How does the Java outbox own its directory with only POSIX locks? | Renew the lock, and check the inode and the size around each change | No entry is overwritten after a backup |
+| [406](decisions/406-session-token-of-a-refusal.md) | Which ID does a refusal add to the session token? | The entry node's committed ID, as `read_at` | A session read includes what a refusal showed, deletions too |
+| [407](decisions/407-undisclosed-batches.md) | How does a new process know that no result of a batch was seen? | A synced record before the first result | A restart before a promotion voids no entry; two more syncs per batch |
+| [408](decisions/408-saved-members-of-other-endpoints.md) | What happens to the saved members of other endpoints? | They move to a file named by their hash | One run with other endpoints no longer hides the standby |
+| [425](decisions/425-progress-of-attempts.md) | How do Java and TypeScript bound attempts and connections? | Own progress timers, a measured hedge delay, and a growing window of calls | 3,000 concurrent puts commit, and large writes pass two paused nodes |
+| [426](decisions/426-actions-after-failures.md) | Which failures do calls, watches and senders retry? | One table, and a matrix that tests all four clients | No watch or sender ends at a brief fault |
+| [427](decisions/427-candidates-of-a-successor.md) | Where does a client behind a proxy go after a promotion? | It keeps its endpoints, and tries the successor's as candidates | A terminal behind a firewall keeps working |
 
 ## Upgrades
 
@@ -370,3 +413,11 @@ A new entry takes the next free number, and gets a row here.
 | [186](decisions/186-changed-tests.md) | The tests that changed since 0.2.0 | Eight groups restored, and two weaker |
 | [232](decisions/232-changed-tests.md) | The tests that the new transport and read path changed | Four groups restored, three weaker, and one regression fixed |
 | [305](decisions/305-changed-tests.md) | The tests that the new HTTP server, commit offers and retention changed | Three checks restored, one of them in part |
+| [460](decisions/460-test-of-the-core.md) | Recorded histories of release 0.3.0 under faults | No violation in 963,803 requests; six bugs of standbys |
+| [461](decisions/461-test-of-the-clients.md) | The clients of release 0.3.0 | Six bugs, one of them a loss |
+| [462](decisions/462-test-of-the-operators-tools.md) | The operator's tools of release 0.3.0 | Eleven bugs, four of them losses |
+| [463](decisions/463-test-of-prefixes-and-restored-settings.md) | The fixes of prefixes and of restored settings | One regression, and one older loss |
+| [464](decisions/464-test-of-retention-and-archive-fixes.md) | The fixes of retention and of the archive | Ten bugs, five of them regressions |
+| [465](decisions/465-test-of-order-and-succession-fixes.md) | The fixes of order and of succession | Three bugs, two of them regressions |
+| [466](decisions/466-test-of-access-and-client-fixes.md) | The fixes of access and of the clients' state | Four regressions |
+| [467](decisions/467-test-of-promotion-and-standby-fixes.md) | The fixes of promotions and of a running standby | Six older bugs, two of them losses |

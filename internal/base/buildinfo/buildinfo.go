@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the release. CHANGELOG.md has a section for it, which is "Unreleased" while it ends in -dev.
-const Version = "0.3.0"
+const Version = "0.4.0-dev"
 
 // Describe returns the release, the commit if the build recorded one, the compiler and the platform.
 func Describe() string {

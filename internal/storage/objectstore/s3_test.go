@@ -89,11 +89,12 @@ func TestS3ListingMustBeOrdered(t *testing.T) {
 func TestS3EmptyListingOfAFailingServerIsAnOutage(t *testing.T) {
 	for statusCode, code := range map[int]string{404: "NoSuchKey", 500: "InternalError"} {
 		bucket, _ := openMockBucket(t, objectstore.Options{}, func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Query().Has("versioning") {
+			switch {
+			case request.URL.Query().Has("versioning"):
 				respondWith(200, "<VersioningConfiguration/>")(writer, request)
-			} else if request.URL.Query().Has("list-type") {
+			case request.URL.Query().Has("list-type"):
 				respondWith(200, "<ListBucketResult></ListBucketResult>")(writer, request)
-			} else {
+			default:
 				respondWith(statusCode, "<Error><Code>"+code+"</Code></Error>")(writer, request)
 			}
 		})
@@ -180,11 +181,12 @@ func TestS3DeleteAcceptsStatus200WithoutABody(t *testing.T) {
 func TestS3PartialListingOfAFailingServerIsAnOutage(t *testing.T) {
 	for statusCode, code := range map[int]string{404: "NoSuchKey", 500: "InternalError"} {
 		bucket, _ := openMockBucket(t, objectstore.Options{}, func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Query().Has("versioning") {
+			switch {
+			case request.URL.Query().Has("versioning"):
 				respondWith(200, "<VersioningConfiguration/>")(writer, request)
-			} else if request.URL.Query().Has("list-type") {
+			case request.URL.Query().Has("list-type"):
 				respondWith(200, "<ListBucketResult><Contents><Key>d/1</Key></Contents></ListBucketResult>")(writer, request)
-			} else {
+			default:
 				respondWith(statusCode, "<Error><Code>"+code+"</Code></Error>")(writer, request)
 			}
 		})
