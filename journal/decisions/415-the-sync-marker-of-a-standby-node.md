@@ -29,5 +29,6 @@ Each confirmation reads the marker, at most ten times a second. After the loss o
 
 ## Limits
 
+The mark speaks only for its host, which [decision 449](449-a-standby-node-that-moves.md) takes into account.
 An old cluster that still serves after `--accept-loss`, because it has not learned of its successor, gives the mark to a reinstalled node. If every promoted node is silent or reinstalled then, an earlier copy of the directory can decide again.
 So can one whose majority of disks is old or empty while every node answers, which is outside the fault model. Both follow from reading, and were not run.

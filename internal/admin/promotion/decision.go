@@ -258,7 +258,7 @@ func (p *promoter) checkForgottenPromotion(ctx context.Context) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("nodes %v have not seen the cluster serve since their hosts booted, so their disks may lack an earlier promotion that a silent node knows; "+
+	return fmt.Errorf("nodes %v have not seen the cluster serve since they last started, so their disks may lack an earlier promotion that a silent node knows; "+
 		"start every node of the standby, or give --confirm-never-served if ledger %s has never served", doubtfulIDs, p.result.LedgerID)
 }
 

@@ -2,6 +2,7 @@ package promotion
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,8 +14,9 @@ const exportTimeFactor = 3
 
 // repeatInspection sends standby.StepInspect until no node is pending, or no majority remains. The cluster serves meanwhile, so only ctx bounds the time.
 func (p *promoter) repeatInspection(ctx context.Context) []NodeResult[standby.Report] {
+	request := standby.StepRequest{IsPlanned: p.Cluster != nil, InspectionID: rand.Uint64()}
 	for isFirst := true; ; isFirst = false {
-		results := p.sendStep(ctx, p.listParticipants(), standby.StepInspect, standby.StepRequest{IsPlanned: p.Cluster != nil}, inspectTimeout)
+		results := p.sendStep(ctx, p.listParticipants(), standby.StepInspect, request, inspectTimeout)
 		_, err := p.selectMajority("are ready", results)
 		if err != nil || !slices.ContainsFunc(results, func(result NodeResult[standby.Report]) bool { return result.Value != nil && result.Value.IsPending }) {
 			return results

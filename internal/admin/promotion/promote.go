@@ -152,6 +152,9 @@ func (p *promoter) preparePromotion(ctx context.Context) (decided *decision, err
 		return decided, err
 	}
 	p.selectEnd(request)
+	if err := p.checkTruncations(request.Version); err != nil {
+		return decided, err
+	}
 	if err := p.prepareNodes(ctx, request); err != nil {
 		return decided, err
 	}
@@ -328,6 +331,22 @@ func (p *promoter) selectEnd(request *standby.StepRequest) {
 	}
 }
 
+// checkTruncations fails if damage has taken records after lastKept from a participant, and a node that takes no part may have them.
+func (p *promoter) checkTruncations(lastKept ledger.Version) error {
+	for _, participant := range p.participants {
+		// The nodes of a planned switch have reached the fence.
+		if p.result.IsPlanned || !participant.Value.Truncation.MayExceed(lastKept) {
+			continue
+		}
+		loss := fmt.Sprintf("damage has truncated the ledger of node %d, which may have had records after the last kept version %d", participant.ID, lastKept)
+		if len(p.participants) < len(p.members) {
+			return fmt.Errorf("%s; start every node of the standby or, if the others are lost, delete %s in that node's data directory to give up those records", loss, standby.TruncationFileName)
+		}
+		p.result.Warnings = append(p.result.Warnings, loss)
+	}
+	return nil
+}
+
 // prepareNodes keeps the largest group of nodes with one state.
 func (p *promoter) prepareNodes(ctx context.Context, request *standby.StepRequest) error {
 	for attempt := 1; ; attempt++ {
@@ -389,6 +408,9 @@ func (p *promoter) buildPromotion() (*standby.Promotion, error) {
 	statement, inherited := p.signSuccession(succession.NewStatement(followed.LedgerID, &genesis, p.listAddresses()), report)
 	settings := standby.SystemWrite{Key: []byte(succession.SettingsKey), Value: inherited.Encode()}
 	promotion := &standby.Promotion{Genesis: &genesis, Statement: statement, StateID: report.StateID, Transactions: append(report.Revocations, []standby.SystemWrite{settings})}
+	for _, participant := range p.participants {
+		promotion.MarkIDs = append(promotion.MarkIDs, participant.Value.MarkID)
+	}
 	_, _ = rand.Read(promotion.SaltSeed[:]) // It never returns an error.
 	p.result.LastKeptID, p.result.LastKeptTime, p.result.KeyCount = parent.TransactionID, report.Time.GetTime().UTC(), parent.KeyCount
 	p.result.LaterPrincipals = append([]continuation.PrincipalChange{}, report.LaterPrincipals...)
@@ -415,10 +437,17 @@ func (p *promoter) deliverPromotion(ctx context.Context, decided *decision) erro
 	if p.Cluster != nil {
 		requests.Go(func() { p.Cluster.announceSuccessor(ctx, decided.Promotion.Statement, time.Second) })
 	}
-	// A node that is down must not delay the wait for the others. The request has no ballot, so a node of release 0.3.0 takes it too.
+	// A node that is down must not delay the wait for the others. The request has no ballot, so a node of release 0.3.0 takes it too, once it lacks the mark IDs.
 	var results []NodeResult[standby.Report]
 	requests.Go(func() {
 		results = p.executeStep(ctx, p.Key, p.members, standby.StepCommit, &standby.StepRequest{Promotion: decided.Promotion, HasMajority: true}, queryTimeout)
+		withoutMarks := *decided.Promotion
+		withoutMarks.MarkIDs = nil
+		for index, result := range results {
+			if getStatusCode(result.Err) == http.StatusBadRequest {
+				results[index] = p.executeStep(ctx, p.Key, p.members[index:index+1], standby.StepCommit, &standby.StepRequest{Promotion: &withoutMarks, HasMajority: true}, queryTimeout)[0]
+			}
+		}
 	})
 	err := p.waitUntilServing(ctx)
 	if !p.fencedAt.IsZero() {

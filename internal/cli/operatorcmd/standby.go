@@ -244,7 +244,7 @@ promoted, unless you confirm that the older ones are stopped for good.`,
 	command.Flags().BoolVar(&areOtherStandbysStopped, "other-standbys-stopped", false, "confirm that each older standby, and the target of an earlier planned switch, is stopped for good")
 	command.Flags().StringVar(&newerKeyPath, "newer-succession-key", "", "`FILE` with a key that replaced --succession-key too late for the standby, so that the clients which have learned it follow too")
 	addDropRuleFlag(command, &droppedRuleNames)
-	command.Flags().BoolVar(&hasNeverServed, "confirm-never-served", false, "confirm that no earlier promotion of this standby has served, if a node is down and others have rebooted since the cluster's loss")
+	command.Flags().BoolVar(&hasNeverServed, "confirm-never-served", false, "confirm that no earlier promotion of this standby has served, if a node is down and others have restarted since the cluster's loss")
 	command.Flags().BoolVar(&outputJSON, "json", false, "print the result as JSON")
 	command.RunE = runOnStandby(func(command *cobra.Command, target *promotion.Standby, directory string) error {
 		if newerKeyPath != "" && !acceptsLoss {

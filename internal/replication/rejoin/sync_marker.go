@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,6 +57,9 @@ type SyncMarker struct {
 	path string
 	// boot and registrationsBoot start a valid marker of format 1 and of format 2.
 	boot, registrationsBoot [sha256.Size]byte
+	// markMutex admits one RecordUnclaimed at a time, which sets hasRecordedUnclaimed.
+	markMutex            sync.Mutex
+	hasRecordedUnclaimed atomic.Bool
 }
 
 // OpenSyncMarker opens or creates the sync marker file at path.

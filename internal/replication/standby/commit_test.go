@@ -87,7 +87,7 @@ func preparePromotion(t *testing.T, options Options, source *ledgerfixture.Ledge
 	}
 	report, err := f.describeState()
 	require.NoError(t, err)
-	report.StateID = "state"
+	report.StateID, report.LogIndex = "state", f.writer.Store.GetPosition().Log.Index
 	require.NoError(t, errors.Join(f.writer.Chunks.Sync(), f.files.writeFile(holdFileName, report)))
 	genesis, _, err := ledger.NewGenesis("test", source.Genesis.ChunkSizeBytes, ledger.Version(2+random.IntN(3)), []ledger.NodeID{1}, 3, rand.NewChaCha8([32]byte{2}))
 	require.NoError(t, err)
@@ -156,6 +156,9 @@ func TestOnlyAnUnclaimedMarkerSparesThePromotedNodeItsRejoin(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, mark, actual)
 		}
+		markID, err := options.SyncMarker.ReadMarkID()
+		require.NoError(t, err)
+		promotion.MarkIDs = []rejoin.MarkID{markID}
 		require.NoError(t, follower.Close())
 		for range 2 {
 			require.NoError(t, CompletePromotion(t.Context(), options, promotion, nil))

@@ -72,5 +72,5 @@ func (d Directory) writeFile(name string, value any) error {
 
 // RemoveFiles follows the completion of a promotion.
 func (d Directory) RemoveFiles() error {
-	return d.removeEntries(baseFileName, copyFileName, unsignedFileName, holdFileName, refusalsFileName, promotionFileName)
+	return d.removeEntries(baseFileName, copyFileName, unsignedFileName, TruncationFileName, holdFileName, refusalsFileName, promotionFileName)
 }

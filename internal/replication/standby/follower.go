@@ -69,6 +69,8 @@ type Options struct {
 	// Archive is that of the cluster, or nil. Without one, no chunk is pruned.
 	Archive        *archive.Archive
 	RetentionBytes int64
+	// IsDiskLow, unless nil, suspends the retention while it returns true.
+	IsDiskLow func() bool
 	// BaseVersion names the archived snapshot from which an empty data directory starts. With 0 it replays every record.
 	BaseVersion ledger.Version
 	// SyncMarker is that of the member which the node would become. It outlasts a restart, but neither a reboot nor a new installation.
@@ -248,7 +250,7 @@ func (f *Follower) confirmClaims() error {
 		return err
 	}
 	f.progress.recordCurrent(claim.requestedAt)
-	return nil
+	return f.clearTruncation()
 }
 
 // readMember adds the pages of records from a node that TLS has authenticated.

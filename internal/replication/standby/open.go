@@ -46,7 +46,10 @@ func Open(ctx context.Context, options Options) (*Follower, error) {
 	}
 	if f.baseVersion = base.Version; err == nil {
 		f.isHeld.Store(isHeld)
-		err = f.openFiles(ctx, f.genesis, math.MaxUint64)
+		err = f.openLedger(f.genesis)
+	}
+	if err == nil {
+		err = f.openStore(ctx, f.genesis, math.MaxUint64)
 	}
 	if err == nil {
 		err = f.startFollowing()
@@ -57,11 +60,8 @@ func Open(ctx context.Context, options Options) (*Follower, error) {
 	return f, nil
 }
 
-// openFiles opens the ledger of genesis, and applies its local records through version last to the store.
-func (f *Follower) openFiles(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (err error) {
-	if err := f.openLedger(genesis); err != nil {
-		return err
-	}
+// openStore follows openLedger with genesis, and applies the local records through version last to the store.
+func (f *Follower) openStore(ctx context.Context, genesis *ledger.Genesis, last ledger.Version) (err error) {
 	// The store belongs to the ledger of its last record, and an empty one to the oldest.
 	var ledgers []*ledger.Genesis
 	for ancestor := genesis; ancestor != nil; ancestor = ancestor.GetContinuedGenesis() {

@@ -15,6 +15,7 @@ import (
 	"hubbard.example/ledgerkv/internal/base/codec"
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/timing"
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/continuation"
 	"hubbard.example/ledgerkv/internal/replication/rejoin"
@@ -76,6 +77,8 @@ var ErrNotHeld = fmt.Errorf("%w: the node is not held with the state of this pro
 type StepRequest struct {
 	Protocol int               `json:"protocol,omitzero"`
 	Ballot   succession.Ballot `json:"ballot,omitzero"`
+	// InspectionID is random for each run of the command. A node verifies its files once for each.
+	InspectionID uint64 `json:"inspection_id,omitzero"`
 	// Withdraws is that of succession.Vote.CloseBallot, for StepResume.
 	Withdraws bool `json:"withdraws,omitzero"`
 	// IsPlanned is set if the cluster is fenced. StepHold then waits for Version, and StepPrepare reads the refusals.
@@ -121,6 +124,8 @@ type Report struct {
 	LastSeenID     ledger.TransactionID `json:"last_seen_transaction_id"`
 	UnsignedCount  int                  `json:"unsigned_transaction_count"`
 	UnsignedWrites []SystemWrite        `json:"unsigned_writes"`
+	// Truncation is nil unless damage has shortened the ledger since the node was last current.
+	Truncation *Truncation `json:"truncation,omitempty"`
 	// ArchiveFailure is why StepHold did not read the archive to its end, or empty.
 	ArchiveFailure string `json:"archive_failure,omitempty"`
 
@@ -147,6 +152,9 @@ type Report struct {
 
 	// StateID is set by StepPrepare. Nodes with equal ones write equal files for one Promotion.
 	StateID string `json:"state_id,omitempty"`
+	// StepPrepare sets MarkID to that of the node's sync marker, and LogIndex to that of its store.
+	MarkID   rejoin.MarkID    `json:"mark_id,omitzero"`
+	LogIndex cluster.LogIndex `json:"log_index,omitzero"`
 	// RefusalsHash is zero unless the state includes the cluster's refusals.
 	RefusalsHash Hash `json:"refusals_hash,omitzero"`
 	// Revocations are the transactions that keep LaterPrincipals and LaterSettings in force.
@@ -220,6 +228,9 @@ func (f *Follower) describeState() (*Report, error) {
 		if report.LastSeenID = record.ID; record.Kind == ledger.KindTransaction {
 			report.UnsignedCount++
 		}
+	}
+	if report.Truncation, err = f.files.readTruncation(); err != nil {
+		return nil, err
 	}
 	if err := f.saveUnsignedWrites(); err != nil {
 		return nil, err
@@ -334,6 +345,9 @@ func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof
 	if err != nil {
 		return nil, err
 	}
+	if report.MarkID, err = f.options.SyncMarker.ReadMarkID(); err != nil {
+		return nil, err
+	}
 	if request.IsPlanned {
 		if report.RefusalsHash, err = f.copyRefusals(ctx); err != nil {
 			return nil, fmt.Errorf("copy the refusals of the cluster: %w", err)
@@ -357,6 +371,7 @@ func (f *Follower) prepareState(ctx context.Context, request *StepRequest, proof
 		}
 		report.Revocations = append(report.Revocations, revocation)
 	}
+	report.LogIndex = f.writer.Store.GetPosition().Log.Index
 	report.StateID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, f.baseVersion, f.writer.Store.GetPosition().Log, report.Root, report.Parent.StateDigest, report.RefusalsHash)))
 	if f.failure = f.writer.Chunks.Sync(); f.failure != nil {
 		return nil, f.failure

@@ -88,12 +88,20 @@ func (f *Follower) advanceSharedVersion(ctx context.Context) error {
 	return nil
 }
 
+// getRetainedChunkCount rounds the retention up to whole chunks, as a member does.
+func (f *Follower) getRetainedChunkCount() int {
+	if f.options.RetentionBytes == 0 || f.options.IsDiskLow != nil && f.options.IsDiskLow() {
+		return 0
+	}
+	return int((f.options.RetentionBytes-1)/f.genesis.ChunkSizeBytes + 1)
+}
+
 // pruneChunks deletes the oldest chunks beyond the retention, each after it has authenticated the archived bytes.
 func (f *Follower) pruneChunks(ctx context.Context, lastPrunable ledger.Version) error {
 	chunks := f.writer.Chunks
 	names := chunks.ListSealedChunks()
 	lastPrunable = min(lastPrunable, f.GetSharedVersion())
-	retainedCount := int(min(f.options.RetentionBytes/f.genesis.ChunkSizeBytes, int64(len(names))))
+	retainedCount := min(f.getRetainedChunkCount(), len(names))
 	archived := archiveaudit.NewSource(ctx, f.options.Archive, "")
 	for _, name := range names[:len(names)-retainedCount] {
 		// The report of a held node has promised its successor the later chunks.

@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
+	"hubbard.example/ledgerkv/internal/storage/snapshot"
 	"hubbard.example/ledgerkv/internal/storage/store"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -19,6 +22,9 @@ import (
 
 // maxHeaderReplayCount bounds the chunks whose records are read to recompute a damaged header.
 const maxHeaderReplayCount = 4
+
+// refetchTimeout bounds the copy of one open chunk during the completion of a promotion, which nothing cancels.
+const refetchTimeout = 30 * time.Second
 
 // newClosedFollower returns one without open files.
 func newClosedFollower(options Options) *Follower {
@@ -32,6 +38,12 @@ func newClosedFollower(options Options) *Follower {
 func (f *Follower) openLedger(genesis *ledger.Genesis) (err error) {
 	if f.writer.Chunks, err = chunkstore.Open(f.options.Store.FS, f.files.getPath(datadir.LedgerDirectoryName), genesis); err != nil {
 		return fmt.Errorf("open the ledger: %w", err)
+	}
+	if f.writer.Chunks.GetRecoveredDamage() != nil {
+		// A full disk must not prevent the pruning.
+		if err := f.recordTruncation(0); err != nil {
+			f.options.Logger.Warn("a promotion will not know that damage has truncated the ledger", "error", err)
+		}
 	}
 	return nil
 }
@@ -146,6 +158,21 @@ func (f *Follower) refetchRecords(ctx context.Context, last ledger.Version) erro
 	return chunks.Sync()
 }
 
+// refetchKeptRecords extends the ledger of a closed data directory through the parent of genesis. A superseded cluster still serves its records.
+func refetchKeptRecords(ctx context.Context, options Options, genesis *ledger.Genesis) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, refetchTimeout)
+	defer cancel()
+	f := newClosedFollower(options)
+	defer func() { err = errors.Join(err, f.writer.Close()) }()
+	if err := f.openLedger(genesis); err != nil {
+		return err
+	}
+	if err := f.refetchRecords(ctx, genesis.Parent.TransactionID.Version); err != nil {
+		return err
+	}
+	return f.checkKeptRecords(genesis.Parent)
+}
+
 // RepairChunk replaces a sealed chunk whose damage has failed Open.
 func RepairChunk(ctx context.Context, options Options, damage *chunkstore.DamageError) (err error) {
 	f := newClosedFollower(options)
@@ -167,12 +194,17 @@ func (f *Follower) openClosedLedger() error {
 // RebuildStore replaces the store of a closed data directory with an earlier state, from which Open continues. By invariant 2 the node then equals its siblings again.
 // It uses the node's snapshot files if mayUseSnapshots is set, or else its whole ledger, or else the base in the archive.
 func RebuildStore(ctx context.Context, options Options, mayUseSnapshots bool) error {
+	return rebuildStore(ctx, options, options.Store.Genesis, mayUseSnapshots)
+}
+
+// rebuildStore is RebuildStore for chunks that may have records of genesis, which is the followed ledger's or its successor's.
+func rebuildStore(ctx context.Context, options Options, genesis *ledger.Genesis, mayUseSnapshots bool) error {
 	f := newClosedFollower(options)
 	var base baseFile
 	if exists, err := f.files.readFile(baseFileName, &base); !exists {
 		return err // Open copies the base.
 	}
-	if err := f.openLedger(f.genesis); err != nil {
+	if err := f.openLedger(genesis); err != nil {
 		return err
 	}
 	bounds := store.ReplayBounds{LogEndIndex: math.MaxUint64, PrunedVersion: max(f.writer.Chunks.GetFirstLocalVersion()-1, base.Version)}
@@ -180,18 +212,29 @@ func RebuildStore(ctx context.Context, options Options, mayUseSnapshots bool) er
 	if err := f.writer.Close(); err != nil {
 		return err
 	}
+	if genesis != f.genesis {
+		if err := f.removeSuccessorDeltas(); err != nil {
+			return err
+		}
+	}
 	if mayUseSnapshots {
 		storeOptions := options.Store
 		storeOptions.SystemObserver, storeOptions.OmitsRequestTable, storeOptions.CheckCancellation = nil, true, ctx.Err
-		rebuilt, err := store.RebuildLocally(storeOptions, bounds, func(int) error { return ctx.Err() })
-		if err == nil {
-			return rebuilt.Close()
-		} else if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrIncompatible) {
-			return err
+		// An interrupted promotion may have left a base of the successor.
+		for _, storeOptions.Genesis = range slices.Compact([]*ledger.Genesis{f.genesis, genesis}) {
+			rebuilt, err := store.RebuildLocally(storeOptions, bounds, func(int) error { return ctx.Err() })
+			if err == nil {
+				return rebuilt.Close()
+			} else if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrIncompatible) {
+				return err
+			}
 		}
 	}
 	if bounds.PrunedVersion == 0 {
 		return f.files.removeEntries(datadir.StoreDirectoryName, datadir.SnapshotsDirectoryName)
+	}
+	if genesis != f.genesis {
+		return fmt.Errorf("its own files cannot rebuild the damaged store, since the ledger starts after version %d", bounds.PrunedVersion)
 	}
 	// The ledger may be the last copy of its newest records, so it is deleted only while the cluster has them.
 	if err := f.askEachMember(ctx, func(source *transfer.Cluster) error {
@@ -204,4 +247,24 @@ func RebuildStore(ctx context.Context, options Options, mayUseSnapshots bool) er
 		return fmt.Errorf("its own files cannot rebuild the damaged store, and it copies its base again only while the cluster serves: %w", err)
 	}
 	return f.files.removeEntries(holdFileName, refusalsFileName, baseFileName)
+}
+
+// removeSuccessorDeltas removes those that an interrupted promotion has written without a base, since a rebuild reads the files of one ledger.
+// The repeated promotion writes them again.
+func (f *Follower) removeSuccessorDeltas() error {
+	var prepared Report
+	if _, err := f.files.readFile(holdFileName, &prepared); err != nil || prepared.LogIndex == 0 {
+		return err
+	}
+	directory := snapshot.NewDirectory(f.options.Store.FS, f.files.getPath(datadir.SnapshotsDirectoryName))
+	contents, err := directory.ListContents()
+	if err != nil || slices.ContainsFunc(contents.Bases, func(index cluster.LogIndex) bool { return index > prepared.LogIndex }) {
+		return err
+	}
+	for _, index := range contents.Deltas {
+		if index > prepared.LogIndex {
+			err = errors.Join(err, f.options.Store.FS.Remove(directory.GetPath(snapshot.FormatDeltaName(index))))
+		}
+	}
+	return err
 }

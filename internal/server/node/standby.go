@@ -27,6 +27,7 @@ import (
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/server/successor"
 	"hubbard.example/ledgerkv/internal/storage/archive"
+	"hubbard.example/ledgerkv/internal/storage/chunkstore"
 	"hubbard.example/ledgerkv/internal/storage/objectstore"
 	"hubbard.example/ledgerkv/internal/storage/transfer"
 	"hubbard.example/ledgerkv/ledger"
@@ -217,7 +218,11 @@ func (s *standbyNode) runFollower(ctx context.Context, follower *standby.Followe
 	cancel()
 	workers.Wait()
 	current.EndUse()
-	return errors.Join(err, cmp.Or(damage, follower.GetStore().GetDamage()))
+	err = errors.Join(err, cmp.Or(damage, follower.GetStore().GetDamage()))
+	if _, isChunkDamaged := errors.AsType[*chunkstore.DamageError](err); isChunkDamaged {
+		err = errors.Join(err, follower.RecordTruncation())
+	}
+	return err
 }
 
 func (s *standbyNode) getFollowerOptions() standby.Options {
@@ -241,6 +246,7 @@ func (s *standbyNode) getFollowerOptions() standby.Options {
 	}
 	if s.bucket != nil {
 		options.Archive, options.RetentionBytes = archive.NewWithAncestors(s.bucket, s.config.Genesis), s.config.Archive.LocalRetentionBytes
+		options.IsDiskLow = s.disk.IsLow
 	}
 	return options
 }

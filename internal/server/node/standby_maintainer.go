@@ -11,7 +11,6 @@ import (
 
 	"hubbard.example/ledgerkv/internal/base/iofault"
 	"hubbard.example/ledgerkv/internal/base/timing"
-	"hubbard.example/ledgerkv/internal/model/succession"
 	"hubbard.example/ledgerkv/internal/replication/repair"
 	"hubbard.example/ledgerkv/internal/replication/standby"
 	"hubbard.example/ledgerkv/internal/server/health"
@@ -27,6 +26,8 @@ import (
 const (
 	// verificationWait is how long a step waits for the verification before it reports that as pending.
 	verificationWait = time.Second
+	// maxVerificationCount results are kept, so that concurrent runs do not restart each other's verification.
+	maxVerificationCount = 16
 	// maxChunkReadAge exempts a chunk from the verification if the scrub has read it since.
 	maxChunkReadAge = 24 * time.Hour
 	// maxClockDeficit is how far the wall clock may precede the last record without an alarm.
@@ -40,16 +41,16 @@ type standbyMaintainer struct {
 	repairer *onlinerepair.Repairer
 	// verifications passes the requests of planned switches to runVerifications.
 	verifications chan *verification
-	// mutex guards lastVerification.
-	mutex            sync.Mutex
-	lastVerification *verification
+	// mutex guards recentVerifications, which is in order of age.
+	mutex               sync.Mutex
+	recentVerifications []*verification
 }
 
 // verification is the check of a node's files for one run of a planned switch. err is set before done is closed.
 type verification struct {
-	ballot succession.Ballot
-	done   chan struct{}
-	err    error
+	inspectionID uint64
+	done         chan struct{}
+	err          error
 }
 
 func (s *standbyNode) newStandbyMaintainer(current *instance.Instance) *standbyMaintainer {
@@ -115,23 +116,25 @@ func (m *standbyMaintainer) verifyFiles(ctx context.Context) error {
 	return err
 }
 
-// awaitVerification starts one verification for each ballot.
-func (m *standbyMaintainer) awaitVerification(ballot succession.Ballot) (isPending bool, _ error) {
+// awaitVerification starts one verification for each inspectionID.
+func (m *standbyMaintainer) awaitVerification(inspectionID uint64) (isPending bool, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	timeout := time.After(verificationWait)
-	if m.lastVerification == nil || m.lastVerification.ballot != ballot {
-		request := &verification{ballot: ballot, done: make(chan struct{})}
+	request := &verification{inspectionID: inspectionID, done: make(chan struct{})}
+	if index := slices.IndexFunc(m.recentVerifications, func(recent *verification) bool { return recent.inspectionID == inspectionID }); index >= 0 {
+		request = m.recentVerifications[index]
+	} else {
 		select {
 		case m.verifications <- request:
-			m.lastVerification = request
+			m.recentVerifications = append(m.recentVerifications[max(len(m.recentVerifications)+1-maxVerificationCount, 0):], request)
 		case <-timeout:
 			return true, nil
 		}
 	}
 	select {
-	case <-m.lastVerification.done:
-		return false, m.lastVerification.err
+	case <-request.done:
+		return false, request.err
 	case <-timeout:
 		return true, nil
 	}
@@ -143,7 +146,7 @@ func (s *standbyNode) checkPlannedStep(step standby.Step, request *standby.StepR
 		return false, nil
 	}
 	if step == standby.StepInspect {
-		isPending, err = s.maintainer.Load().awaitVerification(request.Ballot)
+		isPending, err = s.maintainer.Load().awaitVerification(request.InspectionID)
 	}
 	if alarms := s.listDamageAlarms(); err == nil && len(alarms) > 0 {
 		err = errors.New(alarms[0])

@@ -61,12 +61,36 @@ func (v *chunkView) readStoredIndex() ([]ledger.BlockEntry, error) {
 	return blocks, err
 }
 
-// VerifyOpenChunk authenticates the records that are in no sealed chunk, of which Open reads only the last.
+// VerifyOpenChunk authenticates the headers and records that are in no sealed chunk. Open reads only the last of those records.
 func (s *Store) VerifyOpenChunk(throttle func(bytes int) error) error {
 	s.mutex.Lock()
-	first := s.unsealed[0].getOpenName().FirstVersion
+	var headers []ledger.ChunkHeader
+	for _, chunk := range s.unsealed {
+		headers = append(headers, *chunk.builder.GetHeader())
+	}
 	s.mutex.Unlock()
+	for _, header := range headers {
+		if err := s.verifyStoredHeader(&header); err != nil {
+			return err
+		}
+	}
 	reader := s.NewRecordReader()
 	defer reader.Close()
-	return reader.visitFrames(first, s.GetLastID().Version, func(frame []byte) error { return throttle(len(frame)) })
+	return reader.visitFrames(headers[0].GetFirstVersion(), s.GetLastID().Version, func(frame []byte) error { return throttle(len(frame)) })
+}
+
+// verifyStoredHeader compares the file of a chunk with expected. Open discards an unsealed chunk with another header.
+func (s *Store) verifyStoredHeader(expected *ledger.ChunkHeader) error {
+	view, err := s.openLocalView(expected.GetFirstVersion())
+	if errors.Is(err, errPruned) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closeReadOnly(view.file)
+	stored, err := view.readHeader()
+	if err == nil && stored != *expected {
+		err = view.reportError(0, fmt.Errorf("%w: the header differs from the one that was written", ledger.ErrCorrupt))
+	}
+	return err
 }

@@ -38,7 +38,8 @@ func (s *Store) verifyLiveTables(snapshotNames []string, cursor FileCursor, thro
 		if name <= cursor.TableName || name > cursor.EndTableName || isVerified[s.getInode(path)] {
 			continue
 		}
-		if err := VerifyTable(s.options, path, throttle); err != nil && !errors.Is(err, os.ErrNotExist) {
+		// A compaction removes a file only after the database has stopped listing it.
+		if err := VerifyTable(s.options, path, throttle); err != nil && (!errors.Is(err, os.ErrNotExist) || slices.Contains(s.listTablePaths(), path)) {
 			return s.database.CheckError(err)
 		}
 		cursor.TableName = name

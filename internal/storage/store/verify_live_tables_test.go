@@ -30,3 +30,13 @@ func TestScrubVerifiesTablesThatAreInNoSnapshot(t *testing.T) {
 	require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged)
 	require.ErrorIs(t, store.GetDamage(), ErrDamaged)
 }
+
+func TestScrubReportsAMissingTable(t *testing.T) {
+	options, states := newTestOptions(vfs.Default), generateHistory(1, 80)
+	options.DataDirectory = t.TempDir()
+	store := openTestStore(t, options)
+	states.applyThrough(t, store, states.getLastIndex())
+	require.NoError(t, store.VerifySnapshotFiles(nil))
+	require.NoError(t, os.Remove(store.listTablePaths()[0]))
+	require.ErrorIs(t, store.VerifySnapshotFiles(nil), ErrDamaged, "a missing table passed the verification")
+}
