@@ -472,8 +472,11 @@ func TestDrillOfALostSite(t *testing.T) {
 	killNodes(t, cluster.Nodes...)
 	startNodes(t, standby.Nodes[1])
 
+	// While it was stopped, node 2 could have been promoted on another host, together with node 3.
 	var result promotion.Result
-	waitUntil(ctx, t, "a majority is promoted", func() bool { return tryJSONCommand(ctx, t, &result, listFailoverArguments(cluster, standby)...) })
+	waitUntil(ctx, t, "a majority is promoted", func() bool {
+		return tryJSONCommand(ctx, t, &result, append(listFailoverArguments(cluster, standby), "--confirm-never-served")...)
+	})
 	require.Equal(t, []ledger.NodeID{3}, result.PendingIDs)
 	terminals.waitForWrites(ctx, t, 20)
 	startNodes(t, standby.Nodes[2])

@@ -15,3 +15,4 @@ The ID follows the marker's trailer, which earlier releases ignore. A promotion 
 A pending node of that release refuses the field, and the command repeats the delivery without it.
 
 **Cost.** If the cluster is lost and one of three nodes is down, a restart of another requires `--confirm-never-served`. That also holds for a switch that was interrupted between its final fence and its decision.
+`TestDrillOfALostSite` has that very sequence, so it now gives the flag. Its nodes are in the state that a move and a return would leave.
