@@ -23,11 +23,11 @@ import (
 
 const openChunkPattern = "ledger/*.open"
 
-// invertByte damages the first file that matches pattern. A negative offset counts from its end.
-func invertByte(t *testing.T, files Directory, pattern string, offset int) {
-	paths, err := filepath.Glob(files.getPath(pattern))
+// invertOpenChunkByte counts a negative offset from the end of the file.
+func invertOpenChunkByte(t *testing.T, files Directory, offset int) {
+	paths, err := filepath.Glob(files.getPath(openChunkPattern))
 	require.NoError(t, err)
-	require.NotEmpty(t, paths, pattern)
+	require.NotEmpty(t, paths)
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	content[(offset+len(content))%len(content)] ^= 0xff
@@ -55,8 +55,8 @@ func TestPromotionRepairsDamageThatFollowsThePreparation(t *testing.T) {
 	var expected string
 	for index, damageFiles := range []func(Directory){
 		func(Directory) {}, deleteFile("store/*.sst"), deleteFile(openChunkPattern),
-		func(files Directory) { invertByte(t, files, openChunkPattern, 30) },
-		func(files Directory) { invertByte(t, files, openChunkPattern, -1) },
+		func(files Directory) { invertOpenChunkByte(t, files, 30) },
+		func(files Directory) { invertOpenChunkByte(t, files, -1) },
 	} {
 		for _, isRestarted := range []bool{false, true} {
 			options := newFollowerOptions(t, t.TempDir(), source.Genesis)
@@ -81,7 +81,7 @@ func TestPromotedNodeWithoutARepairDiscardsItsStateOnlyIfItHasSiblings(t *testin
 	options := newFollowerOptions(t, t.TempDir(), source.Genesis)
 	follower, promotion := preparePromotion(t, options, source, rand.New(rand.NewPCG(0, 0)))
 	require.NoError(t, errors.Join(follower.writer.FlushState(), follower.Close()))
-	invertByte(t, follower.files, openChunkPattern, 30)
+	invertOpenChunkByte(t, follower.files, 30)
 	require.ErrorIs(t, CompletePromotion(t.Context(), options, promotion, nil), store.ErrDamaged)
 	require.DirExists(t, follower.files.getPath(datadir.StoreDirectoryName))
 
@@ -108,7 +108,7 @@ func TestPreparationRefusesADamagedOpenChunk(t *testing.T) {
 		prepared, err := follower.ExecuteStep(t.Context(), StepPrepare, request, "")
 		require.NoError(t, err)
 		require.NotZero(t, prepared.MarkID)
-		invertByte(t, follower.files, openChunkPattern, offset)
+		invertOpenChunkByte(t, follower.files, offset)
 		_, err = follower.ExecuteStep(t.Context(), StepPrepare, request, "")
 		require.ErrorContains(t, err, "verify the open chunk", "a node with a damaged open chunk was prepared: offset %d", offset)
 		require.NoError(t, follower.Close())
@@ -120,7 +120,7 @@ func TestTruncationKeepsTheKnownEndOfTheLedger(t *testing.T) {
 	for _, isEndKnown := range []bool{false, true} {
 		options := newFollowerOptions(t, t.TempDir(), source.Genesis)
 		follower, promotion := preparePromotion(t, options, source, rand.New(rand.NewPCG(0, 0)))
-		invertByte(t, follower.files, openChunkPattern, 30)
+		invertOpenChunkByte(t, follower.files, 30)
 		expected := &Truncation{}
 		if isEndKnown {
 			expected.LastVersion = promotion.Genesis.Parent.TransactionID.Version
