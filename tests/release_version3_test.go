@@ -56,13 +56,19 @@ func (e releaseExchange) sendRequest(ctx context.Context, t *testing.T, c *local
 	wire, body := newWireClient(ctx, t, options, c.Nodes[0]), e.Body
 	// Until the finalize step a node refuses "after", and the clients send the request again without it.
 	if afterPattern.MatchString(body) && getStatus(ctx, t, c.Nodes[0]).ClusterVersion == ledger.ClusterVersion2 {
-		require.Equal(t, "upgrade_required", wire.sendLines(e.Path, body, e.Headers...)[0].Error.Code)
+		refusals := wire.sendLines(e.Path, body, e.Headers...)
+		require.Equal(t, "upgrade_required", refusals[0].Error.Code)
+		for _, refusal := range refusals {
+			require.Equal(t, "not_submitted", refusal.Outcome)
+		}
 		body = afterPattern.ReplaceAllString(body, "")
 	}
 	results := wire.sendLines(e.Path, body, e.Headers...)
-	for index := range results {
-		// The fixtures do not record this field, which follows from the code.
-		results[index].Outcome = ""
+	for index := range min(len(results), len(e.Results)) {
+		// The fixtures through release 0.3.0 do not record this field.
+		if e.Results[index].Outcome == "" {
+			results[index].Outcome = ""
+		}
 	}
 	return results
 }
