@@ -101,6 +101,8 @@ func TestUpgradeRepeatsNoEntryOfAnOutbox(t *testing.T) {
 			}},
 		}
 	}
+	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatOrderedAddition(2, 1, ledgerID)).Error.Code, "code of an order across requests")
+	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatOrderedAddition(2, 0, ledgerID)).Error.Code, "code of an order across requests without a predecessor")
 	// These outboxes send one batch beside nodes of the previous release, and are then offline.
 	offline, busy := newOutboxes("a"), append(newOutboxes("b"), newOutboxes("c")...)
 	for _, outbox := range offline {
@@ -108,8 +110,6 @@ func TestUpgradeRepeatsNoEntryOfAnOutbox(t *testing.T) {
 		require.Equal(t, "upgrade_required", copySender.sendLines(streamPath, outbox.batches[0], outbox.headers...)[0].Error.Code, "code of a second principal at version 2")
 	}
 	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatAddition("count", ""), "Idempotency-Key", "key").Error.Code)
-	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatOrderedAddition(2, 1, ledgerID)).Error.Code, "code of an order across requests")
-	require.Equal(t, "upgrade_required", copySender.sendTransaction(formatOrderedAddition(2, 0, ledgerID)).Error.Code, "code of an order across requests without a predecessor")
 
 	var isStopped atomic.Bool
 	var writers errgroup.Group
