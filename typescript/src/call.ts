@@ -18,6 +18,8 @@ export interface CallPlan {
   request: Request;
   /** It returns another array once the members have changed. */
   getEndpoints(): Endpoint[];
+  /** It has just answered a probe, and precedes the other endpoints. */
+  readyEndpoint?: Endpoint;
   hedging: HedgingPolicy;
   attemptTimeoutMs: number;
   /** It is a time of `performance.now`. */
@@ -103,7 +105,8 @@ export class Call {
   #updateEndpoints(): void {
     if (this.#members !== this.plan.getEndpoints()) {
       this.#members = this.plan.getEndpoints();
-      this.#endpoints = this.#members.toSorted((left, right) => Number(left.isPenalized) - Number(right.isPenalized));
+      const getRank = (endpoint: Endpoint): number => (endpoint === this.plan.readyEndpoint ? -1 : Number(endpoint.isPenalized));
+      this.#endpoints = this.#members.toSorted((left, right) => getRank(left) - getRank(right));
     }
   }
 

@@ -10,21 +10,25 @@ const FAILOVER_MULTIPLIER = 20;
 const MAX_MS_PER_BYTE = 0.05;
 /** The latency of a smaller request says nothing about the link's speed. */
 const MIN_LARGE_BYTES = 4 << 10;
-/** Unless a measurement justifies more, the delay is at most this share of the attempt timeout. A call then passes two paused nodes in time. */
+/** With a delay of at most this share of the attempt timeout, a call passes two paused nodes in time. */
 const MAX_TIMEOUT_SHARE = 1 / 3;
 
 /** Decides when a request that has no response goes to another node too. */
 export class HedgingPolicy {
   readonly #latencies: number[] = [INITIAL_LATENCY_MS];
   #budget = MAX_BUDGET;
-  /** It is that of the last large request. */
-  #measuredMsPerByte?: number;
+  /** It is that of the last large request. Before the first, the link is presumed slow. */
+  #measuredMsPerByte = MAX_MS_PER_BYTE;
 
   getDelayMs(sizeBytes: number, attemptTimeoutMs: number): number {
     const median = this.#latencies.toSorted((left, right) => left - right)[this.#latencies.length >> 1] ?? 0;
     const [delayMs, limitMs] = [Math.max(MIN_DELAY_MS, 3 * median), MAX_TIMEOUT_SHARE * attemptTimeoutMs];
-    const transferMs = Math.min(MAX_MS_PER_BYTE * sizeBytes, this.#measuredMsPerByte === undefined ? limitMs : 2 * this.#measuredMsPerByte * sizeBytes);
-    return Math.max(delayMs, transferMs, this.#budget >= 1 ? 0 : Math.min(FAILOVER_MULTIPLIER * delayMs, limitMs));
+    return Math.max(delayMs, this.#getTransferMs(sizeBytes), this.#budget >= 1 ? 0 : Math.min(FAILOVER_MULTIPLIER * delayMs, limitMs));
+  }
+
+  /** It is true if the hedges of a request would start too late to pass two paused nodes. A probe must then select its node. */
+  needsProbe(sizeBytes: number, attemptTimeoutMs: number): boolean {
+    return sizeBytes >= MIN_LARGE_BYTES && this.#getTransferMs(sizeBytes) > MAX_TIMEOUT_SHARE * attemptTimeoutMs;
   }
 
   recordHedge(): void {
@@ -43,5 +47,9 @@ export class HedgingPolicy {
     if (this.#latencies.push(latencyMs) > SAMPLE_COUNT) {
       this.#latencies.shift();
     }
+  }
+
+  #getTransferMs(sizeBytes: number): number {
+    return Math.min(MAX_MS_PER_BYTE, 2 * this.#measuredMsPerByte) * sizeBytes;
   }
 }

@@ -12,8 +12,8 @@ import type { ClientOptions, Succession, TransactionId } from "./model";
 import { SuccessorSearch } from "./successor_search";
 import { CallWindow } from "./wait_queue";
 
-/** A proxy may route only the path of writes, whose status 405 has the same headers. */
-const PROBE_PATHS = ["/healthz", "/v1/transactions"];
+/** A probe alternates between its own path and this one. A proxy may route only the path of writes, whose status 405 has the same headers. */
+const FALLBACK_PROBE_PATH = "/v1/transactions";
 /** A call without an answer asks the standby this often whether it was promoted. */
 const SILENCE_INTERVAL_MS = 2_000;
 const DISCOVERY_TIMEOUT_MS = 2_000;
@@ -103,7 +103,7 @@ export class Transport {
       return await window.runCall(deadline, signal, () => this.#executeRequest(request, deadline, signal));
     } catch (error) {
       if (error instanceof LedgerError && request.kind === "write") {
-        error.outcome ??= "not_submitted"; // It has only waited for the window.
+        error.outcome ??= "not_submitted"; // It has only waited for the window or a probe.
       }
       throw error;
     }
@@ -111,11 +111,13 @@ export class Transport {
 
   async #executeRequest(request: Request, deadline: number, signal?: AbortSignal): Promise<Response> {
     this.#isIdle = false;
+    const needsProbe = this.endpoints.length > 1 && this.#getPolicy(request).needsProbe(request.body?.length ?? 0, this.#getAttemptTimeoutMs(request));
+    const readyEndpoint = needsProbe ? await this.#findReadyEndpoint(deadline, signal) : undefined;
     const silenceTimer = setInterval(() => this.#search.askStandby(), SILENCE_INTERVAL_MS);
     try {
       for (let mayBeSubmitted = false; ;) {
         const { leavingSignal } = this;
-        const call = this.#createCall(request, deadline, [leavingSignal, this.#closing.signal, ...(signal ? [signal] : [])]);
+        const call = this.#createCall(request, deadline, [leavingSignal, this.#closing.signal, ...(signal ? [signal] : [])], readyEndpoint);
         try {
           const response = await call.executeRequest();
           const ledgerId = response.message.headers["ledger-id"]?.toString();
@@ -151,7 +153,7 @@ export class Transport {
     if (isProbeDue()) {
       await this.#probeWindow.runCall(deadline, signal, async () => {
         if (isProbeDue()) {
-          const { message } = await this.#executeRequest({ kind: "probe", path: "" }, deadline, signal);
+          const { message } = await this.#executeRequest({ kind: "probe", path: "/healthz" }, deadline, signal);
           this.#probeTime = Date.now();
           this.#clockOffsetMs = Math.max(Date.parse(message.headers.date ?? "") - this.#probeTime || 0, 0);
         }
@@ -181,18 +183,39 @@ export class Transport {
     }, intervalMs / 2).unref();
   }
 
-  #createCall(request: Request, deadline: number, signals: AbortSignal[]): Call {
-    const attemptTimeoutMs = request.silenceMs ?? this.#options.attemptTimeoutMs ?? 5_000;
+  /** It returns undefined if the probe is rejected, since only the response to the request itself decides its outcome. */
+  async #findReadyEndpoint(deadline: number, signal?: AbortSignal): Promise<Endpoint | undefined> {
+    try {
+      return (await this.#executeRequest({ kind: "probe", path: "/readyz" }, deadline, signal)).attempt.endpoint;
+    } catch (error) {
+      if (!(error instanceof LedgerError) || error.code === "timeout") {
+        throw error;
+      }
+      return undefined;
+    }
+  }
+
+  #getAttemptTimeoutMs(request: Request): number {
+    return request.silenceMs ?? this.#options.attemptTimeoutMs ?? 5_000;
+  }
+
+  #getPolicy(request: Request): HedgingPolicy {
     const route = getRoute(request);
     const hedging = this.#policies.get(route) ?? new HedgingPolicy();
     this.#policies.set(route, hedging);
+    return hedging;
+  }
+
+  #createCall(request: Request, deadline: number, signals: AbortSignal[], readyEndpoint?: Endpoint): Call {
+    const attemptTimeoutMs = this.#getAttemptTimeoutMs(request);
     const { leavingSignal } = this;
     return new Call({
-      request, hedging, attemptTimeoutMs, deadline, signals,
+      request, attemptTimeoutMs, deadline, signals, readyEndpoint,
+      hedging: this.#getPolicy(request),
       getEndpoints: () => this.endpoints,
       startAttempt: (endpoint, attemptIndex, onChange) => {
-        const pathIndex = Math.floor(attemptIndex / this.endpoints.length) % PROBE_PATHS.length;
-        const path = request.kind === "probe" ? PROBE_PATHS[pathIndex]! : request.path;
+        const isOddRound = Math.floor(attemptIndex / this.endpoints.length) % 2 === 1;
+        const path = request.kind === "probe" && isOddRound ? FALLBACK_PROBE_PATH : request.path;
         return new Attempt(endpoint, { ...request, path }, this.#createHeaders(request, endpoint), attemptTimeoutMs, onChange);
       },
       recordAttempt: (attempt) => leavingSignal.aborted || this.#recordAttempt(attempt),

@@ -1,8 +1,15 @@
 import { LedgerError } from "./errors";
 
 const MIN_WINDOW = 32;
-/** An agent of Node keeps this many idle connections. */
-const MAX_WINDOW = 256;
+/** An agent of Node keeps this many idle connections. Only a long round trip justifies a larger window. */
+const MAX_NEARBY_WINDOW = 256;
+const MAX_WINDOW = 1024;
+/** The window may grow until it carries this rate at the latency of the fastest call. */
+const TARGET_CALLS_PER_MS = 1;
+/** An event loop that was mostly idle for one interval has time for further handshakes. */
+const GROWTH_INTERVAL_MS = 25;
+const WINDOW_GROWTH_PER_INTERVAL = 16;
+const MAX_LOOP_UTILIZATION = 0.5;
 /** Each further call needs a connection, and a handshake costs as much as several calls. */
 const WINDOW_GROWTH_PER_CALL = 0.25;
 /** After this long without a call, a server may have closed the connections. */
@@ -60,12 +67,14 @@ export class WaitQueue<T> {
   }
 }
 
-/** Bounds the calls in flight, and so the connections and handshakes. The bound grows only as calls complete. */
+/** Bounds the calls in flight, and so the connections and handshakes. The bound grows as calls complete, and while the event loop is idle. */
 export class CallWindow {
   readonly #queue = new WaitQueue(() => (this.#callCount + 1 <= this.#size ? ++this.#callCount : undefined), "earlier calls of this client are still in flight");
   #size: number;
   #callCount = 0;
   #releaseTime = 0;
+  #minLatencyMs?: number;
+  #growthTimer?: NodeJS.Timeout;
 
   constructor(private readonly minSize = MIN_WINDOW, private readonly maxSize = MAX_WINDOW) {
     this.#size = minSize;
@@ -73,17 +82,43 @@ export class CallWindow {
 
   async runCall<T>(deadline: number, signal: AbortSignal | undefined, call: () => Promise<T>): Promise<T> {
     if (this.#callCount === 0 && performance.now() - this.#releaseTime > WINDOW_IDLE_MS) {
-      this.#size = this.minSize;
+      [this.#size, this.#minLatencyMs] = [this.minSize, undefined];
     }
-    await this.#queue.acquireResource(deadline, signal);
+    const admission = this.#queue.acquireResource(deadline, signal);
+    this.#scheduleGrowth();
+    await admission;
     try {
+      const startTime = performance.now();
       const result = await call();
-      this.#size = Math.min(this.#size + (this.#queue.hasWaiters ? WINDOW_GROWTH_PER_CALL : 0), this.maxSize);
+      this.#minLatencyMs = Math.min(this.#minLatencyMs ?? Infinity, performance.now() - startTime);
+      this.#growWindow(WINDOW_GROWTH_PER_CALL);
       return result;
     } finally {
       this.#callCount--;
       this.#releaseTime = performance.now();
       this.#queue.wakeWaiters();
     }
+  }
+
+  #growWindow(callCount: number): void {
+    if (this.#queue.hasWaiters) {
+      this.#size = Math.min(this.#size + callCount, this.maxSize, Math.max(MAX_NEARBY_WINDOW, TARGET_CALLS_PER_MS * (this.#minLatencyMs ?? 0)));
+    }
+  }
+
+  /** At a long round trip, calls complete too rarely to grow the window before its waiters time out. */
+  #scheduleGrowth(): void {
+    if (this.#growthTimer || !this.#queue.hasWaiters) {
+      return;
+    }
+    const startUtilization = performance.eventLoopUtilization();
+    this.#growthTimer = setTimeout(() => {
+      this.#growthTimer = undefined;
+      if (performance.eventLoopUtilization(startUtilization).utilization < MAX_LOOP_UTILIZATION) {
+        this.#growWindow(WINDOW_GROWTH_PER_INTERVAL);
+        this.#queue.wakeWaiters();
+      }
+      this.#scheduleGrowth();
+    }, GROWTH_INTERVAL_MS).unref();
   }
 }

@@ -14,8 +14,8 @@ final class Call {
   private static final long NO_RETRY = -1;
   /** A call without an answer asks the standby this often whether it was promoted. */
   private static final long SILENCE_INTERVAL_MS = 2_000;
-  /** A proxy may route only the path of writes, whose status 405 has the same headers. */
-  private static final String[] PROBE_PATHS = {"/healthz", "/v1/transactions"};
+  /** A probe alternates between its own path and this one. A proxy may route only the path of writes, whose status 405 has the same headers. */
+  private static final String FALLBACK_PROBE_PATH = "/v1/transactions";
 
   /** It is set if the call failed because no endpoint is suitable, and is the last of them. */
   Endpoint unsuitableEndpoint;
@@ -24,6 +24,8 @@ final class Call {
   private final HedgingPolicy hedging;
   /** The ledger that every attempt names, or null if the client has none yet. */
   private final String ledgerId;
+  /** Unless it is null, it has just answered a probe, and precedes the other endpoints. */
+  private final Endpoint readyEndpoint;
   private final Semaphore changes = new Semaphore(0);
   private final List<Attempt> running = new ArrayList<>();
   private final List<Endpoint> unsuitable = new ArrayList<>();
@@ -40,11 +42,12 @@ final class Call {
   private boolean hasResponse;
   private long nextSilenceMs = Deadline.readClockMs() + SILENCE_INTERVAL_MS;
 
-  Call(Transport transport, Request request, HedgingPolicy hedging, String ledgerId) {
+  Call(Transport transport, Request request, HedgingPolicy hedging, String ledgerId, Endpoint readyEndpoint) {
     this.transport = transport;
     this.request = request;
     this.hedging = hedging;
     this.ledgerId = ledgerId;
+    this.readyEndpoint = readyEndpoint;
   }
 
   /** Returns the attempt that succeeded. The error of a write has an outcome that covers every attempt. */
@@ -119,6 +122,9 @@ final class Call {
       endpoints = new ArrayList<>();
       members.forEach(endpoint -> (endpoint.isPenalized() ? penalized : endpoints).add(endpoint));
       endpoints.addAll(penalized);
+      if (endpoints.remove(readyEndpoint)) {
+        endpoints.add(0, readyEndpoint);
+      }
     }
   }
 
@@ -139,8 +145,8 @@ final class Call {
     List<Endpoint> candidates = new ArrayList<>(endpoints);
     Collections.rotate(candidates, -attemptCount);
     Endpoint endpoint = candidates.stream().filter(candidate -> running.stream().noneMatch(attempt -> attempt.endpoint == candidate)).findFirst().orElse(candidates.get(0));
-    String probePath = PROBE_PATHS[attemptCount++ / endpoints.size() % PROBE_PATHS.length];
-    Request sent = request.kind == Request.Kind.PROBE ? new Request(request.kind, probePath, null) : request;
+    boolean isOddRound = attemptCount++ / endpoints.size() % 2 == 1;
+    Request sent = request.kind == Request.Kind.PROBE && isOddRound ? new Request(request.kind, FALLBACK_PROBE_PATH, null) : request;
     request.attemptCount++;
     running.add(new Attempt(endpoint, sent, transport.createHeaders(endpoint, ledgerId), changes).startAttempt());
     lastStartMs = Deadline.readClockMs();

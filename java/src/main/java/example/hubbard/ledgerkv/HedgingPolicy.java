@@ -19,21 +19,29 @@ final class HedgingPolicy {
   private static final double MAX_MS_PER_BYTE = 0.05;
   /** The latency of a smaller request says nothing about the link's speed. */
   private static final int MIN_LARGE_BYTES = 4 << 10;
-  /** Unless a measurement justifies more, the delay is at most the attempt timeout divided by this. A call then passes two paused nodes in time. */
+  /** With a delay of at most the attempt timeout divided by this, a call passes two paused nodes in time. */
   private static final int TIMEOUT_DIVISOR = 3;
 
   private final Deque<Long> latencies = new ArrayDeque<>(Collections.singleton(INITIAL_LATENCY_MS));
   private double budget = MAX_BUDGET;
-  /** It is that of the last large request, and negative before the first. */
-  private double measuredMsPerByte = -1;
+  /** It is that of the last large request. Before the first, the link is presumed slow. */
+  private double measuredMsPerByte = MAX_MS_PER_BYTE;
 
   synchronized long getDelayMs(int sizeBytes, long attemptTimeoutMs) {
     Long[] sorted = latencies.toArray(new Long[0]);
     Arrays.sort(sorted);
     long delayMs = Math.max(MIN_DELAY_MS, 3 * sorted[sorted.length / 2]);
     long limitMs = attemptTimeoutMs / TIMEOUT_DIVISOR;
-    long transferMs = (long) Math.min(MAX_MS_PER_BYTE * sizeBytes, measuredMsPerByte < 0 ? limitMs : 2 * measuredMsPerByte * sizeBytes);
-    return Math.max(Math.max(delayMs, transferMs), budget >= 1 ? 0 : Math.min(FAILOVER_MULTIPLIER * delayMs, limitMs));
+    return Math.max(Math.max(delayMs, getTransferMs(sizeBytes)), budget >= 1 ? 0 : Math.min(FAILOVER_MULTIPLIER * delayMs, limitMs));
+  }
+
+  /** It is true if the hedges of a request would start too late to pass two paused nodes. A probe must then select its node. */
+  synchronized boolean needsProbe(int sizeBytes, long attemptTimeoutMs) {
+    return sizeBytes >= MIN_LARGE_BYTES && getTransferMs(sizeBytes) > attemptTimeoutMs / TIMEOUT_DIVISOR;
+  }
+
+  private long getTransferMs(int sizeBytes) {
+    return (long) (Math.min(MAX_MS_PER_BYTE, 2 * measuredMsPerByte) * sizeBytes);
   }
 
   /** The parameter durationMs is Long.MAX_VALUE if no attempt got a response. */

@@ -81,9 +81,11 @@ final class Transport {
   Attempt sendRequest(Request request, Deadline deadline) throws LedgerException {
     isIdle = false;
     HedgingPolicy hedging = policies.computeIfAbsent(ROUTE.matcher(request.path).replaceFirst("$1"), route -> new HedgingPolicy());
+    boolean needsProbe = request.body != null && members.endpoints.size() > 1 && hedging.needsProbe(request.body.length, attemptTimeoutMs);
+    Endpoint readyEndpoint = needsProbe ? findReadyEndpoint(request, deadline) : null;
     for (boolean mayBeSubmitted = false; ;) {
       String ledgerId = request.boundLedgerId != null ? request.boundLedgerId : getLedgerId();
-      Call call = new Call(this, request, hedging, ledgerId);
+      Call call = new Call(this, request, hedging, ledgerId, readyEndpoint);
       try {
         Attempt winner = call.executeRequest(deadline);
         if (acceptResponse(winner.response.header("Ledger-Id", ledgerId != null ? ledgerId : getLedgerId()), winner.json)) {
@@ -103,6 +105,18 @@ final class Transport {
           throw mayBeSubmitted && request.isWrite() ? error.withOutcome(Outcome.UNKNOWN) : error;
         }
       }
+    }
+  }
+
+  /** Returns null if the probe is rejected, since only the response to request itself decides its outcome. */
+  private Endpoint findReadyEndpoint(Request request, Deadline deadline) throws LedgerException {
+    try {
+      return sendRequest(new Request(Request.Kind.PROBE, "/readyz", null), deadline).endpoint;
+    } catch (LedgerException error) {
+      if (error.hasCode("timeout")) {
+        throw request.isWrite() ? error.withOutcome(Outcome.NOT_SUBMITTED) : error;
+      }
+      return null;
     }
   }
 
@@ -144,7 +158,7 @@ final class Transport {
 
   /** Returns the ledger's ID after a response of the cluster, or null if neither the options nor a response had one. */
   String probeCluster(Deadline deadline) throws LedgerException {
-    Date clusterTime = sendRequest(new Request(Request.Kind.PROBE, "", null), deadline).response.headers().getDate("Date");
+    Date clusterTime = sendRequest(new Request(Request.Kind.PROBE, "/healthz", null), deadline).response.headers().getDate("Date");
     clockOffsetMs = clusterTime == null ? 0 : Math.max(clusterTime.getTime() - System.currentTimeMillis(), 0);
     probeTimeMs = System.currentTimeMillis();
     return getLedgerId();
