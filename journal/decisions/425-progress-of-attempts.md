@@ -21,3 +21,5 @@ The first queue let a call wait until its deadline. At 2,000 reads a second agai
 A call now leaves the queue after three quarters of its time, and the same load keeps 840 a second without a new connection.
 
 Each attempt also has its own timer until its response starts. It restarts with the connection, and with each 16 KiB that the socket takes.
+
+Decisions [473](473-probe-before-a-large-write.md) and [474](474-growth-of-the-call-window.md) replace the delay of the first large write and the growth of the window.

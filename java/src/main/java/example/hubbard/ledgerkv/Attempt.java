@@ -49,6 +49,8 @@ final class Attempt implements Callback {
   private boolean mayBeSubmitted;
   private boolean isReused;
   private String address;
+  /** OkHttp does not close a response whose call is canceled before the callback. Only its thread uses this field. */
+  private Response networkResponse;
   /** It is the time of the connection or of the last part of the body, and negative before. */
   private volatile long progressMs = -1;
 
@@ -78,7 +80,8 @@ final class Attempt implements Callback {
       attempt.address = chain.connection().socket().getInetAddress().getHostAddress();
     }
     attempt.progressMs = Deadline.readClockMs();
-    return chain.proceed(chain.request());
+    attempt.networkResponse = chain.proceed(chain.request());
+    return attempt.networkResponse;
   }
 
   Attempt startAttempt() {
@@ -94,13 +97,22 @@ final class Attempt implements Callback {
     return mayBeSubmitted;
   }
 
+  /** It is cancelAttempt for an attempt whose response has no reader, and so also closes that of a watch. */
+  synchronized boolean discardAttempt() {
+    cancelAttempt();
+    if (isDone && error == null && request.kind == Request.Kind.WATCH) {
+      response.close();
+    }
+    return mayBeSubmitted;
+  }
+
   /**
    * Fails an attempt that has a connection and no response, if it has made no progress for timeoutMs.
    * The timers of OkHttp cannot, because closing a TLS socket waits for its blocked writer.
    */
   void checkProgress(long timeoutMs) {
     if (!isDone && response == null && progressMs >= 0 && Deadline.readClockMs() - progressMs >= timeoutMs) {
-      onFailure(call, new SocketTimeoutException("no progress for " + timeoutMs + " ms"));
+      failConnection(new SocketTimeoutException("no progress for " + timeoutMs + " ms"));
       call.cancel();
     }
   }
@@ -115,6 +127,13 @@ final class Attempt implements Callback {
 
   @Override
   public void onFailure(okhttp3.Call unused, IOException cause) {
+    if (networkResponse != null) {
+      networkResponse.close();
+    }
+    failConnection(cause);
+  }
+
+  private void failConnection(IOException cause) {
     if (cause instanceof SSLPeerUnverifiedException || cause.getCause() instanceof CertificateException) {
       failAttempt(new LedgerException("untrusted_certificate", endpoint.url + ": " + cause), Action.UNSUITABLE, true);
     } else {
@@ -143,7 +162,7 @@ final class Attempt implements Callback {
         }
         text = source.readUtf8();
       } catch (IOException cause) {
-        onFailure(call, cause);
+        failConnection(cause);
         return;
       }
     }
@@ -202,6 +221,10 @@ final class Attempt implements Callback {
   }
 
   private synchronized void completeAttempt() {
+    // The attempt has been discarded or has failed meanwhile, so no reader will close the response of a watch.
+    if (request.kind == Request.Kind.WATCH && (isDone || call.isCanceled())) {
+      response.close();
+    }
     isDone = true;
     changes.release();
   }

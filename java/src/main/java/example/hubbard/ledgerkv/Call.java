@@ -163,7 +163,7 @@ final class Call {
 
   private void cancelAttempt(Attempt attempt) {
     running.remove(attempt);
-    mayBeSubmitted |= attempt.cancelAttempt();
+    mayBeSubmitted |= attempt.discardAttempt();
     hasResponse |= attempt.response != null;
   }
 

@@ -92,7 +92,7 @@ final class Transport {
           return winner;
         }
         // The client has left that ledger, or a concurrent first call has chosen another.
-        winner.cancelAttempt();
+        winner.discardAttempt();
         mayBeSubmitted = true;
       } catch (LedgerException error) {
         if (error.outcome == Outcome.REFUSED) {
