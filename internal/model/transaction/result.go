@@ -95,6 +95,8 @@ func (c ResultCode) IsUndecided() bool {
 // Result is the answer to one attempt.
 type Result struct {
 	Code ResultCode
+	// HasUnprovenOwner is set with Timeout by the entry node, if another principal has an outcome that may be this request's. It is never encoded.
+	HasUnprovenOwner bool
 	// ID is set for Committed and Accepted. With RequestConflict, it names a record from before a restore, which may be the request's own.
 	ID ledger.TransactionID
 	// ConditionIndex and RefusedAt are those of the Outcome, for ConditionFailed.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/server/history"
 	"hubbard.example/ledgerkv/internal/server/instance"
 	"hubbard.example/ledgerkv/internal/server/service"
 	"hubbard.example/ledgerkv/internal/storage/store"
@@ -78,6 +80,36 @@ func (s *Service) VisitKeyDecisions(ctx context.Context, minID ledger.Transactio
 		}
 	}
 	return err
+}
+
+// FindKeyHorizon implements service.LedgerBackend. A store that lags gives a lower version.
+func (s *Service) FindKeyHorizon(ctx context.Context) (ledger.Version, error) {
+	current, err := s.Replicas.GetInstance()
+	if err != nil {
+		return 0, err
+	}
+	var position store.Position
+	var limit ledger.Timestamp
+	if err := current.ReadStore(func(committed *store.Store) error {
+		position = committed.GetPosition()
+		limit = committed.GetOldestKeyTime(position) - 1
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	source, release := s.newSourceFactory(ctx, current)()
+	defer release()
+	// A time in the local chunks needs no archive.
+	lastVersion, firstLocal := position.LastID.Version, current.Replica.GetChunks().GetFirstLocalVersion()
+	id, err := history.FindLastID(source, firstLocal, lastVersion, limit)
+	if err == nil && id.IsZero() {
+		id, err = history.FindLastID(source, current.Replica.GetGenesis().GetFirstAvailableVersion(), min(firstLocal-1, lastVersion), limit)
+	}
+	// Keys expire by batch times, so the true time of a record does not matter.
+	if errors.Is(err, ledger.ErrTimeUncertain) || errors.Is(err, cluster.ErrHistoryUnavailable) {
+		err = nil
+	}
+	return id.Version, err
 }
 
 // SelectClients implements service.LedgerBackend.

@@ -166,6 +166,10 @@ func getResultError(result transaction.Result) *Error {
 		failure.LastNumber = result.LastNumber
 		return failure
 	}
+	if result.HasUnprovenOwner {
+		return NewError(CodeTimeout, "another principal has an outcome for this Idempotency-Key and content, and the ledger does not show whether it held this credential then; "+
+			"the request was not executed again. Check whether it has taken effect, and send a new request with another key")
+	}
 	if failure, found := resultErrors[result.Code]; found {
 		return failure
 	}

@@ -18,38 +18,47 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// An Idempotency-Key is scoped to its principal, but a retry only has the same credential, which an admin can move. The request
-// is therefore first looked up under each principal that lost the credential recently. The ledger's changes of principals name those.
-// Only an outcome from before that loss counts, since the former holder goes on using keys of its own.
+// An Idempotency-Key is scoped to its principal, but a retry only has the same credentials, which an admin can move.
+//
+// Rule: an outcome under another principal is the caller's exactly if it was decided before a version at which the caller's credentials
+// ceased to resolve to that principal. Both facts follow from the order of the ledger, and no wall clock is read. If the node can neither
+// prove nor exclude that for an outcome of the same content, it neither returns that outcome nor executes the request.
 
 const (
-	// formerHolderRetention is twice the lifetime of an idempotency key, which covers the errors of the clocks.
-	formerHolderRetention = 48 * time.Hour
 	// maxChangesPerRead bounds the work that a timeout discards.
 	maxChangesPerRead = 64
 	// A request that is no retry waits maxChangeReadDelay for those changes at most, and not at all for changeReadBackoff after a failure.
 	maxChangeReadDelay, changeReadBackoff = 250 * time.Millisecond, 2 * time.Second
 )
 
-// formerHolder is a principal that lost a credential. name is empty if a certificate was pinned, and so left the holder of its common name.
+// credentialChange is a version at which a principal gained or lost a credential.
+type credentialChange struct {
+	id   ledger.TransactionID
+	time time.Time
+	// previousHolder is empty for a gain.
+	previousHolder string
+}
+
+// formerHolder is a principal to which the caller's credentials ceased to resolve with lostID.
 type formerHolder struct {
 	name   string
 	lostID ledger.TransactionID
+	// lostAt is the batch time of lostID.
 	lostAt time.Time
-	// isAssumed is set if the ledger lacks the record that the change replaced, which may have had any credential.
+	// isAssumed is set if the ledger lacks a record that would show whether the credentials resolved to that principal.
 	isAssumed bool
 	// isCurrent is set for the caller's principal, all of whose outcomes count.
 	isCurrent bool
 }
 
-// anyCredential is the key of the assumed holders. No request presents it.
+// anyCredential is lost in each change whose previous record the ledger lacks. No request presents it.
 var anyCredential = access.Credential{CertificateSHA256: "*"}
 
 // formerHolders is read from the ledger on demand.
 type formerHolders struct {
 	mutex sync.RWMutex
-	// byCredential covers every recent change through completeVersion.
-	byCredential    map[access.Credential][]formerHolder
+	// byCredential covers every change through completeVersion that a retained outcome of an idempotency key can precede.
+	byCredential    map[access.Credential][]credentialChange
 	completeVersion ledger.Version
 	warnings        rate.Sometimes
 	// failedAt is nil until a read has failed.
@@ -63,7 +72,7 @@ type formerHolders struct {
 }
 
 func newFormerHolders() *formerHolders {
-	return &formerHolders{byCredential: map[access.Credential][]formerHolder{}, warnings: rate.Sometimes{Interval: time.Minute}, reading: make(chan struct{}, 1)}
+	return &formerHolders{byCredential: map[access.Credential][]credentialChange{}, warnings: rate.Sometimes{Interval: time.Minute}, reading: make(chan struct{}, 1)}
 }
 
 func (h *formerHolders) getCompleteVersion() ledger.Version {
@@ -113,7 +122,7 @@ func (s *Service) readFormerResults(call *Call, holders []formerHolder, requests
 	// fallbacks apply unless the caller's principal has an outcome of the same content.
 	fallbacks := make([]transaction.Result, len(requests))
 	for _, holder := range holders {
-		indexes, err := s.selectDecidedRequests(call, holder, requests, func(index int) bool { return results[index].Code == 0 })
+		indexes, isUnproven, err := s.selectDecidedRequests(call, holder, requests, func(index int) bool { return results[index].Code == 0 })
 		if err != nil {
 			return err
 		}
@@ -121,14 +130,14 @@ func (s *Service) readFormerResults(call *Call, holders []formerHolder, requests
 			switch index := indexes[position]; {
 			case answer.Code == transaction.PrincipalChanged:
 			case answer.Code == transaction.RequestConflict && answer.ID.IsZero():
-				if !holder.isAssumed && fallbacks[index].Code == 0 {
+				if !isUnproven[position] && fallbacks[index].Code == 0 {
 					fallbacks[index] = answer
 				}
-			case holder.isAssumed && !answer.Code.IsUndecided():
+			case isUnproven[position] && !answer.Code.IsUndecided():
 				// The request is either a retry or another client's first attempt, so neither that outcome nor an execution is safe.
-				fallbacks[index] = transaction.Result{Code: transaction.Timeout}
+				fallbacks[index] = transaction.Result{Code: transaction.Timeout, HasUnprovenOwner: true}
 				s.formerHolders.warnings.Do(func() {
-					s.logger.Warn("a request with an Idempotency-Key equals one of a principal whose earlier credentials this ledger lacks, so its outcome is unknown",
+					s.logger.Warn("a request with an Idempotency-Key equals one of a principal that may have held its credential then, so its outcome is unknown",
 						"principal", call.principal.Name, "former_principal", holder.name)
 				})
 			default:
@@ -137,7 +146,7 @@ func (s *Service) readFormerResults(call *Call, holders []formerHolder, requests
 		}
 	}
 	current := formerHolder{name: call.principal.Name, lostID: holders[0].lostID, isCurrent: true}
-	indexes, err := s.selectDecidedRequests(call, current, requests, func(index int) bool { return results[index].Code == 0 && fallbacks[index].Code != 0 })
+	indexes, _, err := s.selectDecidedRequests(call, current, requests, func(index int) bool { return results[index].Code == 0 && fallbacks[index].Code != 0 })
 	if err != nil {
 		return err
 	}
@@ -154,8 +163,9 @@ func (s *Service) readFormerResults(call *Call, holders []formerHolder, requests
 	return nil
 }
 
-// selectDecidedRequests returns the indexes of the candidates among requests that were decided under holder before it lost the credential.
-func (s *Service) selectDecidedRequests(call *Call, holder formerHolder, requests []transaction.Request, isCandidate func(index int) bool) (indexes []int, _ error) {
+// selectDecidedRequests returns the indexes of the candidates among requests that may have been decided under holder before it lost
+// the credential. isUnproven has one element per index, which is set unless the rule proves that the outcome is the caller's.
+func (s *Service) selectDecidedRequests(call *Call, holder formerHolder, requests []transaction.Request, isCandidate func(index int) bool) (indexes []int, isUnproven []bool, _ error) {
 	var candidates []int
 	var clientKeys [][]byte
 	for index := range requests {
@@ -165,15 +175,19 @@ func (s *Service) selectDecidedRequests(call *Call, holder formerHolder, request
 		}
 	}
 	if len(candidates) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	err := s.ledger.VisitKeyDecisions(call, holder.lostID, clientKeys, func(position int, id ledger.TransactionID, decidedAt time.Time) {
-		// A refusal has no version. One with the time of the change may precede it.
-		if holder.isCurrent || id.Version < holder.lostID.Version && (!id.IsZero() || !decidedAt.After(holder.lostAt)) {
-			indexes = append(indexes, candidates[position])
+		order := cmp.Compare(id.Version, holder.lostID.Version)
+		if id.IsZero() {
+			// A refusal has no version. Batch times never decrease, so unequal ones prove an order, whatever the clocks showed. Equal ones do not.
+			order = decidedAt.Compare(holder.lostAt)
+		}
+		if holder.isCurrent || order <= 0 {
+			indexes, isUnproven = append(indexes, candidates[position]), append(isUnproven, holder.isAssumed || order == 0)
 		}
 	})
-	return indexes, err
+	return indexes, isUnproven, err
 }
 
 // lookUpResults executes nothing. The leader returns a known outcome first. Any other request gets PrincipalChanged, since every principal is newer than the genesis record.
@@ -194,13 +208,28 @@ func (s *Service) submitCopies(call *Call, requests []transaction.Request, index
 	return answers
 }
 
-// listFormerHolders returns the principals as which the credentials of call were recently accepted, oldest first. It may omit those without an outcome of requests.
-func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) (holders []formerHolder, _ error) {
-	// A credential reaches a principal by a change of that principal, except for a certificate that another one no longer pins.
-	requiredVersion, hasCertificate := call.principal.ID.Version, s.GetAuthentication(call).CertificateSHA256 != ""
-	if hasCertificate {
-		requiredVersion = s.principals.GetRevision()
+// getCredentialHolders returns the name of the holder of each credential of call, or "", and a version at which that was so.
+func (s *Service) getCredentialHolders(call *Call) (names [2]string, version ledger.Version) {
+	if call.Credentials[1].CommonName == "" {
+		return [2]string{call.principal.Name}, call.principal.ID.Version
 	}
+	for {
+		names, version = [2]string{}, s.principals.GetRevision()
+		for index, credential := range call.Credentials {
+			// A first admin without a record has held its credential during no change.
+			if holder := s.principals.FindPrincipal(credential); holder != nil && (!holder.ID.IsZero() || holder == call.principal) {
+				names[index] = holder.Name
+			}
+		}
+		if version == s.principals.GetRevision() {
+			return names, version
+		}
+	}
+}
+
+// listFormerHolders returns the principals to which the credentials of call have resolved, oldest first. It may omit those without an outcome of requests.
+func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) ([]formerHolder, error) {
+	names, requiredVersion := s.getCredentialHolders(call)
 	if s.formerHolders.getCompleteVersion() < requiredVersion && len(requests) > 0 && !s.tryReadFormerHolders(call, requiredVersion) {
 		// No commit waits for an archive, unless it may be a retry.
 		if mayBeRetry, err := s.hasOutcomeUnderAnyPrincipal(call, requests, requiredVersion); err != nil || !mayBeRetry {
@@ -209,34 +238,8 @@ func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) 
 			return nil, err
 		}
 	}
-	s.formerHolders.mutex.RLock()
-	defer s.formerHolders.mutex.RUnlock()
-	for _, holder := range s.formerHolders.byCredential[anyCredential] {
-		if holder.name != call.principal.Name && holder.lostID.Version <= requiredVersion {
-			holders = append(holders, holder)
-		}
-	}
-	var newestPin formerHolder
-	for _, holder := range s.formerHolders.byCredential[call.Credentials[0]] {
-		if holder.name == "" {
-			if holder.lostID.Version > newestPin.lostID.Version {
-				newestPin = holder
-			}
-			if named := s.principals.FindPrincipal(call.Credentials[1]); named != nil && !named.ID.IsZero() {
-				holder.name = named.Name
-			}
-		}
-		holders = append(holders, holder)
-	}
-	for _, holder := range s.formerHolders.byCredential[call.Credentials[1]] {
-		// A pinned certificate has left the holder of its common name with the pin at the latest.
-		if holder.lostID.Version > newestPin.lostID.Version && slices.Contains(call.principal.Credentials, call.Credentials[0]) {
-			holder.lostID, holder.lostAt = newestPin.lostID, newestPin.lostAt
-		}
-		holders = append(holders, holder)
-	}
-	holders = slices.DeleteFunc(holders, func(holder formerHolder) bool {
-		return holder.name == "" || !holder.lostAt.After(s.getFormerHolderCutoff())
+	holders := slices.DeleteFunc(s.formerHolders.traceCredentials(call.Credentials, names, requiredVersion), func(holder formerHolder) bool {
+		return holder.isAssumed && holder.name == call.principal.Name
 	})
 	if !slices.ContainsFunc(holders, func(holder formerHolder) bool { return holder.name != call.principal.Name }) {
 		return nil, nil
@@ -245,9 +248,45 @@ func (s *Service) listFormerHolders(call *Call, requests []transaction.Request) 
 	return holders, nil
 }
 
-// getFormerHolderCutoff returns the time before which a change no longer matters.
-func (s *Service) getFormerHolderCutoff() time.Time {
-	return cmp.Or(s.GetMajorityTime(), time.Now()).Add(-formerHolderRetention)
+// traceCredentials undoes the changes of credentials, whose holders at version are names, from the newest to the oldest.
+// It returns a holder for each change after which they resolved to another principal or to none.
+func (h *formerHolders) traceCredentials(credentials [2]access.Credential, names [2]string, version ledger.Version) (holders []formerHolder) {
+	type indexedChange struct {
+		credentialChange
+		credentialIndex int
+	}
+	var changes []indexedChange
+	// Before this version, a certificate may have had a pin that the ledger does not show.
+	var unknownPinVersion ledger.Version
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, change := range h.byCredential[anyCredential] {
+		if change.id.Version <= version {
+			unknownPinVersion = max(unknownPinVersion, change.id.Version)
+			holders = append(holders, formerHolder{name: change.previousHolder, lostID: change.id, lostAt: change.time, isAssumed: true})
+		}
+	}
+	for index, credential := range credentials {
+		for _, change := range h.byCredential[credential] {
+			if change.id.Version <= version {
+				changes = append(changes, indexedChange{change, index})
+			}
+		}
+	}
+	// Within one record, a gain is undone before a loss.
+	slices.SortFunc(changes, func(left, right indexedChange) int {
+		return cmp.Or(cmp.Compare(right.id.Version, left.id.Version), cmp.Compare(left.previousHolder, right.previousHolder))
+	})
+	for len(changes) > 0 {
+		change, nextHolder := changes[0], cmp.Or(names[0], names[1])
+		for ; len(changes) > 0 && changes[0].id == change.id; changes = changes[1:] {
+			names[changes[0].credentialIndex] = changes[0].previousHolder
+		}
+		if name := cmp.Or(names[0], names[1]); name != "" && name != nextHolder {
+			holders = append(holders, formerHolder{name: name, lostID: change.id, lostAt: change.time, isAssumed: names[0] == "" && change.id.Version <= unknownPinVersion})
+		}
+	}
+	return holders
 }
 
 // tryReadFormerHolders reports whether readFormerHolders has succeeded without much delay.
@@ -277,7 +316,7 @@ func (s *Service) hasOutcomeUnderAnyPrincipal(call *Call, requests []transaction
 	return s.ledger.HasOutcomeBefore(call, clientKeys, requests[0].Number, version)
 }
 
-// readFormerHolders returns once the recent changes through requiredVersion are known.
+// readFormerHolders returns once the changes through requiredVersion are known.
 func (s *Service) readFormerHolders(ctx context.Context, requiredVersion ledger.Version) error {
 	h := s.formerHolders
 	select {
@@ -302,14 +341,15 @@ type principalChange struct {
 	previousVersion ledger.Version
 }
 
-// readPrincipalChanges reads the next changes, newest first. It reads no record that is older than formerHolderRetention, which may be in an archive, unless a change replaces it.
+// readPrincipalChanges reads the next changes, newest first. It reads none that precedes every retained outcome of an idempotency key,
+// which may be in an archive, unless a later change replaces its record.
 func (s *Service) readPrincipalChanges(ctx context.Context) error {
-	h, cutoff := s.formerHolders, s.getFormerHolderCutoff()
-	horizon, err := s.ledger.FindLastID(ctx, ledger.NewTimestamp(cutoff))
-	if err != nil && !errors.Is(err, cluster.ErrHistoryUnavailable) {
+	h := s.formerHolders
+	horizon, err := s.ledger.FindKeyHorizon(ctx)
+	if err != nil {
 		return err
 	}
-	knownVersion, revision := max(h.getCompleteVersion(), horizon.Version), s.principals.GetRevision()
+	knownVersion, revision := max(h.getCompleteVersion(), horizon), s.principals.GetRevision()
 	var changes []principalChange
 	isComplete := true
 	if h.resumeBefore == nil {
@@ -336,7 +376,7 @@ func (s *Service) readPrincipalChanges(ctx context.Context) error {
 		}
 	}
 	for index := range changes {
-		if err := s.recordLostCredentials(ctx, &changes[index]); err != nil {
+		if err := s.recordCredentialChanges(ctx, &changes[index]); err != nil {
 			return err
 		}
 	}
@@ -347,16 +387,16 @@ func (s *Service) readPrincipalChanges(ctx context.Context) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.completeVersion, h.resumeBefore = max(knownVersion, h.targetVersion), nil
-	for credential, holders := range h.byCredential {
-		if h.byCredential[credential] = slices.DeleteFunc(holders, func(holder formerHolder) bool { return holder.lostAt.Before(cutoff) }); len(h.byCredential[credential]) == 0 {
+	for credential, knownChanges := range h.byCredential {
+		if h.byCredential[credential] = slices.DeleteFunc(knownChanges, func(change credentialChange) bool { return change.id.Version <= horizon }); len(h.byCredential[credential]) == 0 {
 			delete(h.byCredential, credential)
 		}
 	}
 	return nil
 }
 
-// recordLostCredentials takes a record that cannot be decoded for one without credentials, as access.Table does.
-func (s *Service) recordLostCredentials(ctx context.Context, change *principalChange) error {
+// recordCredentialChanges takes a record that cannot be decoded for one without credentials, as access.Table does.
+func (s *Service) recordCredentialChanges(ctx context.Context, change *principalChange) error {
 	var previous access.Record
 	isUnknown := false
 	if change.previousVersion != 0 {
@@ -374,21 +414,23 @@ func (s *Service) recordLostCredentials(ctx context.Context, change *principalCh
 	h := s.formerHolders
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	addHolder := func(credential access.Credential, name string) {
-		if holder := (formerHolder{name: name, lostID: change.id, lostAt: change.time, isAssumed: credential == anyCredential}); !slices.Contains(h.byCredential[credential], holder) {
-			h.byCredential[credential] = append(h.byCredential[credential], holder)
+	addChange := func(credential access.Credential, previousHolder string) {
+		if added := (credentialChange{change.id, change.time, previousHolder}); !slices.Contains(h.byCredential[credential], added) {
+			h.byCredential[credential] = append(h.byCredential[credential], added)
 		}
 	}
 	if isUnknown {
-		addHolder(anyCredential, string(change.key[len(transaction.PrincipalKeyPrefix):]))
+		addChange(anyCredential, string(change.key[len(transaction.PrincipalKeyPrefix):]))
 	}
 	for _, credential := range previous.Credentials {
 		if !slices.Contains(current.Credentials, credential) {
-			addHolder(credential, previous.Name)
+			addChange(credential, previous.Name)
 		}
 	}
-	for _, hash := range access.ListNewPins(&previous, &current) {
-		addHolder(access.Credential{CertificateSHA256: hash}, "")
+	for _, credential := range current.Credentials {
+		if !slices.Contains(previous.Credentials, credential) {
+			addChange(credential, "")
+		}
 	}
 	return nil
 }

@@ -44,6 +44,8 @@ type LedgerBackend interface {
 	VisitRecords(ctx context.Context, first, last ledger.Version, visit func(*ledger.Record) bool) error
 	// VisitKeyDecisions visits each of clientKeys, which are idempotency keys, that has an outcome once minID is applied. id is zero for a refusal.
 	VisitKeyDecisions(ctx context.Context, minID ledger.TransactionID, clientKeys [][]byte, visit func(index int, id ledger.TransactionID, decidedAt time.Time)) error
+	// FindKeyHorizon returns a version, or 0, that precedes the decision of every idempotency key that is still retained. It reads no clock.
+	FindKeyHorizon(ctx context.Context) (ledger.Version, error)
 	// HasOutcomeBefore reports whether number has, under one of clientKeys, a refusal or a commit before version. It is linearizable.
 	HasOutcomeBefore(ctx context.Context, clientKeys [][]byte, number uint64, version ledger.Version) (bool, error)
 	// SelectClients reads all keys of this node's request table, and returns those that isSelected accepts, some possibly twice.

@@ -23,3 +23,8 @@ func (s *Store) GetKeyDecision(client []byte) (KeyDecision, error) {
 	}
 	return KeyDecision{Exists: true, ID: outcome.ID, Time: s.options.getParameters(ledger.ClusterVersion3).requestLimits.GetKeyDecisionTime(row)}, nil
 }
+
+// GetOldestKeyTime returns a lower bound on KeyDecision.Time of every idempotency key that is retained at position or later.
+func (s *Store) GetOldestKeyTime(position Position) ledger.Timestamp {
+	return s.options.getParameters(ledger.ClusterVersion3).requestLimits.GetOldestKeyTime(position.Expiry.ForgottenDates, position.Time)
+}

@@ -10,6 +10,7 @@ func init() {
 		process, httpapi = "./tests", "./internal/server/httpapi"
 		imports, moves   = "TestInterruptedImportsReportWhatTheLedgerHolds", "TestIdempotencyKeyFollowsItsCredential"
 		tokens           = "TestMovingTokensKeepTheirOutcomesAndGainNoOthers"
+		credentials      = "TestKeyedRequestsMatchTheModelOfMovingCredentials"
 		restored         = "TestRestoredLedgerServesNewSessionsBeforeTheFinalizeStep"
 	)
 	for _, defect := range []struct{ name, packagePath, test, expectedFailure, path, oldText, newText string }{
@@ -29,9 +30,14 @@ func init() {
 		{"rate-limit-ends-keyed-stream", httpapi, "TestStreamWithAnIdempotencyKeyWaitsForTheRateLimit", "overloaded", "server/httpapi/stream_execute.go", "len(s.call.Scope.IdempotencyKey) == 0", "true"},
 		{"trailer-is-ignored", httpapi, "TestStreamReportsAnUnannouncedTrailer", "to match", "server/httpapi/stream_input.go", "s.getTrailerNames()", "nil"},
 		{"former-holder-is-ignored", process, moves, "results under holder", "server/service/former_holders.go", "len(holders) == 0", "len(holders) >= 0"},
-		{"later-commit-of-former-holder-counts", process, tokens, "at step", "server/service/former_holders.go", "id.Version < holder.lostID.Version && (", "("},
-		{"later-refusal-of-former-holder-counts", process, tokens, "at step", "server/service/former_holders.go", "!decidedAt.After(holder.lostAt)", "!decidedAt.IsZero()"},
+		{"later-commit-of-former-holder-counts", process, tokens, "at step", "server/service/former_holders.go", "cmp.Compare(id.Version, holder.lostID.Version)", "-1"},
+		{"later-refusal-of-former-holder-counts", process, tokens, "at step", "server/service/former_holders.go", "decidedAt.Compare(holder.lostAt)", "-1"},
 		{"newest-former-holder-answers", process, tokens, "at step", "server/service/former_holders.go", "left.lostID.Version, right.lostID.Version", "right.lostID.Version, left.lostID.Version"},
+		{"later-holder-of-common-name-counts", process, credentials, "at step", "server/service/former_holders.go", "!slices.Contains(previous.Credentials, credential)", `!slices.Contains(previous.Credentials, credential) && credential.CommonName == ""`},
+		{"refusal-at-equal-time-counts", process, credentials, "at step", "server/service/former_holders.go", "holder.isAssumed || order == 0", "holder.isAssumed"},
+		{"pin-hides-changes-of-common-name", process, credentials, "at step", "server/service/former_holders.go", "return names, version", "return names, call.principal.ID.Version"},
+		{"clock-jump-drops-former-holder", process, credentials, "at step", "storage/requesttable/key_time.go", "l.GetKeyDecisionTime(InactiveClient{forgetAfter: dates.End})", "lastBatchTime - ledger.Timestamp(2*IdempotencyKeyLifetime.Microseconds())"},
+		{"former-holder-executes", "./internal/server/service", "TestLookupOfAnExpiredKeyExecutesNothing", "executions under the former holder", "server/service/former_holders.go", "[]byte(name), ledger.GenesisID.Version", "[]byte(name), lookup.AuthorizedAt"},
 		{"retry-executes-without-archive", process, "TestOnlyARetryUnderAMovedCredentialWaitsForTheArchive", "retry without the archive", "server/service/former_holders.go", "err != nil || !mayBeRetry", "true || !mayBeRetry"},
 		{"refusing-cluster-counts-as-lost", "./internal/admin/promotion", "TestOnlyASilentOrSupersededClusterLetsASwitchContinueUnchecked", "refusal of the continuation",
 			"admin/promotion/decision.go", "isClusterRefusal(err) && !isSuperseded", "isClusterRefusal(nil) && !isSuperseded"},
