@@ -5,6 +5,7 @@ package tests
 import (
 	"cmp"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -115,7 +116,7 @@ func TestKeyedRequestsMatchTheModelOfMovingCredentials(t *testing.T) {
 		t.Skip("setClockOffset needs root on Linux on x86-64")
 	}
 	t.Parallel()
-	const stepCount = 1200
+	const stepCount, unprovenMessage = 1200, "another principal has an outcome"
 	ctx, random := newContext(t), rand.New(rand.NewPCG(470, 0))
 	c := startCluster(ctx, t, localcluster.Options{NodeCount: 1, UseTLS: true})
 	node := c.Nodes[0]
@@ -225,17 +226,19 @@ func TestKeyedRequestsMatchTheModelOfMovingCredentials(t *testing.T) {
 		}
 		kind, expected := model.predictAnswer(caller, key, line)
 		kindCounts[kind]++
-		if kind == "unknown" {
-			var body string
-			waitUntil(ctx, t, "the request is answered", func() bool {
-				body = caller.readResponseBody(key, line)
-				return body != "" && !strings.Contains(body, `"unavailable"`)
-			})
-			require.Regexp(t, `(?s)"unknown".*another principal|another principal.*"unknown"`, body, "answer to a request with an unproven outcome at step %d", step)
-			continue
-		}
-		actual := caller.sendTransaction(line, "Idempotency-Key", key)
+		var body string
+		waitUntil(ctx, t, "the request is answered", func() bool {
+			body = caller.readResponseBody(key, line)
+			isTransient := slices.ContainsFunc([]string{`"unavailable"`, `"timeout"`, `"quorum_lost"`, `"overloaded"`}, func(code string) bool { return strings.Contains(body, code) })
+			return body != "" && (!isTransient || strings.Contains(body, unprovenMessage))
+		})
+		var actual wireResult
+		require.NoError(t, json.Unmarshal([]byte(body), &actual), "answer at step %d", step)
 		switch {
+		case kind == "unknown":
+			require.Contains(t, body, unprovenMessage, "answer to a request with an unproven outcome at step %d", step)
+			require.Equal(t, "unknown", actual.Outcome, "outcome at step %d", step)
+			continue
 		case kind == "retry":
 			require.Equal(t, expected, actual, "result of a retry at step %d", step)
 			continue

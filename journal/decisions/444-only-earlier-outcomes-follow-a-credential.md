@@ -31,3 +31,5 @@ It can be another client's first attempt, which then needs another key. It affec
 A first version answered 503, whose outcome `not_submitted` is misleading for a request that may have committed.
 
 **Limit.** Tokens of one principal share its keys, so a moved token also inherits those that another token used before the move.
+
+[470](470-ownership-follows-the-ledgers-order.md) replaces the treatment of equal times, of pins and of the 48 hours.
