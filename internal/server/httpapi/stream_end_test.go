@@ -26,8 +26,8 @@ func (settledLedger) ConfirmClusterVersion(context.Context, ledger.ClusterVersio
 	return ledger.MaxClusterVersion, nil
 }
 
-func (settledLedger) FindLastID(context.Context, ledger.Timestamp) (ledger.TransactionID, error) {
-	return ledger.TransactionID{Term: 2, Version: 1 << 20}, nil
+func (settledLedger) FindKeyHorizon(context.Context) (ledger.Version, error) {
+	return 1 << 20, nil
 }
 
 func TestStreamWithAnIdempotencyKeyWaitsForTheRateLimit(t *testing.T) {
