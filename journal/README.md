@@ -65,6 +65,7 @@ A new entry takes the next free number, and gets a row here.
 | [403](decisions/403-a-key-follows-its-credential.md) | How does an idempotency key survive a move of its credential? | Ask the leader under each former holder | No repeat, and no new format |
 | [444](decisions/444-only-earlier-outcomes-follow-a-credential.md) | Which outcomes follow a moved credential? | Those from before the move, dated in the entry node's request table | A former principal's later keys suppress no write |
 | [445](decisions/445-evidence-of-an-earlier-promotion.md) | What shows an earlier promotion? | Its published statement, or nodes held with the state of a file of 0.3.0 | A repeat completes it, and decides no second genesis |
+| [470](decisions/470-ownership-follows-the-ledgers-order.md) | When is an outcome under another principal the caller's? | If the ledger's order proves it; otherwise the outcome is unknown | Four wrong answers end, and no wall clock is read |
 
 ## Ledger and write-ahead log
 
@@ -199,6 +200,8 @@ A new entry takes the next free number, and gets a row here.
 | [420](decisions/420-repairs-on-a-standby.md) | How does a standby repair its files? | The members' scrub, repairer and marker, with its own sources | A switch verifies the standby before the fence |
 | [421](decisions/421-leaving-a-slow-member.md) | When does a standby leave a member? | After 2 s without a page, or a round that waited 1 s | Lag with a paused member 10.2 s to 2.2 s |
 | [422](decisions/422-index-of-refusals.md) | How are refusals exported under the fence? | An index in memory, built before the fence | `prepare` takes 0.27 s with 8,640,000 keys |
+| [449](decisions/449-a-standby-node-that-moves.md) | What does a sync marker prove once a standby node has moved? | The promotion names one marker for each node, and a restarted node excludes no earlier promotion | No old disk votes, and no second history starts |
+| [450](decisions/450-damage-around-a-promotion.md) | What does a node do about damage around a promotion? | It repairs after the decision, and reports a truncation before it | A damaged successor serves, and a failover waits for the node with the records |
 
 ## Archive
 
@@ -237,6 +240,9 @@ A new entry takes the next free number, and gets a row here.
 | [431](decisions/431-settings-in-replaced-entries.md) | What is merged from an entry that never committed, and beyond 32 rules? | Only a principal's restriction; the operator names the rules to drop | No policy or rule ends by default |
 | [432](decisions/432-what-an-audit-by-time-reads.md) | What must an audit check before it succeeds? | Every removal, and the newest time evidence | No exit status 0 for an unchecked removal or a misdated record |
 | [433](decisions/433-old-disks-in-a-replacement.md) | Who checks a replaced member's old disk? | The leader, before the removal | No last copy is given up, and readiness is as fast as before |
+| [454](decisions/454-read-at-of-a-refusal-without-a-version.md) | How does a refused addition advance the session token? | A linearizable read on the entry node | No older session read, with no change of a client |
+| [455](decisions/455-restore-reads-the-whole-shared-history.md) | Does a restore read old shared chunks? | All, unless a flag says otherwise | Exit status 0 means a usable history |
+| [456](decisions/456-saving-principals-before-a-refusal.md) | When must the saved principals be durable? | Before a 401 | No refused credential returns after a crash |
 
 ## Audit
 
@@ -307,6 +313,8 @@ A new entry takes the next free number, and gets a row here.
 | [425](decisions/425-progress-of-attempts.md) | How do Java and TypeScript bound attempts and connections? | Own progress timers, a measured hedge delay, and a growing window of calls | 3,000 concurrent puts commit, and large writes pass two paused nodes |
 | [426](decisions/426-actions-after-failures.md) | Which failures do calls, watches and senders retry? | One table, and a matrix that tests all four clients | No watch or sender ends at a brief fault |
 | [427](decisions/427-candidates-of-a-successor.md) | Where does a client behind a proxy go after a promotion? | It keeps its endpoints, and tries the successor's as candidates | A terminal behind a firewall keeps working |
+| [473](decisions/473-probe-before-a-large-write.md) | How do Java and TypeScript tell a paused node from a slow uplink? | A probe of `/readyz` selects the node of a slow large write | A first write of 70 kB at 20 kB/s commits in 3.7 s, where it timed out |
+| [474](decisions/474-growth-of-the-call-window.md) | How does the TypeScript client's window grow? | Also with time, while the event loop is idle | 1,000 gets at a round trip of 700 ms succeed in 2.8 s, where 231 failed |
 
 ## Upgrades
 
@@ -421,3 +429,4 @@ A new entry takes the next free number, and gets a row here.
 | [465](decisions/465-test-of-order-and-succession-fixes.md) | The fixes of order and of succession | Three bugs, two of them regressions |
 | [466](decisions/466-test-of-access-and-client-fixes.md) | The fixes of access and of the clients' state | Four regressions |
 | [467](decisions/467-test-of-promotion-and-standby-fixes.md) | The fixes of promotions and of a running standby | Six older bugs, two of them losses |
+| [468](decisions/468-test-of-client-stalls-and-moved-keys.md) | The fixes of the clients' stalls, and of keys whose credential moves | Six bugs, four of them regressions |
