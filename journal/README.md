@@ -388,6 +388,7 @@ A new entry takes the next free number, and gets a row here.
 | [320](decisions/320-where-the-time-goes.md) | Where the time goes at full size | The p99 is 3.2 times the limit in the emulation. On five shared machines, steal time saturates the terminals |
 | [321](decisions/321-where-the-full-size-breaks.md) | Where the full size breaks | At 42,000/s on shared machines, with no headroom during a rebuild, and under a leader with slow reads. Nothing was lost |
 | [322](decisions/322-where-the-time-goes-in-release-0.3.0.md) | Where the time goes in release 0.3.0 | Calm, the median is 1.6 times the limit and the p99 3.5 to 7. With a rebuild and one slow machine, the rate was not kept. A wiped node served after 15 minutes |
+| [480](decisions/480-the-cost-of-the-fixes-for-the-main-job.md) | The main job before and after the fixes since 0.3.0, with a small state | No difference beyond the spread of three pairs |
 
 ## Reviews and independent checks
 
