@@ -56,10 +56,31 @@ func (c *storageCluster) getArchiveStatus(node *localcluster.Node) cluster.Archi
 	return *getStatus(c.ctx, c.t, node).Archive
 }
 
+// waitUntilAttested does not cover the chunks that a rebuilt node has skipped, which it can never attest.
+func (c *storageCluster) waitUntilAttested() {
+	c.t.Helper()
+	waitUntil(c.ctx, c.t, "every node has attested the sealed chunks", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(c.target.GetLedgerDirectory(), "*.open"))
+		if len(paths) != 1 {
+			return false
+		}
+		open, _ := ledger.ParseChunkName(filepath.Base(paths[0]))
+		return !slices.ContainsFunc(c.Nodes, func(node *localcluster.Node) bool {
+			return c.getArchiveStatus(node).ArchivedVersion+1 < open.FirstVersion
+		})
+	})
+}
+
 // rebuildTarget replaces the target's disk with an empty one, after the peers have trimmed their WALs.
 func (c *storageCluster) rebuildTarget() {
 	c.t.Helper()
 	c.trimWALs(c.Nodes...)
+	c.replaceTargetDisk()
+}
+
+// replaceTargetDisk follows trimWALs.
+func (c *storageCluster) replaceTargetDisk() {
+	c.t.Helper()
 	require.NoError(c.t, c.target.Terminate(c.ctx))
 	require.NoError(c.t, c.target.WipeDisk())
 	require.NoError(c.t, c.target.Start())
@@ -103,16 +124,7 @@ func (c *storageCluster) auditWithArchive(location string) {
 		last := getLastArchivableVersion(t, c.Cluster, status.Committed.Version)
 		return status.Archive.RestorableVersion >= last && status.Archive.LagSeconds == 0
 	})
-	waitUntil(c.ctx, t, "every node has attested the sealed chunks", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(directory, "*.open"))
-		if len(paths) != 1 {
-			return false
-		}
-		open, _ := ledger.ParseChunkName(filepath.Base(paths[0]))
-		return !slices.ContainsFunc(c.Nodes, func(node *localcluster.Node) bool {
-			return c.getArchiveStatus(node).ArchivedVersion+1 < open.FirstVersion
-		})
-	})
+	c.waitUntilAttested()
 	require.NoError(t, c.Stop(c.ctx))
 	runAudit := func(arguments ...string) string {
 		return runCommand(c.ctx, t, append([]string{"audit", "--archive", location}, arguments...)...)
@@ -140,7 +152,10 @@ func TestDirectoryArchive(t *testing.T) {
 	t.Parallel()
 	location := t.TempDir()
 	c, firstID := startArchivingCluster(t, location)
-	c.rebuildTarget()
+	c.trimWALs(c.Nodes...)
+	// No chunk is sealed after the rebuild, so the audit needs the old disk's attestation of the newest one.
+	c.waitUntilAttested()
+	c.replaceTargetDisk()
 	c.requirePrunedRecord(firstID)
 	c.auditWithArchive(location)
 

@@ -18,4 +18,11 @@ The ranges overlap in each row, so these runs show neither a cost nor a gain. Th
 Each fix had a new model tester, as far as time allowed. Those testers found 31 bugs in or beside the fixes, of which 16 were regressions ([463](463-test-of-prefixes-and-restored-settings.md) to [468](468-test-of-client-stalls-and-moved-keys.md)).
 The lookup of an `Idempotency-Key` under its credential's former holders gave new wrong answers twice, until [470](470-ownership-follows-the-ledgers-order.md) stated one rule for it.
 
-These second fixes have had no tester: [430](430-a-standby-that-missed-a-new-key.md) to 437, 442, 445, 449, 450, 454 to 456, 470, 473 and 474. Nobody has read the changed tests of 435 to 437, 449, 454 to 456 and 470 either.
+These second fixes have had no tester: [430](430-a-standby-that-missed-a-new-key.md) to 437, 442, 445, 449, 450, 454 to 456, 470, 473 and 474.
+A model reader found five of their changed tests less strict, and they are not yet restored:
+
+- `TestCostOfOperationsGrowsLogarithmicallyWithAge` no longer bounds a default restore, which now reads the whole shared history.
+- `TestKeyColumnNameInOrdinaryRowsIsData` no longer imports its table without `HeaderLine`.
+- `TestDrillOfALostSite` passes `--confirm-never-served`, and does not check the refusal without it.
+- The test of additions' answers ignores the new `read_at`.
+- `TestBucketsOfTheEarlierReleaseKeepTheirAge` no longer has a first poll after 11 minutes.
