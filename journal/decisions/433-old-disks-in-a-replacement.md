@@ -12,3 +12,6 @@
 **Cost.** This gives up part of [decision 171](171-held-versions.md): the leader reads the whole archive for the replacement of a dead member. That member stays a voter meanwhile, for at least 45 minutes per TB, so a cluster of three tolerates no further failure in that time.
 After 30 s an alarm names the wait, and `member remove --disk-lost`, which ends it. A leader keeps its reads across failed attempts, but a new leader begins again.
 A member that answers needs no such read, and only waits up to a second for the check. A leader of release 0.3.0 makes no check.
+
+**Test.** The mutation `stale-settings/old-disk-ignored` survived the process test in one of two runs of CI. Probably a running node found the damaged chunk by itself, which keeps the member for another reason.
+The process test is unchanged, and the mutation now names `TestReplacedVoterMayHoldTheChunksBeforeItsDeclaration`, which has no race.

@@ -10,6 +10,7 @@ import (
 	"hubbard.example/ledgerkv/internal/replication/catchup"
 	"hubbard.example/ledgerkv/internal/replication/membership"
 	"hubbard.example/ledgerkv/internal/replication/repair"
+	"hubbard.example/ledgerkv/internal/replication/replica"
 	"hubbard.example/ledgerkv/internal/storage/archiver"
 	"hubbard.example/ledgerkv/ledger"
 )
@@ -21,8 +22,8 @@ import (
 const oldDiskAlarmDelay = 30 * time.Second
 
 // findLastUndeclaredVersion returns 0 if member id has declared every chunk that it can have.
-func (g *Guard) findLastUndeclaredVersion(id ledger.NodeID) ledger.Version {
-	declared := g.getFirstPossibleVersion(g.current.GetStatus(), id)
+func (g *Guard) findLastUndeclaredVersion(status replica.Status, id ledger.NodeID) ledger.Version {
+	declared := g.getFirstPossibleVersion(status, id)
 	if g.Archiver == nil || declared == membership.NoHeldVersion || declared <= max(g.Config.Genesis.GetFirstAvailableVersion(), g.getAcceptedLossVersion()+1) {
 		return 0
 	}
@@ -31,7 +32,7 @@ func (g *Guard) findLastUndeclaredVersion(id ledger.NodeID) ledger.Version {
 
 // MayHoldUndeclaredChunks implements replica.Options.MayHoldUndeclaredChunks.
 func (g *Guard) MayHoldUndeclaredChunks(id ledger.NodeID, now time.Time) bool {
-	if g.findLastUndeclaredVersion(id) == 0 {
+	if g.findLastUndeclaredVersion(g.current.GetStatus(), id) == 0 {
 		return false
 	}
 	result, members := g.oldDiskCheck.Load(), g.current.GetStatus().Membership
@@ -43,7 +44,7 @@ func (g *Guard) listOldDiskIDs() (members *ledger.Membership, ids []ledger.NodeI
 	status := g.current.GetStatus()
 	if status.Membership != nil && status.LeaderID == g.Config.NodeID {
 		for _, node := range status.Membership.Nodes {
-			if node.ReplacedID != 0 && !node.IsLearner && g.findLastUndeclaredVersion(node.ReplacedID) != 0 {
+			if node.ReplacedID != 0 && !node.IsLearner && g.findLastUndeclaredVersion(status, node.ReplacedID) != 0 {
 				ids = append(ids, node.ReplacedID)
 			}
 		}
@@ -76,7 +77,7 @@ func (g *Guard) checkOldDisks(ctx context.Context) {
 		previous, result := g.oldDiskCheck.Load(), &lostMemberCheck{membershipVersion: members.Version}
 		for _, id := range ids {
 			checked := removal{
-				members: members, leavingIDs: []ledger.NodeID{id}, last: g.findLastUndeclaredVersion(id), isLost: g.isLost,
+				members: members, leavingIDs: []ledger.NodeID{id}, last: g.findLastUndeclaredVersion(g.current.GetStatus(), id), isLost: g.isLost,
 				includesOldDisks: true, verified: verified, resumesFrom: firstStartedAt,
 			}
 			if err := g.checkOldDisk(ctx, checked); err == nil {

@@ -34,3 +34,14 @@ func TestOldDiskMayHoldEveryChunkAfterAnAcceptedLoss(t *testing.T) {
 		require.Equal(t, expected, member.GetFirstVersion(), "first version of a member that declared %d", declared)
 	}
 }
+
+func TestReplacedVoterMayHoldTheChunksBeforeItsDeclaration(t *testing.T) {
+	g := (&Service{Config: &config.Config{Genesis: &ledger.Genesis{}}}).NewGuard(new(instance.Instance))
+	g.Archiver = archiver.NewArchiver(archiver.Options{Genesis: g.Config.Genesis, AcceptedLossVersion: 100, FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
+	var status replica.Status
+	status.Membership, status.ClusterVersion = &ledger.Membership{Nodes: []ledger.Node{{Member: ledger.Member{ID: 1}}}}, ledger.ClusterVersion3
+	for declared, expected := range map[ledger.Version]ledger.Version{101: 0, 5000: 4999} {
+		g.declarations.Store(&declarations{held: membership.HeldVersions{1: declared}})
+		require.Equal(t, expected, g.findLastUndeclaredVersion(status, 1), "last undeclared version of a voter that declared %d", declared)
+	}
+}

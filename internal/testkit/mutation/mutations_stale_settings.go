@@ -20,7 +20,7 @@ func init() {
 			replaceText("storage/deletionindex/repair_wait.go", "state.completeAt = startedAt", "_ = startedAt")),
 		newMutation("oldest-evidence-used", "./audit", "TestTimeBetweenOppositeClockJumpsIsUncertain", "the audit trusts a misdated record",
 			replaceText("../audit/time_search.go", "key: []byte(ledger.TimeEvidenceKey)}", "key: []byte(ledger.TimeEvidenceKey), to: first}")),
-		newMutation("old-disk-ignored", "./tests", "TestReplacedSilentVoterStaysUntilTheChunksBeforeItsDeclarationAreRead", "the possible holder of the last copy is removed",
+		newMutation("old-disk-ignored", "./internal/server/copies", "TestReplacedVoterMayHoldTheChunksBeforeItsDeclaration", "last undeclared version",
 			replaceText("server/copies/old_disks.go", "	return declared - 1", "	return 0")),
 	)
 }
