@@ -26,12 +26,24 @@ const (
 // It precedes that request's response and leaves no debt, so it never delays a later request with a credential.
 type anonymousShare struct {
 	limiter *rate.Limiter
-	// turn admits one waiter to limiter at a time, in order of arrival, so a connection that closes leaves no reservation behind.
+	// turn admits one caller to limiter at a time, in order of arrival, so a connection that closes leaves no reservation behind.
+	// Only its holder reads the clock for limiter, which would credit an interval twice if it got the times out of order.
 	turn chan struct{}
 }
 
 func newAnonymousShare() anonymousShare {
 	return anonymousShare{rate.NewLimiter(sharedUnitsPerSecond, sharedBurstUnits), make(chan struct{}, 1)}
+}
+
+// takeUnits reports false if the request would have to wait.
+func (s anonymousShare) takeUnits(getTime func() time.Time, unitCount int) (hasUnits bool) {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+		return s.limiter.AllowN(getTime(), unitCount)
+	default:
+		return false
+	}
 }
 
 // waitForUnits reports false if ctx ends first.
@@ -55,7 +67,7 @@ func (c *Connection) PaceAnonymousRequest(bodyBytes int, hasCredential func() bo
 		c.reservedRate = rate.NewLimiter(reservedUnitsPerSecond, maxAnonymousRequestUnits)
 	}
 	share, unitCount, now := c.port.anonymous, min(1+bodyBytes/anonymousUnitBytes, maxAnonymousRequestUnits), time.Now()
-	if c.reservedRate.AllowN(now, unitCount) || len(share.turn) == 0 && share.limiter.AllowN(now, unitCount) {
+	if c.reservedRate.AllowN(now, unitCount) || share.takeUnits(time.Now, unitCount) {
 		return false
 	}
 	if hasCredential() {

@@ -67,3 +67,32 @@ func TestProbesAndCredentialsNeedNoSharedRate(t *testing.T) {
 		exchangeLines(t, connection, "token"+strings.Repeat("x", random.IntN(200))+"\n", 200)
 	}
 }
+
+// One request is preempted after it has read the clock, while others arrive.
+func TestPreemptedRequestCreditsNoIntervalTwice(t *testing.T) {
+	const preemption, preemptionCount = 20 * time.Millisecond, 10
+	share, now, unitCount := newAnonymousShare(), time.Unix(1000, 0), 0
+	takeUnit := func(getTime func() time.Time) (hasUnit bool) {
+		if hasUnit = share.takeUnits(getTime, 1); hasUnit {
+			unitCount++
+		}
+		return hasUnit
+	}
+	getTime := func() time.Time { return now }
+	for range preemptionCount {
+		takeUnit(func() time.Time {
+			readTime := now
+			now = now.Add(preemption)
+			for range int(sharedUnitsPerSecond * preemption / time.Second) {
+				takeUnit(getTime)
+			}
+			return readTime
+		})
+		for range int(sharedUnitsPerSecond * preemption / time.Second) {
+			takeUnit(getTime)
+		}
+	}
+	const duration = preemptionCount * preemption
+	require.LessOrEqual(t, unitCount, sharedBurstUnits+int(sharedUnitsPerSecond*duration/time.Second), "units within %s", duration)
+	require.GreaterOrEqual(t, unitCount, int(sharedUnitsPerSecond*duration/time.Second), "the share is below its rate")
+}

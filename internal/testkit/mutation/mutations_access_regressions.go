@@ -13,6 +13,8 @@ func init() {
 			replaceText("replication/ledgerclock/clock.go", "now.Sub(s.ConfirmedAt) > maxConfirmationAge", "false")),
 		newMutation("probe-waits-for-shared-rate", clientport, testProbes, "response 0 of 1",
 			replaceText(share, "reservation.DelayFrom(now)", "time.Hour")),
+		newMutation("shared-rate-credits-interval-twice", clientport, "TestPreemptedRequestCreditsNoIntervalTwice", "units within",
+			replaceText(share, "defer func() { <-s.turn }()\n\t\treturn s.limiter.AllowN(", "<-s.turn\n\t\treturn s.limiter.AllowN(")),
 		newMutation("known-credential-is-paced", clientport, testProbes, "of 200",
 			replaceText(share, "if hasCredential() {", "if false {")),
 		newMutation("batch-outlasts-previous-client", "./tests", "TestConformanceOfABatchThatAnotherClientMayHaveDisclosed", "the first batch for the successor",
