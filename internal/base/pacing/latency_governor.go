@@ -68,6 +68,13 @@ func (g *LatencyGovernor) RecordLatency(now time.Time, latency time.Duration) {
 	}
 }
 
+// IsLate reports whether the small commits of the last window exceeded the latency that heavy work may cause.
+func (g *LatencyGovernor) IsLate(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.wasLate && now.Before(g.busyUntil)
+}
+
 func (g *LatencyGovernor) startWindow(now time.Time) {
 	g.windowStart, g.samples = now, g.samples[:0]
 	for _, budget := range g.budgets {

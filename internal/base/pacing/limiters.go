@@ -18,6 +18,8 @@ const (
 	rebuildRatePerGrowth     = 4
 	// rebuildSlack lets that work recover the time for which a busy host has not scheduled it. At the minimum rate it is about BurstBytes.
 	rebuildSlack = 15 * time.Millisecond
+	// deadlineSlack replaces rebuildSlack for work that has no time to spare. It also covers the pauses between the parts of a hash.
+	deadlineSlack = time.Second
 )
 
 // ByteLimiter blocks a task to keep it within a rate.
@@ -48,22 +50,32 @@ func NewThrottle(ctx context.Context, limiter ByteLimiter, counter interface{ Ad
 }
 
 // NewRebuildLimiter paces the work for a rebuilding peer by the latency of this node's small commits. All such work shares budget.
-func (g *Governor) NewRebuildLimiter(budget *Budget, maxBytesPerSecond int64) ByteLimiter {
-	return rebuildLimiter{g, budget, NewFixedLimiter(maxBytesPerSecond)}
+// getDeadlineRate returns the rate at which the work ends in time, which raises the minimum up to maxBytesPerSecond.
+func (g *Governor) NewRebuildLimiter(budget *Budget, maxBytesPerSecond int64, getDeadlineRate func() float64) ByteLimiter {
+	return rebuildLimiter{g, budget, NewFixedLimiter(maxBytesPerSecond), getDeadlineRate}
 }
 
 type rebuildLimiter struct {
-	governor *Governor
-	budget   *Budget
-	maximum  *rate.Limiter
+	governor        *Governor
+	budget          *Budget
+	maximum         *rate.Limiter
+	getDeadlineRate func() float64
 }
 
 // WaitN implements ByteLimiter, for any number of bytes.
 func (l rebuildLimiter) WaitN(ctx context.Context, bytes int) (err error) {
 	_, growth := l.governor.GetRates()
-	weight := MinRebuildBytesPerSecond / max(rebuildRatePerGrowth*growth, MinRebuildBytesPerSecond)
+	minRate, slack, burstBytes := max(rebuildRatePerGrowth*growth, MinRebuildBytesPerSecond), rebuildSlack, BurstBytes
+	if deadlineRate := l.getDeadlineRate(); deadlineRate > minRate {
+		// BurstBytes last under 3 ms at the highest rate, and a busy host oversleeps by more.
+		minRate, slack, burstBytes = deadlineRate, deadlineSlack, max(int(float64(l.maximum.Limit())*rebuildSlack.Seconds()), BurstBytes)
+	}
+	if l.maximum.Burst() != burstBytes {
+		l.maximum.SetBurst(burstBytes)
+	}
+	weight := MinRebuildBytesPerSecond / minRate
 	now := time.Now()
-	dueAt := now.Add(l.budget.ChargeWork(now.Add(-rebuildSlack), now, weight*float64(bytes)))
+	dueAt := now.Add(l.budget.ChargeWork(now.Add(-slack), now, weight*float64(bytes)))
 	for ; bytes > 0 && err == nil; bytes -= BurstBytes {
 		err = l.maximum.WaitN(ctx, min(bytes, BurstBytes))
 	}

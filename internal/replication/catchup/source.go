@@ -86,6 +86,13 @@ func (s *Source) ExpireLeases() {
 	}
 }
 
+// HasLease reports whether any receiver holds a lease.
+func (s *Source) HasLease() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.leases) > 0
+}
+
 // ReleaseAllLeases makes each receiver start its copy again.
 func (s *Source) ReleaseAllLeases() {
 	s.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/base/timing"
@@ -36,10 +37,11 @@ func newMaintainer(n *Node, current *instance.Instance) *maintainer {
 	m.scrubber = scrub.New(scrub.Options{
 		Config: n.config, Logger: n.logger, Disk: n.disk, Health: n.health, Progress: n.scrubs, Current: current,
 		ReportDamage: func(err error) bool { return m.repairer.ReportDamage(err) }, CompareState: m.reviewer.CompareScrubbedState,
+		IsBusy: func() bool { return m.repairer.HasRebuildingPeer() || n.hashes.RebuildBudget.IsLate(time.Now()) },
 	})
 	m.repairer = onlinerepair.New(onlinerepair.Options{
 		Config: n.config, Logger: n.logger, Peers: n.peers, Health: n.health, Current: current, Route: &n.sourceRoute, Archive: n.archive.getChunkSource(),
-		SourceLimiter: n.disk.Governor.NewRebuildLimiter(n.hashes.RebuildBudget, catchup.MaxBytesPerSecond), ScrubLimiter: m.scrubber.Limiter,
+		SourceLimiter: n.disk.Governor.NewRebuildLimiter(n.hashes.RebuildBudget, catchup.MaxBytesPerSecond, n.disk.GetRebuildCopyRate), ScrubLimiter: m.scrubber.Limiter,
 		NewCopyThrottle: n.newChunkCopyThrottle, GetStoreOptions: n.getStoreOptions, IsReady: func() bool { return n.GetStatus().Ready },
 		NewConfirmer: n.hashes.NewConfirmer, IsMismatchShared: m.reviewer.IsMismatchShared,
 	})

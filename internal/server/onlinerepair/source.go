@@ -38,6 +38,12 @@ func (r *Repairer) ReleaseAllLeases() {
 	}
 }
 
+// HasRebuildingPeer reports whether a peer holds a lease, as each one that copies files does at every member.
+func (r *Repairer) HasRebuildingPeer() bool {
+	source := r.source.Load()
+	return source != nil && source.HasLease()
+}
+
 // servePeers makes the replica a source for catch-up, unless its store is damaged.
 func (r *Repairer) servePeers(ctx context.Context) {
 	if r.Health.NeedsRebuild() {

@@ -45,6 +45,7 @@ func (s *Scrubber) scrubStore(ctx context.Context) (isWhole, continues bool) {
 	if !start.IsDigestNext && !verifyFiles(health.KindSnapshot, verifySnapshotFiles) || !verifyFiles(health.KindStore, verifyDigest) {
 		return false, false
 	}
+	s.isShortOfSpace.Store(false)
 	if scrubbed := committed.GetScrubbedState(); scrubbed != nil && committed.GetDamage() == nil {
 		s.CompareState(ctx, *scrubbed)
 	}

@@ -36,14 +36,21 @@ type Options struct {
 	ReportDamage func(error) bool
 	// CompareState compares a scrubbed state with the voters'. It reports its result itself.
 	CompareState func(context.Context, store.HashedState)
+	// IsBusy, unless nil, reports that a peer is rebuilding, or that this node's commits are late.
+	IsBusy func() bool
 }
 
 // Scrubber scrubs the files of one open replica.
 type Scrubber struct {
 	Options
 	// Limiter is shared by all passes, and by other reads of the same priority.
-	Limiter          *pacing.Limiter
-	localLedgerBytes atomic.Int64
+	Limiter                            *pacing.Limiter
+	requiredBytesPerSecond             atomic.Int64
+	activePassCount, cancellationCount atomic.Int32
+	// isPaused stops the passes, but no other user of Limiter.
+	isPaused atomic.Bool
+	// isShortOfSpace stays set until the end of a pass over the store.
+	isShortOfSpace atomic.Bool
 	// cancelDigestPass is nil until its first use.
 	cancelDigestPass atomic.Pointer[context.CancelFunc]
 }
@@ -59,10 +66,10 @@ func New(options Options) *Scrubber {
 func (s *Scrubber) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.adjustScrubRate(ctx) })
-	workers.Go(func() { repeatPass(ctx, &s.Progress.storeDueAt, s.scrubStore) })
-	workers.Go(func() { repeatPass(ctx, &s.Progress.chunksDueAt, s.scrubChunks) })
+	workers.Go(func() { s.repeatPass(ctx, &s.Progress.storeDueAt, s.scrubStore) })
+	workers.Go(func() { s.repeatPass(ctx, &s.Progress.chunksDueAt, s.scrubChunks) })
 	if s.Current.Follower == nil { // A standby has no log.
-		workers.Go(func() { repeatPass(ctx, new(time.Time), s.scrubLog) })
+		workers.Go(func() { s.repeatPass(ctx, new(time.Time), s.scrubLog) })
 	}
 	for timing.SleepUntilTick(ctx, scrubSaveInterval) {
 		s.saveScrubPosition()
@@ -72,22 +79,30 @@ func (s *Scrubber) Run(ctx context.Context) {
 }
 
 // repeatPass is the scheduler of every kind of pass. A pass that has only finished an interrupted one is followed by the next without a pause.
-func repeatPass(ctx context.Context, dueAt *time.Time, runPass func(context.Context) (isWhole, continues bool)) {
+func (s *Scrubber) repeatPass(ctx context.Context, dueAt *time.Time, runPass func(context.Context) (isWhole, continues bool)) {
 	for continues := true; continues && timing.SleepContext(ctx, max(time.Until(*dueAt), StartDelay)); {
 		var isWhole bool
-		if isWhole, continues = runPass(ctx); isWhole {
+		s.activePassCount.Add(1)
+		isWhole, continues = runPass(ctx)
+		if s.activePassCount.Add(-1); isWhole {
 			*dueAt = time.Now().Add(passInterval)
 		}
 	}
 }
 
-// CancelDigestPass releases the tables that the current pass over the store retains. The pass starts again.
+// CancelDigestPass releases the tables that the current pass over the store retains. The pass starts again, at a rate that retains fewer.
 func (s *Scrubber) CancelDigestPass() {
 	if cancel := s.cancelDigestPass.Load(); cancel != nil {
 		(*cancel)()
 	}
+	s.isShortOfSpace.Store(true)
+	s.cancellationCount.Add(1)
 }
 
 func (s *Scrubber) newThrottle(ctx context.Context, kind string) pacing.Throttle {
-	return pacing.NewThrottle(ctx, s.Limiter, s.Health.Metrics.ScrubbedBytes.WithLabelValues(kind))
+	throttle := pacing.NewThrottle(ctx, s.Limiter, s.Health.Metrics.ScrubbedBytes.WithLabelValues(kind))
+	return func(bytes int) error {
+		s.waitWhilePaused(ctx)
+		return throttle(bytes)
+	}
 }

@@ -117,7 +117,7 @@ func (r *Reviewer) StartStateHashes(scrubLimiter pacing.ByteLimiter, reportDamag
 	limiters := map[cosign.Priority]pacing.ByteLimiter{
 		cosign.PriorityScrub:   scrubLimiter,
 		cosign.PriorityExport:  r.Disk.Governor.NewLimiter(exportHashBytesPerSecond, r.Disk.GetStorePassRate),
-		cosign.PriorityRebuild: r.Disk.Governor.NewRebuildLimiter(r.RebuildBudget, rebuildHashBytesPerSecond),
+		cosign.PriorityRebuild: r.Disk.Governor.NewRebuildLimiter(r.RebuildBudget, rebuildHashBytesPerSecond, r.Disk.GetRebuildHashRate),
 	}
 	r.HashService = cosign.NewService(cosign.Options{
 		Store:  r.current.Replica.GetStore(),

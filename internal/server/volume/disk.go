@@ -20,6 +20,12 @@ const (
 	lowDiskFactor         = 2
 	// MaxStorePassDuration bounds a pass over the store. Until the pass ends, the store keeps every value that is overwritten.
 	MaxStorePassDuration = time.Hour
+	// A peer's rebuild should end within 20 minutes under any load. The receiver hashes its copy after
+	// rebuildCopyDuration, and so ends with the voters at about rebuildHashDuration. The later deltas follow.
+	rebuildCopyDuration = 11 * time.Minute
+	rebuildHashDuration = 14 * time.Minute
+	// typicalRowBytes is the uncompressed size of a small row. Rows that compress well take no less time to hash.
+	typicalRowBytes = 170
 )
 
 // Disk is the file system of a data directory.
@@ -29,6 +35,14 @@ type Disk struct {
 	Governor *pacing.Governor
 	// StoreBytes is the size of the store within the last minute.
 	StoreBytes atomic.Uint64
+	// RowBytes estimates what a hash of the store's rows reads.
+	RowBytes atomic.Uint64
+}
+
+// RecordStoreSize sets StoreBytes and RowBytes.
+func (d *Disk) RecordStoreSize(diskBytes, keyCount uint64) {
+	d.StoreBytes.Store(diskBytes)
+	d.RowBytes.Store(max(diskBytes, keyCount*typicalRowBytes))
 }
 
 // GetPath returns the path of an entry of the data directory.
@@ -39,6 +53,16 @@ func (d *Disk) GetPath(name string) string {
 // GetStorePassRate is the pacing.NeedFunc of a task that reads one view of the store, and retains its files meanwhile.
 func (d *Disk) GetStorePassRate(float64) float64 {
 	return float64(d.StoreBytes.Load()) / MaxStorePassDuration.Seconds()
+}
+
+// GetRebuildCopyRate returns the rate at which a source sends its store in time, in bytes per second.
+func (d *Disk) GetRebuildCopyRate() float64 {
+	return float64(d.StoreBytes.Load()) / rebuildCopyDuration.Seconds()
+}
+
+// GetRebuildHashRate returns the rate at which a voter hashes its rows in time, in bytes per second.
+func (d *Disk) GetRebuildHashRate() float64 {
+	return float64(d.RowBytes.Load()) / rebuildHashDuration.Seconds()
 }
 
 // GetSpace returns the free space, and the free space at which a node resumes after a full disk.
