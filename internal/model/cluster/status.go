@@ -68,6 +68,8 @@ type Status struct {
 	RollbackEpoch uint64               `json:"rollback_epoch"`
 	Committed     ledger.TransactionID `json:"committed"`
 	Members       []MemberStatus       `json:"members"`
+	// SlowMemberIDs holds the other members whose writes are slow, and whose writers may be moving to this node.
+	SlowMemberIDs []ledger.NodeID `json:"-"`
 
 	Placement
 	// Replication is nil unless the node leads.

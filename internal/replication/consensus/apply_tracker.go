@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/ledger"
 )
 
 // maxApplyLag, plus twice the commit latency, is how long a usable node may need to apply an entry that it knows of.
@@ -18,7 +19,9 @@ type applyTracker struct {
 	// pendingReplies holds Raft's reply for each call that awaits ConfirmApplied.
 	pendingReplies []*raftpb.Message
 
+	// leaderAppliedIndex is the highest that the leader of leaderTerm has reported.
 	leaderAppliedIndex cluster.LogIndex
+	leaderTerm         ledger.Term
 	targetIndex        cluster.LogIndex
 	targetDueAt        time.Time
 	// metApplyDeadline is set if the previous target was applied in time. It is false after a start.
@@ -31,6 +34,13 @@ func (a *applyTracker) confirmOldest() *raftpb.Message {
 	a.pendingReplies[0], a.pendingReplies = nil, a.pendingReplies[1:]
 	a.index = getEndPosition(reply.Entries).Index
 	return reply
+}
+
+// recordLeaderIndex keeps the maximum within a term, since an append that has waited in a queue or at a relay carries an index as old as itself.
+func (a *applyTracker) recordLeaderIndex(term ledger.Term, appliedIndex cluster.LogIndex) {
+	if term != a.leaderTerm || appliedIndex > a.leaderAppliedIndex {
+		a.leaderTerm, a.leaderAppliedIndex = term, appliedIndex
+	}
 }
 
 func (a *applyTracker) advanceTarget(lastIndex cluster.LogIndex, now time.Time, commitLatency time.Duration) {

@@ -88,7 +88,8 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		if message.GetType() == raftpb.MsgHeartbeat {
 			n.outbox.heartbeatTime = envelope.hints.heartbeatTime
 		}
-		n.replicatedIndex, n.applied.leaderAppliedIndex = envelope.hints.replicatedIndex, envelope.hints.appliedIndex
+		n.replicatedIndex = envelope.hints.replicatedIndex
+		n.applied.recordLeaderIndex(term, envelope.hints.appliedIndex)
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ type Flags uint8
 
 // The flags.
 const (
-	// FlagDelayed marks a node whose loop often runs late.
+	// FlagDelayed marks a node whose loop often runs late, or whose writes are slow.
 	FlagDelayed Flags = 1 << iota
 	// FlagLacksQuorum marks a leader that receives no messages from a majority.
 	FlagLacksQuorum
@@ -100,6 +100,7 @@ type Detector struct {
 	negligibleDelay time.Duration
 	router          router
 	links           linkSummary
+	writes          writeMonitor
 }
 
 type peer struct {
@@ -115,6 +116,7 @@ type peer struct {
 	// lastQueryAt outlives a probe.
 	lastQueryAt time.Time
 	estimate    linkmeter.Estimate
+	writes      peerWrites
 }
 
 // New returns the detector of a node that knows no leader. SetMembership must follow.
@@ -215,7 +217,7 @@ func (d *Detector) isLeading() bool {
 // GetReport returns the Report for a message that is sent now.
 func (d *Detector) GetReport() Report {
 	report := Report{Interval: d.pacer.interval, CommitLatency: d.GetMajorityLatency(), FalseAlarm: d.leader.falseAlarm.getValue(d.round.now)}
-	if d.stalls.isDelayed(d.round.now) {
+	if d.stalls.isDelayed(d.round.now) || d.HasSlowWrites() {
 		report.Flags |= FlagDelayed
 	}
 	if d.quorum.isLost {

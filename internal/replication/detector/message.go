@@ -24,6 +24,11 @@ const (
 	Ping
 	// Pong repeats the Term of a Ping.
 	Pong
+	// LatencyQuery asks for a LatencyAnswer. SlowLatencyQuery also says that its sender is slow. Releases up to 0.3.0 ignore all three.
+	LatencyQuery
+	SlowLatencyQuery
+	// LatencyAnswer has the mean time of its sender's small writes in Term, in nanoseconds, or 0 if it serves too few.
+	LatencyAnswer
 )
 
 // Message is what one detector sends to another.
@@ -67,5 +72,9 @@ func (d *Detector) HandleMessage(peerID ledger.NodeID, message Message) {
 	case Ping:
 		d.sendMessage(peerID, cluster.ControlStream, Message{Type: Pong, Term: message.Term}.Encode())
 	case Pong:
+	case LatencyQuery, SlowLatencyQuery:
+		d.handleLatencyQuery(member, message.Type == SlowLatencyQuery)
+	case LatencyAnswer:
+		d.handleLatencyAnswer(member, uint64(message.Term))
 	}
 }

@@ -40,6 +40,8 @@ const (
 	StalledRead    Slowness = "stalled read"
 	// SaturatedLinks is the result of a SaturationMonitor.
 	SaturatedLinks Slowness = "saturated links"
+	// SlowWrites means that the leader's own clients wait much longer than those of its followers.
+	SlowWrites Slowness = "slow writes"
 )
 
 // Progress is the state of a leader's own log.
@@ -87,13 +89,13 @@ type SlownessMonitor struct {
 	// laggingSince and lateSyncAt are the ends of the first and the last of a run of late syncs.
 	laggingSince, lateSyncAt time.Time
 
-	healthySince, transferAllowedAt time.Time
+	startedAt, healthySince, transferAllowedAt time.Time
 }
 
 // NewSlownessMonitor returns the monitor of a leadership that starts now, or whose transfer starts now.
 func (d *Detector) NewSlownessMonitor() SlownessMonitor {
 	now := d.round.now
-	return SlownessMonitor{detector: d, applyTimeout: NewTimeout(now, d.getStalledDiskTimeout()), transferAllowedAt: now.Add(slowLeaderRetryInterval)}
+	return SlownessMonitor{detector: d, startedAt: now, applyTimeout: NewTimeout(now, d.getStalledDiskTimeout()), transferAllowedAt: now.Add(slowLeaderRetryInterval)}
 }
 
 // CheckProgress runs in each round of the leader.
@@ -110,6 +112,8 @@ func (m *SlownessMonitor) CheckProgress(progress Progress) Slowness {
 	switch {
 	case m.applyTimeout.checkExpiry(d.round):
 		return StalledDisk
+	case d.isSlowLeaderSince(m.startedAt):
+		return SlowWrites
 	case now.Before(m.transferAllowedAt):
 	case d.IsStarved():
 		d.resignedUntil = now.Add(LeaderlessTimeout)

@@ -76,6 +76,7 @@ type Forwarder struct {
 	backoff         backoff
 	roundTrip       time.Duration
 	answeredVersion ledger.Version
+	writeSample     detector.WriteSample
 }
 
 // NewForwarder returns an empty Forwarder. random must be unique to this process start.
@@ -189,6 +190,9 @@ func (f *Forwarder) HandleReplies(now time.Time, replies []Reply) {
 			if !submission.cost.IsBulk() && !submission.lastSentAt.IsZero() {
 				f.roundTrip += (now.Sub(submission.lastSentAt) - f.roundTrip) / roundTripSampleCount
 			}
+			if !reply.Result.Code.IsUndecided() {
+				f.recordWrite(submission, now)
+			}
 			f.Timer.FinishStep(stage.StepRoundTrip, submission.sentAt)
 			submission.onComplete()
 		}
@@ -236,6 +240,7 @@ func (f *Forwarder) scanSubmissions(now time.Time) {
 		submission := element.Value.(*Submission)
 		element = element.Next()
 		if !now.Before(submission.deadline) {
+			f.recordWrite(submission, now)
 			f.abandonSubmission(submission, transaction.Timeout)
 			continue
 		}
@@ -310,6 +315,20 @@ func (f *Forwarder) GetHeldCount() int {
 // GetRoundTrip returns the recent mean time from the sending of a small submission to its answer.
 func (f *Forwarder) GetRoundTrip() time.Duration {
 	return f.roundTrip
+}
+
+func (f *Forwarder) recordWrite(submission *Submission, now time.Time) {
+	if !submission.arrivedAt.IsZero() {
+		f.writeSample.Count++
+		f.writeSample.TotalDuration += now.Sub(submission.arrivedAt)
+	}
+}
+
+// TakeWriteSample returns the small writes that were decided, or that timed out or were canceled, since the last call.
+func (f *Forwarder) TakeWriteSample() detector.WriteSample {
+	sample := f.writeSample
+	f.writeSample = detector.WriteSample{}
+	return sample
 }
 
 // GetAnsweredVersion returns the highest version that an answer has reported committed.

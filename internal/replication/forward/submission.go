@@ -24,6 +24,8 @@ type Submission struct {
 	cost            transaction.Cost
 	deadline        time.Time
 	onComplete      func()
+	// arrivedAt is zero unless the submission is one small write that waits for its commit.
+	arrivedAt time.Time
 
 	element     *list.Element
 	reservation *reservedClient
@@ -69,6 +71,13 @@ func NewSubmission(requests []transaction.Request, results []transaction.Result,
 		s.cost += request.EstimateCost()
 	}
 	return s
+}
+
+// SetArrivalTime starts the time that Forwarder.TakeWriteSample reports. It ignores a submission whose time is not comparable between nodes.
+func (s *Submission) SetArrivalTime(now time.Time) {
+	if len(s.requests) == 1 && !s.cost.IsBulk() && !s.requests[0].WaitAccepted {
+		s.arrivedAt = now
+	}
 }
 
 // GetRequests returns the requests, whose Findings the owner may set before Forwarder.AddSubmission. Their Content never changes.

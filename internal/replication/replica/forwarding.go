@@ -43,6 +43,7 @@ func (r *Replica) Submit(submission *forward.Submission) {
 		submission.Reject(transaction.Unavailable)
 		return
 	}
+	submission.SetArrivalTime(r.now)
 	r.prepareSubmission(submission)
 }
 
@@ -62,6 +63,7 @@ func (r *Replica) reportStarvation() {
 
 func (r *Replica) advanceForwarder() {
 	r.reportStarvation()
+	r.advanceWriteSamples()
 	r.wakeBy(r.preparer.Advance())
 	if r.routing.reachability == detector.Unreachable {
 		r.forwarder.AbandonAll()

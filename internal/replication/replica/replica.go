@@ -52,6 +52,8 @@ type Options struct {
 	BulkBudget    *pacing.Budget
 	// OnStarved, unless nil, runs on the loop when the clients should move to nodes with more CPU time.
 	OnStarved func()
+	// OnWriteSample, unless nil, runs on the loop about once a second, and says whether some writers should move to faster nodes.
+	OnWriteSample func(isShedding bool)
 	// GetCPUTime and MaxContactInterval are those of detector.Options.
 	GetCPUTime         func() time.Duration
 	MaxContactInterval time.Duration

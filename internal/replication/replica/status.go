@@ -30,6 +30,8 @@ type Status struct {
 	WALBytes     int64
 	// RelayID is the peer through which this node sends its writes, or 0.
 	RelayID ledger.NodeID
+	// SlowPeerIDs holds the peers whose writes are slow. It must not be modified.
+	SlowPeerIDs []ledger.NodeID
 	// Replication is nil unless this node leads.
 	Replication *cluster.ReplicationStatus
 	// LeaderTimeout is the silence after which this node suspects a leader.
@@ -59,6 +61,7 @@ func (r *Replica) GetStatus() Status {
 		HeldRequests:   r.preparer.GetHeldCount() + r.forwarder.GetHeldCount(),
 		WALBytes:       r.log.GetSizeBytes(),
 		RelayID:        r.routing.usedRoute.RelayID,
+		SlowPeerIDs:    r.detector.GetSlowPeerIDs(),
 		Replication:    r.consensus.GetReplicationStatus(),
 		LeaderTimeout:  r.detector.GetLeaderTimeout(),
 		Clock:          r.options.Clock.GetStatus(r.applied.Time),
@@ -75,6 +78,8 @@ func (r *Replica) GetStatus() Status {
 		status.Detail = "applying the log up to the current term"
 	case r.consensus.CountLaggingEntries() > 0:
 		status.Detail = fmt.Sprintf("its state is %d log entries behind", r.consensus.CountLaggingEntries())
+	case r.detector.HasShedWriters():
+		status.Detail = slowWritesReason
 	}
 	return status
 }

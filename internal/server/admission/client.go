@@ -42,6 +42,9 @@ type Client struct {
 	// hasCommitted and lastRefused describe the earlier small writes.
 	hasCommitted bool
 	lastRefused  refusedRequest
+	// shedAt is when ShouldShedWrite last reported true, and wasLastWriteShed whether that was its last call.
+	shedAt           time.Time
+	wasLastWriteShed bool
 
 	mutex    sync.Mutex
 	canceler Canceler

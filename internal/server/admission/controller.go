@@ -30,6 +30,7 @@ type Controller struct {
 	governor              pacing.LatencyGovernor
 	cpuMeter              cpuMeter
 	budgets               Budgets
+	shedder               gradualShedder
 
 	connectionCount atomic.Int64
 	// heavyWaiterCount counts the waiters for the resources that no small request uses.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -95,7 +96,7 @@ func (r *rebalancer) pollMembers(now time.Time) {
 			isInOutage = previous.polledAt.Sub(availability.firstPolledAt) >= firstConnectionTimeout
 		}
 		isSuspected := isInOutage || hasArrivals && member.ID != status.NodeID
-		if member.Connected && (!isSuspected || r.isMemberReady(member.ID)) {
+		if member.Connected && !slices.Contains(status.SlowMemberIDs, member.ID) && (!isSuspected || r.isMemberReady(member.ID)) {
 			if isInOutage {
 				availability.lastOutage = memberOutage{startTime: cmp.Or(availability.lastAvailableAt, availability.unknownAt), endTime: now}
 			}

@@ -85,6 +85,7 @@ func (n *Node) GetStatus() cluster.Status {
 		RollbackEpoch:     local.RollbackEpoch,
 		Committed:         local.Committed,
 		Members:           members,
+		SlowMemberIDs:     local.SlowPeerIDs,
 		Placement:         n.config.Placement,
 		Replication:       local.Replication,
 		ClusterName:       n.config.Genesis.Name,

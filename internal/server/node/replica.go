@@ -58,6 +58,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		BulkBudget:           n.admission.GetBudgets().BulkWrites,
 		OnDamage:             n.health.Metrics.CountRecoveredDamage,
 		OnStarved:            n.admission.ShedWriters,
+		OnWriteSample:        n.admission.SetShedding,
 		GetCPUTime:           host.GetCPUTime,
 		GetHostContention:    host.GetContention,
 		SyncMarker:           n.directory.SyncMarker,

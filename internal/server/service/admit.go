@@ -119,6 +119,13 @@ func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request,
 	}
 	call.clientID, call.requestNumber = requests[0].ClientID, requests[0].Number
 	resource, cost := s.estimateCost(requests)
+	isSmallWrite := resource == admission.SmallWrites && !call.isStream
+	if isSmallWrite && call.client.ShouldShedWrite() {
+		for index := range results {
+			results[index] = transaction.Result{Code: transaction.Unavailable}
+		}
+		return
+	}
 	err := call.client.Acquire(call, resource, int(cost))
 	if call.Trace.EndStage(usage.StageAdmit); err != nil {
 		for index := range results {
@@ -127,7 +134,6 @@ func (s *Service) submitWithinBudget(call *Call, requests []transaction.Request,
 		return
 	}
 	defer call.client.Release(resource, int(cost))
-	isSmallWrite := resource == admission.SmallWrites && !call.isStream
 	if isSmallWrite {
 		call.client.StartSmallWrite()
 	}

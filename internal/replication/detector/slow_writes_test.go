@@ -1,0 +1,209 @@
+package detector
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/model/linkmeter"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+const writeModelStep = 100 * time.Millisecond
+
+// writeModel connects detectors whose samples end at different times. Node 1 leads.
+type writeModel struct {
+	t      *testing.T
+	random *rand.Rand
+	now    time.Time
+	nodes  []*writeModelNode
+	// deliveries holds the messages of the last step.
+	deliveries   []func()
+	messageCount int
+}
+
+type writeModelNode struct {
+	*Detector
+	// The node answers writeCount writes in each step, after latency plus distance.
+	writeCount        int
+	latency, distance time.Duration
+	// ignoresMessages stands for an earlier release.
+	ignoresMessages bool
+	hasBeenSlow     bool
+}
+
+func newWriteModel(t *testing.T, nodeCount int, seed uint64) *writeModel {
+	m := &writeModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: startTime}
+	var genesis ledger.Genesis
+	for index := range nodeCount {
+		genesis.Members = append(genesis.Members, ledger.Member{ID: ledger.NodeID(index + 1)})
+	}
+	for _, member := range genesis.Members {
+		node := &writeModelNode{writeCount: 600, latency: 3 * time.Millisecond}
+		node.Detector = New(Options{
+			NodeID: member.ID, GetCPUTime: getZeroCPUTime, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+			GetLinkEstimate: func(ledger.NodeID, time.Time) linkmeter.Estimate {
+				return linkmeter.Estimate{MinRoundTrip: node.distance}
+			},
+			Send: func(peerID ledger.NodeID, _ cluster.StreamType, encoding []byte) bool {
+				message, err := DecodeMessage(encoding[1:])
+				require.NoError(t, err)
+				if m.messageCount++; !m.nodes[peerID-1].ignoresMessages {
+					m.deliveries = append(m.deliveries, func() { m.nodes[peerID-1].HandleMessage(member.ID, message) })
+				}
+				return true
+			},
+		}, startTime)
+		node.SetMembership(genesis.GetMembership())
+		node.SetLeader(1, 1)
+		node.writes.sampleStartAt = startTime.Add(-time.Duration(m.random.Int64N(int64(writeSampleDuration))))
+		m.nodes = append(m.nodes, node)
+	}
+	return m
+}
+
+func (m *writeModel) runFor(duration time.Duration) {
+	for range duration / writeModelStep {
+		m.now = m.now.Add(writeModelStep)
+		for _, node := range m.nodes {
+			node.StartRound(m.now, 0)
+		}
+		deliveries := m.deliveries
+		m.deliveries = nil
+		for _, deliver := range deliveries {
+			deliver()
+		}
+		for _, node := range m.nodes {
+			if !node.ignoresMessages {
+				node.RecordWrites(WriteSample{node.writeCount, time.Duration(node.writeCount) * (node.latency + node.distance)})
+				node.AdvanceWriteSamples()
+			}
+			node.hasBeenSlow = node.hasBeenSlow || node.HasSlowWrites()
+		}
+	}
+}
+
+// measureTimeUntil returns the time after which condition holds, which must be within an hour.
+func (m *writeModel) measureTimeUntil(condition func() bool) time.Duration {
+	startAt := m.now
+	for !condition() {
+		m.runFor(writeModelStep)
+		require.Less(m.t, m.now.Sub(startAt), time.Hour, "the time until the condition holds")
+	}
+	return m.now.Sub(startAt)
+}
+
+func (m *writeModel) countSlowNodes() (slowCount int) {
+	for _, node := range m.nodes {
+		if node.HasSlowWrites() {
+			slowCount++
+		}
+	}
+	return slowCount
+}
+
+func (m *writeModel) requireNoNodeWasSlow(seed uint64) {
+	for index, node := range m.nodes {
+		require.False(m.t, node.hasBeenSlow, "seed=%d: healthy node %d counts as slow", seed, index+1)
+	}
+}
+
+func TestSlowNodeShedsItsWritersAndRecovers(t *testing.T) {
+	m := newWriteModel(t, 5, 1)
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.messageCount, "the messages of a calm cluster")
+	slow := m.nodes[2]
+	m.nodes[3].ignoresMessages = true
+	for _, expectedHold := range []time.Duration{10 * time.Second, 40 * time.Second, 160 * time.Second, maxSlowHold, maxSlowHold} {
+		slow.latency, slow.writeCount = 30*time.Millisecond, 600
+		require.LessOrEqual(t, m.measureTimeUntil(slow.IsSheddingWriters), 5*time.Second)
+		m.runFor(writeModelStep)
+		require.NotZero(t, slow.GetReport().Flags&FlagDelayed, "the flag that bars a successor")
+		require.Equal(t, []ledger.NodeID{3}, m.nodes[0].GetSlowPeerIDs())
+		slow.writeCount = 0
+		hold := m.measureTimeUntil(func() bool { return !slow.HasShedWriters() })
+		require.InDelta(t, expectedHold+time.Second, hold, float64(2*time.Second), "the hold time")
+		m.runFor(latencyAnswerLifetime + writeSampleDuration)
+		require.False(t, slow.IsSheddingWriters())
+		require.Zero(t, slow.GetReport().Flags&FlagDelayed)
+		require.Empty(t, m.nodes[0].GetSlowPeerIDs())
+	}
+}
+
+func TestSheddingEndsWithItsReason(t *testing.T) {
+	for name, endReason := range map[string]func(*writeModel){
+		"the remaining writers are served well": func(m *writeModel) { m.nodes[2].latency = 4 * time.Millisecond },
+		"no peer serves writes":                 func(m *writeModel) { m.nodes[0].writeCount, m.nodes[1].writeCount = 0, 0 },
+		"no peer answers":                       func(m *writeModel) { m.nodes[0].ignoresMessages, m.nodes[1].ignoresMessages = true, true },
+	} {
+		m := newWriteModel(t, 3, 1)
+		m.nodes[2].latency = time.Second
+		m.runFor(time.Minute)
+		require.True(t, m.nodes[2].IsSheddingWriters(), name)
+		endReason(m)
+		require.LessOrEqual(t, m.measureTimeUntil(func() bool { return !m.nodes[2].IsSheddingWriters() }), 5*time.Second, name)
+	}
+}
+
+func TestSlowLeaderTransfersUnlessItWasSlowFromItsStart(t *testing.T) {
+	for fastDuration, expectedTime := range map[time.Duration]time.Duration{10 * time.Second: 14 * time.Second, 0: slowLeaderRetryInterval} {
+		m := newWriteModel(t, 3, 1)
+		leader := m.nodes[0]
+		monitor := leader.NewSlownessMonitor()
+		m.runFor(fastDuration)
+		leader.latency = 400 * time.Millisecond
+		m.measureTimeUntil(func() bool { return monitor.CheckProgress(Progress{}) == SlowWrites })
+		require.InDelta(t, expectedTime, m.now.Sub(startTime), float64(time.Second), "the time of the transfer")
+		require.Equal(t, fastDuration == 0, leader.IsSheddingWriters(), "whether the leader sheds before its transfer")
+	}
+}
+
+// Each seed has distant nodes, an overload of all that rises and falls steeply, and stalls of single nodes that are 6 s apart.
+func TestOverloadDistanceAndBriefStallsMakeNoNodeSlow(t *testing.T) {
+	for seed := range uint64(100) {
+		m := newWriteModel(t, 3+2*int(seed%2), seed)
+		for _, node := range m.nodes[1:] {
+			node.distance = time.Duration(m.random.IntN(2)*m.random.IntN(200)) * time.Millisecond
+			node.writeCount = []int{0, 1, 600}[m.random.IntN(3)]
+		}
+		commonLatency := 3 * time.Millisecond
+		for step := range 600 {
+			if m.random.IntN(5) == 0 {
+				commonLatency = min(max(time.Duration(float64(commonLatency)*[]float64{0.2, 5}[m.random.IntN(2)]), time.Millisecond), 3*time.Second)
+			}
+			for index, node := range m.nodes {
+				node.latency = time.Duration(float64(commonLatency) * (1 + m.random.Float64()))
+				if step/60%len(m.nodes) == index && step%60 < 9 {
+					node.latency += time.Second
+				}
+			}
+			m.runFor(writeModelStep)
+		}
+		m.requireNoNodeWasSlow(seed)
+	}
+}
+
+// Each node is ten times as slow as the one before it, and a node that sheds loses its writers.
+func TestAtMostAMinorityStaysSlow(t *testing.T) {
+	for seed := range uint64(50) {
+		m := newWriteModel(t, 3+2*int(seed%2), seed)
+		latency := time.Millisecond
+		for _, index := range m.random.Perm(len(m.nodes)) {
+			m.nodes[index].latency, latency = latency, 10*latency
+		}
+		peakSlowCount := 0
+		for range 600 {
+			m.runFor(writeModelStep)
+			for _, node := range m.nodes {
+				if node.writeCount = 600; node.HasShedWriters() {
+					node.writeCount = 0
+				}
+			}
+			peakSlowCount = max(peakSlowCount, m.countSlowNodes())
+		}
+		require.Equal(t, len(m.nodes)/2, peakSlowCount, "seed=%d: the highest number of slow nodes", seed)
+	}
+}
