@@ -5,6 +5,7 @@
 package forward
 
 import (
+	"cmp"
 	"container/list"
 	"math/rand/v2"
 	"time"
@@ -34,6 +35,9 @@ const (
 
 	// roundTripSampleCount is the inverse of the weight of one sample in the mean round trip.
 	roundTripSampleCount = 32
+	// Requests without findings can be rare, so their mean has fewer samples, and ends unpreparedSampleLifetime after the last.
+	unpreparedSampleCount    = 8
+	unpreparedSampleLifetime = time.Second
 )
 
 // Forwarder holds a node's unanswered submissions. It belongs to the loop.
@@ -77,6 +81,9 @@ type Forwarder struct {
 	roundTrip       time.Duration
 	answeredVersion ledger.Version
 	writeSample     detector.WriteSample
+	// unpreparedRoundTrip is roundTrip for the submissions without findings, as of unpreparedSampledAt.
+	unpreparedRoundTrip time.Duration
+	unpreparedSampledAt time.Time
 }
 
 // NewForwarder returns an empty Forwarder. random must be unique to this process start.
@@ -188,7 +195,7 @@ func (f *Forwarder) HandleReplies(now time.Time, replies []Reply) {
 		if submission.unansweredCount--; submission.unansweredCount == 0 {
 			f.removeSubmission(submission)
 			if !submission.cost.IsBulk() && !submission.lastSentAt.IsZero() {
-				f.roundTrip += (now.Sub(submission.lastSentAt) - f.roundTrip) / roundTripSampleCount
+				f.recordRoundTrip(submission, now)
 			}
 			if !reply.Result.Code.IsUndecided() {
 				f.recordWrite(submission, now)
@@ -199,6 +206,15 @@ func (f *Forwarder) HandleReplies(now time.Time, replies []Reply) {
 	}
 	if f.largestSentBytes = 0; f.heldRequests == 0 {
 		f.transmittedAt = time.Time{}
+	}
+}
+
+func (f *Forwarder) recordRoundTrip(submission *Submission, now time.Time) {
+	roundTrip := now.Sub(submission.lastSentAt)
+	f.roundTrip += (roundTrip - f.roundTrip) / roundTripSampleCount
+	if len(submission.requests[0].Findings) == 0 {
+		mean := cmp.Or(f.GetUnpreparedRoundTrip(now), f.roundTrip)
+		f.unpreparedRoundTrip, f.unpreparedSampledAt = mean+(roundTrip-mean)/unpreparedSampleCount, now
 	}
 }
 
@@ -315,6 +331,14 @@ func (f *Forwarder) GetHeldCount() int {
 // GetRoundTrip returns the recent mean time from the sending of a small submission to its answer.
 func (f *Forwarder) GetRoundTrip() time.Duration {
 	return f.roundTrip
+}
+
+// GetUnpreparedRoundTrip is GetRoundTrip for the submissions whose keys the leader has read. It is 0 if there were none recently.
+func (f *Forwarder) GetUnpreparedRoundTrip(now time.Time) time.Duration {
+	if now.Sub(f.unpreparedSampledAt) >= unpreparedSampleLifetime {
+		return 0
+	}
+	return f.unpreparedRoundTrip
 }
 
 func (f *Forwarder) recordWrite(submission *Submission, now time.Time) {

@@ -82,7 +82,7 @@ func prepareRequests(store EntryStore, requests ...transaction.Request) (finding
 		}
 	}})
 	now := time.Unix(1, 0)
-	preparer.StartRound(now, 0)
+	preparer.StartRound(now, 0, 0)
 	preparer.AddSubmission(forward.NewSubmission(requests, make([]transaction.Result, len(requests)), false, now.Add(time.Second), nil))
 	preparer.Advance()
 	return findings

@@ -16,11 +16,15 @@ const (
 	maxRunningGroups = 256
 	maxSpareGroups   = 32
 
-	// A submission waits for its lookups for timeoutRoundTrips round trips to the leader, within these bounds. A leader
-	// that is overloaded by lookups answers later, and the entry nodes then wait longer for their own disks.
+	// A submission waits for its lookups for timeoutRoundTrips round trips to the leader, within these bounds.
 	timeoutRoundTrips = 2
 	minTimeout        = 4 * time.Millisecond
 	maxTimeout        = 100 * time.Millisecond
+	// An abandoned read is done twice, which helps only if the leader reads faster. So the timeout is also timeoutRoundTrips round trips
+	// of the requests without findings, up to maxSlowLeaderTimeout, which is below the time for which the leader accepts a finding.
+	maxSlowLeaderTimeout = 500 * time.Millisecond
+	// To keep that round trip current, one request skips its reads for every lateRequestsPerSample whose reads needed the longer timeout.
+	lateRequestsPerSample = 16
 )
 
 // EntryStore is the committed store of the entry node.
@@ -44,10 +48,14 @@ type Options struct {
 //
 // A group whose reads exceed the timeout is forwarded without findings. So is every later submission, at once, until
 // a probe has read in time. A slow disk therefore delays few requests, and none by more than the timeout.
+// While the leader's disk is as slow, the timeout exceeds both, and each key is read once.
 type Preparer struct {
 	options Options
 	now     time.Time
-	timeout time.Duration
+	// timeout is at least usualTimeout, which assumes that the leader reads at once.
+	timeout, usualTimeout time.Duration
+	// lateCount counts the requests since the last sample whose reads exceeded usualTimeout.
+	lateCount int
 
 	// collecting, unless nil, has not started.
 	collecting     *group
@@ -64,13 +72,20 @@ func NewPreparer(options Options) *Preparer {
 	return &Preparer{options: options, timeout: minTimeout}
 }
 
-// StartRound precedes the events of a round. roundTrip is the usual time in which the leader answers a request.
-func (p *Preparer) StartRound(now time.Time, roundTrip time.Duration) {
-	p.now, p.timeout = now, min(max(timeoutRoundTrips*roundTrip, minTimeout), maxTimeout)
+// StartRound precedes the events of a round. roundTrip is the usual time in which the leader answers a request,
+// and unpreparedRoundTrip that for a request without findings, or 0.
+func (p *Preparer) StartRound(now time.Time, roundTrip, unpreparedRoundTrip time.Duration) {
+	p.now, p.usualTimeout = now, min(max(timeoutRoundTrips*roundTrip, minTimeout), maxTimeout)
+	p.timeout = max(p.usualTimeout, min(timeoutRoundTrips*unpreparedRoundTrip, maxSlowLeaderTimeout))
 }
 
 // AddSubmission takes ownership of a submission that is not bulk.
 func (p *Preparer) AddSubmission(submission *forward.Submission) {
+	if p.lateCount >= lateRequestsPerSample {
+		p.lateCount = 0
+		p.SkipSubmission(submission)
+		return
+	}
 	isProbe := p.isSlow && len(p.running) == 0
 	if p.isSlow && !isProbe || len(p.running) >= maxRunningGroups || submission.GetDeadline().Sub(p.now) <= p.timeout {
 		p.SkipSubmission(submission)
@@ -183,6 +198,9 @@ func (p *Preparer) completeGroup(completed *group) {
 	p.options.Timer.FinishStep(stage.StepLookup, completed.timerStartedAt)
 	if len(completed.findings) > 0 && p.now.Sub(completed.startedAt) < p.timeout {
 		p.isSlow = false
+	}
+	if len(completed.submissions) > 0 && p.now.Sub(completed.startedAt) > p.usualTimeout {
+		p.lateCount += len(completed.contents)
 	}
 	p.forwardGroup(completed, completed.findings)
 	if len(p.spare) < maxSpareGroups {

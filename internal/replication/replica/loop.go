@@ -18,7 +18,7 @@ func (r *Replica) RunRound(now time.Time, wallTime ledger.Timestamp, events []st
 	r.now = now
 	r.consensus.SetTime(now, wallTime, max(now.Sub(r.wakeAt), 0))
 	r.updatePacing()
-	r.preparer.StartRound(now, r.forwarder.GetRoundTrip())
+	r.preparer.StartRound(now, r.forwarder.GetRoundTrip(), r.forwarder.GetUnpreparedRoundTrip(now))
 
 	for _, event := range events {
 		if err := event(); err != nil {
