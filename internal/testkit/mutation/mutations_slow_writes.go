@@ -1,0 +1,34 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+// These mutations let a slow node keep its writers, take them from a healthy one, or read a key on two nodes.
+func init() {
+	const (
+		monitor  = "replication/detector/slow_writes.go"
+		shedder  = "server/admission/gradual_shedding.go"
+		preparer = "replication/lookup/preparer.go"
+		healthy  = "TestOverloadDistanceAndBriefStallsMakeNoNodeSlow"
+	)
+	newMutation := func(name, packagePath, test, expectedFailure string, edit overlay.Replacement) mutation {
+		return mutation{name: "slow-writes/" + name, edits: []overlay.Replacement{edit}, packagePath: "./internal/" + packagePath, test: test, expectedFailure: expectedFailure}
+	}
+	registerMutations(
+		newMutation("distance-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "distance += member.estimate.MinRoundTrip", "")),
+		newMutation("one-stall-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "minSlowScore = 2, 6", "minSlowScore = 2, 4")),
+		newMutation("majority-sheds", "replication/detector", "TestAtMostAMinorityStaysSlow", "the highest number of slow nodes",
+			replaceText(monitor, "latency = slowPeerLatency\n\t} else", "latency = 0\n\t} else")),
+		newMutation("hold-does-not-grow", "replication/detector", "TestSlowNodeShedsItsWritersAndRecovers", "the hold time",
+			replaceText(monitor, "holdGrowthFactor*m.holdDuration", "m.holdDuration")),
+		newMutation("slow-node-may-lead", "replication/detector", "TestSlowNodeShedsItsWritersAndRecovers", "the flag that bars a successor",
+			replaceText("replication/detector/detector.go", " || d.HasSlowWrites()", "")),
+		newMutation("only-node-refuses", "server/admission", "TestClientWithoutAnotherNodeIsServedDuringShedding", "two refusals in a row",
+			replaceText(shedder, "c.wasLastWriteShed || ", "")),
+		newMutation("writers-do-not-return", "server/httpapi", "TestRebalancerReturnsTheWritersOfASlowMember", "the connections that return",
+			replaceText("server/httpapi/rebalance.go", "!slices.Contains(status.SlowMemberIDs, member.ID)", "!slices.Contains(status.SlowMemberIDs, 0)")),
+		newMutation("delayed-append-hides-lag", "replication/consensus", "TestDelayedAppendDoesNotHideTheLagOfAFollower", "the lag after one delayed append",
+			replaceText("replication/consensus/apply_tracker.go", "appliedIndex > a.leaderAppliedIndex", "true")),
+		newMutation("key-is-read-twice", "replication/lookup", "TestEachKeyIsReadOnceWhileAllDisksAreSlow", "the reads of both disks",
+			replaceText(preparer, "timeoutRoundTrips*unpreparedRoundTrip", "0")),
+	)
+}
