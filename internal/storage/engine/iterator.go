@@ -172,6 +172,15 @@ func (i *Iterator) Advance() {
 	}
 }
 
+// retainReadahead precedes the Close of a step's input, and applies to its newest runCount runs.
+func (i *Iterator) retainReadahead(runCount int) {
+	for _, cursor := range i.cursors {
+		if paged, isPaged := cursor.iterator.(*pagedCursor); isPaged && cursor.age < runCount {
+			paged.data.handle.retainReadahead()
+		}
+	}
+}
+
 // GetError returns the error, if any, that ended the rows.
 func (i *Iterator) GetError() error {
 	return i.err

@@ -196,6 +196,10 @@ func (s *step) mergeRows() (err error) {
 		}
 	}
 	s.inputBytes = input.consumed.rowBytes
+	if err == nil && input.GetError() == nil {
+		// The next step reads every run of its own tier, so each of those holds at most one buffer. It may skip any other table.
+		input.retainReadahead(len(s.view.layout.tiers[s.tierIndex].runs))
+	}
 	if err = cmp.Or(input.Close(), err); writer == nil {
 		return err
 	}

@@ -32,6 +32,8 @@ type tableFile struct {
 	hashTree  hashTree
 	// tail is nil unless the end of the file is in memory.
 	tail atomic.Pointer[tableTail]
+	// retainedReadahead, unless nil, is what the last step has read beyond its end. The next step starts there.
+	retainedReadahead atomic.Pointer[readahead]
 	// throttle is nil unless reads are paced.
 	throttle func(bytes int) error
 }
@@ -106,12 +108,17 @@ func (r *fileRegion) copyTo(buffer []byte, offset int64) bool {
 	return copy(buffer, r.getSlice(location{offset, int64(len(buffer))})) == len(buffer)
 }
 
+// readahead is a pooled buffer, and the bytes of a file that it holds. Like any read, they are unverified.
+type readahead struct {
+	buffer   *[stepReadBytes]byte
+	buffered fileRegion
+}
+
 // readaheadHandle reads ahead by as much as its iterator has read consecutively.
 type readaheadHandle struct {
 	file                         *tableFile
 	nextOffset, consecutiveBytes int64
-	buffer                       *[stepReadBytes]byte
-	buffered                     fileRegion
+	readahead
 }
 
 func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
@@ -125,6 +132,9 @@ func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int6
 	}
 	readBytes := min(h.consecutiveBytes, maxReadaheadBytes, h.file.fileBytes-offset)
 	if _, isFinal := ctx.(finalRead); isFinal {
+		if h.resumeReadahead(buffer, offset) {
+			return nil
+		}
 		readBytes = min(stepReadBytes, h.file.fileBytes-offset)
 	}
 	if readBytes <= int64(len(buffer)) {
@@ -140,6 +150,26 @@ func (h *readaheadHandle) ReadAt(ctx context.Context, buffer []byte, offset int6
 	h.buffered = fileRegion{offset, h.buffer[:readBytes]}
 	copy(buffer, h.buffer[:])
 	return nil
+}
+
+// retainReadahead passes the buffer to the next step. That step would otherwise start with one unpaced
+// read of each run, of which half repeats bytes that h has read.
+func (h *readaheadHandle) retainReadahead() {
+	if h.buffer != nil {
+		h.file.retainedReadahead.Store(new(h.readahead))
+		h.readahead = readahead{}
+	}
+}
+
+// resumeReadahead takes over the retained readahead of the file, and reports whether that has filled buffer.
+func (h *readaheadHandle) resumeReadahead(buffer []byte, offset int64) bool {
+	retained := h.file.retainedReadahead.Load()
+	// The offsets are immutable, but only the handle that wins the swap may read the content.
+	if h.buffer != nil || retained == nil || retained.buffered.getSlice(location{offset, int64(len(buffer))}) == nil || !h.file.retainedReadahead.CompareAndSwap(retained, nil) {
+		return false
+	}
+	h.readahead = *retained
+	return h.buffered.copyTo(buffer, offset)
 }
 
 func (h *readaheadHandle) Close() error {
