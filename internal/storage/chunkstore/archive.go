@@ -85,5 +85,10 @@ func (s *Store) openArchivedView(version ledger.Version) (*chunkView, error) {
 	if name.LastVersion >= firstLocal || view.sizeBytes > s.getMaxChunkBytes(name.FirstVersion) {
 		return nil, view.reportError(0, fmt.Errorf("%w: no pruned chunk has that last version and %d bytes", ledger.ErrCorrupt, view.sizeBytes))
 	}
+	// The trailer only confirms the size, and would cost the transfer of a segment at each read.
+	if summary, found := s.summaries.Get(name); found && summary.sizeBytes == view.sizeBytes {
+		view.summary, view.framesEnd = summary, view.sizeBytes-ledger.GetChunkFooterSize(name.FirstVersion, name.LastVersion)
+		return view, nil
+	}
 	return view, view.readTrailer()
 }

@@ -28,11 +28,17 @@ const (
 
 	maxSummaryCacheBytes   = 16 << 20
 	maxCachedBoundaryCount = 2048
+	// maxIndexPageCacheBytes holds the index of 25 million versions.
+	maxIndexPageCacheBytes = 16 << 20
+	// indexPageOverheadBytes is the memory of a cached page beyond its entries.
+	indexPageOverheadBytes = 192
 )
 
 // chunkSummary is what the header and the index of a sealed chunk claim. It is immutable.
 type chunkSummary struct {
 	header ledger.ChunkHeader
+	// sizeBytes is the size of the chunk, whose trailer was valid.
+	sizeBytes int64
 	// end is the tree after the last block that ends in the chunk or, if none does, after the last record.
 	// If a prefix of end is authentic and longer than header.Tree, so are that tree and the block hashes in the prefix.
 	end ledger.Tree
@@ -138,7 +144,7 @@ func (v *chunkView) computeSummary() (*chunkSummary, error) {
 	if err != nil {
 		return nil, err
 	}
-	summary := &chunkSummary{header: header, end: header.Tree}
+	summary := &chunkSummary{header: header, sizeBytes: v.sizeBytes, end: header.Tree}
 	completeCount := ledger.GetBlockIndex(v.name.FirstVersion, v.lastVersion+1)
 	for start := 0; start < v.getBlockCount(); start += summaryReadEntries {
 		end := min(start+summaryReadEntries, v.getBlockCount())
@@ -147,7 +153,9 @@ func (v *chunkView) computeSummary() (*chunkSummary, error) {
 			return nil, err
 		}
 		for page := range slices.Chunk(entries, indexPageEntries*ledger.BlockEntryBytes) {
-			summary.pageDigests = append(summary.pageDigests, sha256.Sum256(page))
+			digest := sha256.Sum256(page)
+			summary.pageDigests = append(summary.pageDigests, digest)
+			v.store.cacheIndexPage(digest, page)
 		}
 		for index := start; index < min(end, completeCount); index++ {
 			block, err := ledger.ParseBlockEntry(entries[(index-start)*ledger.BlockEntryBytes:])
@@ -199,12 +207,9 @@ func (v *chunkView) readEntry(index int) (ledger.BlockEntry, error) {
 		return v.blocks[index], nil
 	}
 	if start := index - index%indexPageEntries; v.page == nil || start != v.pageStart {
-		page, err := v.readSection(v.getEntryOffset(start), min(indexPageEntries, v.getBlockCount()-start)*ledger.BlockEntryBytes)
+		page, err := v.readIndexPage(start)
 		if err != nil {
 			return ledger.BlockEntry{}, err
-		}
-		if sha256.Sum256(page) != v.summary.pageDigests[start/indexPageEntries] {
-			return ledger.BlockEntry{}, v.reportError(v.getEntryOffset(start), fmt.Errorf("%w: the index has changed since an earlier read", ledger.ErrCorrupt))
 		}
 		v.page, v.pageStart = page, start
 	}
@@ -213,6 +218,37 @@ func (v *chunkView) readEntry(index int) (ledger.BlockEntry, error) {
 		return block, v.reportError(v.getEntryOffset(index), err)
 	}
 	return block, nil
+}
+
+// readIndexPage returns the entries from index start, which the caller must not modify. A page of an archived
+// chunk comes from the cache if possible, since the Archive transfers a whole segment for it. A local chunk is
+// always read, so that its damage is found and repaired.
+func (v *chunkView) readIndexPage(start int) ([]byte, error) {
+	digest := v.summary.pageDigests[start/indexPageEntries]
+	_, isArchived := v.file.(archivedFile)
+	if isArchived {
+		if page, found := v.store.indexPages.Get(digest); found {
+			return page, nil
+		}
+	}
+	page, err := v.readSection(v.getEntryOffset(start), min(indexPageEntries, v.getBlockCount()-start)*ledger.BlockEntryBytes)
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(page) != digest {
+		return nil, v.reportError(v.getEntryOffset(start), fmt.Errorf("%w: the index has changed since an earlier read", ledger.ErrCorrupt))
+	}
+	if isArchived {
+		v.store.cacheIndexPage(digest, page)
+	}
+	return page, nil
+}
+
+// cacheIndexPage stores a copy of page under its SHA-256, so no cached page can become stale. Without an Archive nothing would read it.
+func (s *Store) cacheIndexPage(digest ledger.Hash, page []byte) {
+	if s.archive.Load() != nil {
+		s.indexPages.Put(digest, slices.Clone(page), len(page)+indexPageOverheadBytes)
+	}
 }
 
 func (v *chunkView) getEntryOffset(index int) int64 {

@@ -50,7 +50,7 @@ func (s *Store) buildProof(nodes proof.Nodes, startSize, treeSize ledger.Version
 	}
 	for index, node := range nodes.IDs {
 		if hashes[index] == nil && !isInCompactRange(node, treeSize) {
-			hash, err := cursor.computeSubtreeHash(node)
+			hash, err := cursor.getSubtreeHash(node)
 			if err != nil {
 				return nil, err
 			}
@@ -80,6 +80,11 @@ const (
 	anchorVersions       = 16 * ledger.BlockVersions
 	coarseAnchorVersions = 16 * anchorVersions
 	maxCachedProofTrees  = 2048
+
+	// A subtree from this level on usually ends in a later chunk than the proven version, and many proofs share it.
+	minCachedSubtreeLevel = 14
+	// maxCachedSubtreeCount hashes take about 2.5 MiB, and are all that the proofs in 268 million versions need.
+	maxCachedSubtreeCount = 16 << 10
 )
 
 func (c *treeCursor) loadCachedTree(size ledger.Version) bool {
@@ -141,6 +146,22 @@ func (c *treeCursor) advanceTo(size ledger.Version) error {
 		c.tree.AppendLeafHash(hash)
 	}
 	return nil
+}
+
+// getSubtreeHash is computeSubtreeHash, but need not move c.tree. Like cacheTree, it caches no hash of unconfirmed records.
+func (c *treeCursor) getSubtreeHash(node compact.NodeID) (ledger.Hash, error) {
+	store := c.reader.store
+	if _, end := node.Coverage(); node.Level < minCachedSubtreeLevel || ledger.Version(end) > store.GetConfirmedID().Version {
+		return c.computeSubtreeHash(node)
+	}
+	if hash, found := store.subtreeHashes.Get(node); found {
+		return hash, nil
+	}
+	hash, err := c.computeSubtreeHash(node)
+	if err == nil {
+		store.subtreeHashes.Put(node, hash, 1)
+	}
+	return hash, err
 }
 
 // computeSubtreeHash returns the hash of a node that ends after c.tree.

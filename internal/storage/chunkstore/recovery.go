@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/transparency-dev/merkle/compact"
 
 	"hubbard.example/ledgerkv/internal/base/durable"
 	"hubbard.example/ledgerkv/internal/base/lru"
@@ -26,6 +27,8 @@ import (
 func Open(fs vfs.FS, directory string, genesis *ledger.Genesis) (*Store, error) {
 	store := &Store{fs: fs, directory: fs.PathJoin(directory), genesis: genesis}
 	store.summaries = lru.New[ledger.ChunkName, *chunkSummary](maxSummaryCacheBytes)
+	store.indexPages = lru.New[ledger.Hash, []byte](maxIndexPageCacheBytes)
+	store.subtreeHashes = lru.New[compact.NodeID, ledger.Hash](maxCachedSubtreeCount)
 	store.boundaryTrees = lru.New[ledger.Version, ledger.Tree](maxCachedBoundaryCount)
 	store.proofTrees = lru.New[ledger.Version, ledger.Tree](maxCachedProofTrees)
 	if err := store.recoverLedger(); err != nil {

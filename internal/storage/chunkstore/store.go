@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/transparency-dev/merkle/compact"
 
 	"hubbard.example/ledgerkv/internal/base/lru"
 	"hubbard.example/ledgerkv/ledger"
@@ -60,6 +61,10 @@ type Store struct {
 	intactVersions sync.Map
 
 	summaries *lru.Cache[ledger.ChunkName, *chunkSummary]
+	// indexPages holds pages of the chunks' indexes by their SHA-256.
+	indexPages *lru.Cache[ledger.Hash, []byte]
+	// subtreeHashes holds authentic hashes of the nodes from minCachedSubtreeLevel on.
+	subtreeHashes *lru.Cache[compact.NodeID, ledger.Hash]
 	// needsSync is read by the loop, which must not wait for the write that holds mutex.
 	needsSync atomic.Bool
 	// boundaryTrees holds results of getBoundaryTree, and proofTrees the trees that a treeCursor has passed.

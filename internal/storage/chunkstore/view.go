@@ -30,7 +30,7 @@ type chunkView struct {
 	// page holds the index entries from pageStart.
 	page      []byte
 	pageStart int
-	// endRoot is the unauthenticated root in the trailer of a sealed chunk.
+	// endRoot is the unauthenticated root in the trailer of a local sealed chunk.
 	endRoot ledger.Hash
 }
 

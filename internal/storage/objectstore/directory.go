@@ -31,8 +31,10 @@ const (
 	copyBufferBytes       = 128 << 10
 	// Each upload waits for the disk after writebackBytes, in case it shares that with a WAL. At a latency of 5 ms, it still writes 50 MB/s.
 	writebackBytes = 256 << 10
-	// evictionBytes are transferred between two evictions. Smaller reads stay in the page cache.
+	// evictionBytes are transferred between two evictions. Smaller objects stay in the page cache.
 	evictionBytes = 1 << 20
+	// A range of minUncachedRangeBytes within an object bypasses the page cache. It is a segment of a chunk, which its reader caches itself.
+	minUncachedRangeBytes = 32 << 10
 )
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
@@ -134,7 +136,7 @@ func (w *evictingWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// uncachingReader reads around the page cache from directOffset on, where an evictingWriter would evict the pages anyway.
+// uncachingReader reads around the page cache from directOffset on.
 type uncachingReader struct {
 	file         *os.File
 	descriptor   uintptr
@@ -146,6 +148,16 @@ func (r *uncachingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		return len(buffer), nil
 	}
 	return r.file.ReadAt(buffer, offset)
+}
+
+// findDirectOffset returns the directOffset of an uncachingReader. A lengthBytes beyond the end of file only limits the read of a whole object.
+func findDirectOffset(file *os.File, offset, lengthBytes int64) int64 {
+	if lengthBytes >= minUncachedRangeBytes {
+		if info, err := file.Stat(); err == nil && lengthBytes <= info.Size()-offset {
+			return offset
+		}
+	}
+	return offset + evictionBytes
 }
 
 // syncAncestors syncs every level, because the writer that created one may have crashed before its sync.
@@ -183,7 +195,7 @@ func (b *directoryBucket) ReadObject(ctx context.Context, name string, offset, l
 		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 		defer copyBuffers.Put(buffer)
 		// A section of negative length extends to the end.
-		input := io.NewSectionReader(&uncachingReader{file: file, descriptor: file.Fd(), directOffset: offset + evictionBytes}, offset, lengthBytes)
+		input := io.NewSectionReader(&uncachingReader{file: file, descriptor: file.Fd(), directOffset: findDirectOffset(file, offset, lengthBytes)}, offset, lengthBytes)
 		copiedBytes, err := io.CopyBuffer(&evictingWriter{output: output, descriptor: file.Fd(), offset: offset}, input, buffer[:])
 		// A network file system that does not answer also gives EIO, but then fails to open the file.
 		err = MarkUnreadable(err)

@@ -25,7 +25,7 @@ func init() {
 		newMutation("trusted-frames", "TestForgedChunkIsNeverReturned", "Not equal", readerPath, "actual != entry.Hash {", "false {"),
 		newMutation("trusted-footer", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath, "actual != expected {", "false {"),
 		newMutation("footer-trusted-after-first-read", "TestForgedChunkIsNeverReturned", "Not equal", authenticatePath,
-			"if sha256.Sum256(page) != v.summary.pageDigests[start/indexPageEntries] {", "if false {"),
+			"if sha256.Sum256(page) != digest {", "if false {"),
 		newMutation("large-frame-trusted-after-first-read", "TestForgedRecordInALargeBlockIsNeverReturned", "An error is expected", readerPath,
 			"actual != expected.hash {", "false {"),
 		newMutation("replay-not-compared", "TestForgedOpenChunkIsDetected", "record differs from the ledger", "storage/chunkstore/replay.go",
