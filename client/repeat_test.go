@@ -3,6 +3,7 @@ package client
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,9 +46,10 @@ func TestStreamOmitsAnOrderThatTheClusterRefuses(t *testing.T) {
 func TestStreamWaitsForTheRateLimitBeyondItsTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 3 * time.Second
-	paidAt := time.Now().Add(timeout * 4 / 3)
+	// The client's timeout has begun by its first request, however late that arrives.
+	getPaidTime := sync.OnceValue(func() time.Time { return time.Now().Add(timeout * 4 / 3) })
 	node := startMockNode(t, func(writer http.ResponseWriter, request *http.Request) {
-		if time.Now().After(paidAt) {
+		if time.Now().After(getPaidTime()) {
 			respondWith(http.StatusOK, committedBody+"\n")(writer, request)
 		} else {
 			respondWith(http.StatusOK, `{"error":{"code":"overloaded","retry_after_ms":1},"outcome":"not_submitted"}`+"\n")(writer, request)
