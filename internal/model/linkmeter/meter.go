@@ -20,6 +20,8 @@ type Estimate struct {
 	MinRoundTrip time.Duration
 	// IsDistant is set if the round trips of the last second show that the link leaves the site.
 	IsDistant bool
+	// MayLackBandwidth is set for a distant link that was saturated within scarcityMemory, or that is long enough for a wide area network.
+	MayLackBandwidth bool
 	// BytesPerSecond is the highest recent delivery rate of data. Unless IsSaturated, the link may carry much more.
 	BytesPerSecond float64
 	// IsSaturated is set if data has waited for the link throughout the last two rate samples. BytesPerSecond is then this peer's share of it.
@@ -34,6 +36,8 @@ type Estimate struct {
 	QueueDelay time.Duration
 	// ControlDelay is RoundTrip, or else the time for which a control message has been unacknowledged, if that is longer.
 	ControlDelay time.Duration
+	// ResponseDelay is ControlDelay, or else the time for which data has had no acknowledgement, if that is longer.
+	ResponseDelay time.Duration
 }
 
 // GetBudgetBytes returns how much further data the link should be given. Other data should stay with its producer,
@@ -74,7 +78,7 @@ const (
 	// The round trip counts for at most maxSharedQueueDelay above its minimum. The window thus competes with other traffic for an ordinary
 	// router queue and follows a longer path, but does not fill a very long queue, in which votes and heartbeats would wait too.
 	maxSharedQueueDelay = 250 * time.Millisecond
-	// A minimum round trip of minAmbiguousRoundTrip is longer than any terrestrial path.
+	// From minAmbiguousRoundTrip on, a window that fills the round trip would be harmful if that is a queue.
 	minAmbiguousRoundTrip = 2 * maxSharedQueueDelay
 	// The window is at least minWindowBytes while the link is limited to its rate, and defaultWindowBytes otherwise.
 	minWindowBytes, defaultWindowBytes = 8 << 10, 128 << 10
@@ -203,9 +207,11 @@ func (m *Meter) addRoundTrip(answered request, now time.Time) {
 	}
 }
 
-// isMinimumAmbiguous reports a minimum round trip that may be a standing queue of other nodes' data. No sample tells that from a long path.
+// isMinimumAmbiguous reports a minimum round trip that may be a standing queue of other nodes' data, or a path that has become longer.
+// A queue forms and varies, so a round trip that has never been clearly shorter is that of the path.
 func (m *Meter) isMinimumAmbiguous() bool {
-	return m.roundTrip.getMinimum() >= minAmbiguousRoundTrip
+	minimum := m.roundTrip.getMinimum()
+	return minimum >= minAmbiguousRoundTrip && m.roundTrip.lowestSample < minimum-minimum/steadyDivisor
 }
 
 // isLimitedToRate reports whether the link must be assumed to carry no more than its measured rate.
@@ -275,6 +281,8 @@ func (m *Meter) GetEstimate(now time.Time) Estimate {
 		PendingBytes:   int(data.queuedOffset - data.acknowledgedOffset),
 		ControlDelay:   m.getControlDelay(now),
 	}
+	estimate.MayLackBandwidth = estimate.IsDistant && (m.roundTrip.recentMinimum.getValue() >= minWideAreaRoundTrip || now.Sub(m.rate.saturatedAt) < scarcityMemory)
+	estimate.ResponseDelay = max(estimate.ControlDelay, data.getSilence(now)-m.acknowledgementDelay)
 	bytesPerSecond := estimate.BytesPerSecond
 	if !m.isLimitedToRate(now) {
 		// The rate may only show how little was sent. The link is assumed to deliver its window.

@@ -2,8 +2,12 @@ package linkmeter
 
 import "time"
 
-// saturationMemory is how long the window stays as small as a measured rate after the link was last saturated.
-const saturationMemory = 10 * time.Second
+const (
+	// saturationMemory is how long the window stays as small as a measured rate after the link was last saturated.
+	saturationMemory = 10 * time.Second
+	// scarcityMemory is long, since compression may be all that keeps a link from being saturated again.
+	scarcityMemory = 10 * time.Minute
+)
 
 // rateFilter estimates the delivery rate. A sample in which the sender had too little data can only raise the
 // estimate. Two consecutive samples in which data waited throughout replace it, since one may be a stall.

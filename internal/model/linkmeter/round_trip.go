@@ -13,6 +13,8 @@ const (
 	// A link is distant if all round trips of the last one to two distancePeriod were minDistantRoundTrip or more.
 	distancePeriod      = 500 * time.Millisecond
 	minDistantRoundTrip = 2 * time.Millisecond
+	// An overlay network or a campus has round trips below minWideAreaRoundTrip, and usually ample bandwidth.
+	minWideAreaRoundTrip = 5 * time.Millisecond
 	// A local link has become a distant one once steadySampleCount consecutive samples are distant and differ by at most
 	// the share 1/steadyDivisor. The delays of a busy host vary more.
 	steadySampleCount, steadyDivisor = 3, 4
@@ -42,6 +44,8 @@ type roundTripFilter struct {
 	samples                [2]time.Duration
 	sampledAt              time.Time
 	minimum, recentMinimum expiringMinimum
+	// lowestSample never expires.
+	lowestSample time.Duration
 	// The last steadyCount samples were close to steadySample.
 	steadySample time.Duration
 	steadyCount  int
@@ -56,6 +60,7 @@ func (f *roundTripFilter) addSample(answered request, now time.Time) {
 		f.samples, f.sampledAt = [2]time.Duration{sample, cmp.Or(f.samples[0], sample)}, now
 		f.detectDistantPath(sample)
 	}
+	f.lowestSample = min(cmp.Or(f.lowestSample, sample), sample)
 	period := max(minimumPeriod, roundTripsPerPeriod*sample)
 	if answered.mayHaveQueue && f.getMinimum() > 0 {
 		period = math.MaxInt64

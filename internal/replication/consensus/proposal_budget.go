@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -40,7 +39,7 @@ func (n *Node) GetProposalBudget() int {
 
 // getFirstHopID returns the follower whose link carries the entries for followerID.
 func (n *Node) getFirstHopID(followerID ledger.NodeID) ledger.NodeID {
-	return cmp.Or(n.leadership.sender.GetRelayID(followerID), followerID)
+	return n.leadership.sender.GetFirstHopID(followerID)
 }
 
 // typicalVoterCount keeps a slice with one value for each voter on the stack.

@@ -1,30 +1,16 @@
 package fanout
 
 import (
+	"cmp"
 	"math"
-	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/model/cluster"
-	"hubbard.example/ledgerkv/ledger"
 )
 
 // No follower is appointed as a relay. The one that is sent an entry first gets it directly, and its site peers
 // get it from there. So the follower with the longest log relays, and a slow one loses the role by falling behind.
-const (
-	// A relay has failed if its follower answers minSuspectingCount times without progress, over the commit latency
-	// and at least minRelayTimeout. A stall of the link silences both, and so proves nothing.
-	minSuspectingCount = 3
-	minRelayTimeout    = 15 * time.Millisecond
-	// lenientRelayTimeout applies while the relay answers and no commit waits. It may be reading its disk.
-	lenientRelayTimeout = 500 * time.Millisecond
-	// A relay has also failed if Raft goes back maxLostRunCount times while the follower gains no entry.
-	maxLostRunCount = 3
-
-	// A failed relay is not used for the same follower for a time, which doubles until it has worked for maxRelayBackoff.
-	minRelayBackoff = time.Second
-	maxRelayBackoff = 30 * time.Second
-)
+// Among followers with equal logs, one that has failed as a relay comes last, so the roles swap after a failure.
 
 // route is the way of a follower's next entries.
 type route struct {
@@ -34,19 +20,6 @@ type route struct {
 	lastIndex cluster.LogIndex
 	// isSecondCopy is set if the entries have already crossed the link, to a site peer that cannot relay them.
 	isSecondCopy bool
-}
-
-// relayCheck collects the evidence that a follower's relay has failed.
-type relayCheck struct {
-	// suspectedAt is the first of suspectingCount answers without progress, or zero.
-	suspectedAt     time.Time
-	suspectingCount int
-	lostRunCount    int
-}
-
-type relayFailure struct {
-	retryAt time.Time
-	backoff time.Duration
 }
 
 func (s *Sender) selectRoute(follower *stream) route {
@@ -64,11 +37,11 @@ func (s *Sender) selectRoute(follower *stream) route {
 			lastIndex = max(lastIndex, peer.getSentIndex())
 		}
 		// Of two followers that lack the same entry, one waits. The other must not wait in turn.
-		isNextInLine := isDirect && lastIndex == sentIndex && peer.hasUnsentEntries() && (follower.relay != nil || peer.id < follower.id) && s.isAnswering(peer, follower)
+		isNextInLine := isDirect && lastIndex == sentIndex && peer.hasUnsentEntries() && (follower.relay != nil || peer.isPreferredTo(follower)) && s.isReachable(peer, follower)
 		switch {
 		case lastIndex <= sentIndex && !isNextInLine:
 		case !s.mayRelay(peer, follower):
-			direct.isSecondCopy = direct.isSecondCopy || isDirect && lastIndex > sentIndex && s.isAnswering(peer, follower)
+			direct.isSecondCopy = direct.isSecondCopy || isDirect && lastIndex > sentIndex && s.isReachable(peer, follower)
 		case peer == follower.relay:
 			return route{relay: peer, lastIndex: lastIndex}
 		case best.relay == nil || lastIndex > best.lastIndex:
@@ -81,6 +54,16 @@ func (s *Sender) selectRoute(follower *stream) route {
 	return best
 }
 
+// isPreferredTo is a total order, so followers cannot wait for each other in a cycle.
+func (s *stream) isPreferredTo(other *stream) bool {
+	return cmp.Or(s.barredUntil.Compare(other.barredUntil), cmp.Compare(s.id, other.id)) < 0
+}
+
+// isReachable reports whether the leader reaches peer about as well as follower. The link of the present relay is judged by isRouteSlow.
+func (s *Sender) isReachable(peer, follower *stream) bool {
+	return s.isAnswering(peer, follower) && (peer == follower.relay || !isLinkSlower(s.options.GetLinkEstimate(peer.id), s.options.GetLinkEstimate(follower.id)))
+}
+
 // isAnswering reports whether peer has answered about as recently as follower.
 func (s *Sender) isAnswering(peer, follower *stream) bool {
 	return follower.contactAt.Sub(peer.contactAt) <= s.round.HeartbeatInterval+max(s.round.CommitLatency, minRelayTimeout)
@@ -91,7 +74,7 @@ func (s *Sender) mayRelay(peer, follower *stream) bool {
 	if peer == follower.relay {
 		return true
 	}
-	return !s.round.Now.Before(follower.failures[peer.id].retryAt) && s.isAnswering(peer, follower) && s.options.SupportsRelay(peer.id) && s.options.SupportsRelay(follower.id)
+	return !s.round.Now.Before(follower.failures[peer.id].retryAt) && s.isReachable(peer, follower) && s.options.SupportsRelay(peer.id) && s.options.SupportsRelay(follower.id)
 }
 
 func (s *stream) setRelay(relay *stream) {
@@ -110,78 +93,4 @@ func (s *stream) abandonRelay() {
 		s.markUnsent()
 	}
 	s.setRelay(nil)
-}
-
-func (s *Sender) recordContact(follower *stream, receivedIndex cluster.LogIndex) {
-	now, check, relay := s.round.Now, &follower.check, follower.relay
-	hasProgressed := receivedIndex > follower.receivedIndex
-	follower.contactAt, follower.receivedIndex = now, max(follower.receivedIndex, receivedIndex)
-	if relay == nil {
-		return
-	}
-	isRelayHeard := relay.contactAt.After(check.suspectedAt)
-	switch {
-	case hasProgressed || follower.receivedIndex >= follower.getSentIndex():
-		check.suspectedAt = time.Time{}
-	case check.suspectedAt.IsZero(), isRelayHeard && follower.isOrderInTransit():
-		check.suspectedAt, check.suspectingCount = now, 1
-	default:
-		timeout := max(s.round.CommitLatency, minRelayTimeout)
-		if isRelayHeard && s.isAnswering(relay, follower) && follower.receivedIndex < s.round.CommitIndex && !s.round.IsBacklogUrgent {
-			timeout += lenientRelayTimeout
-		}
-		if check.suspectingCount++; check.suspectingCount >= minSuspectingCount && now.Sub(check.suspectedAt) >= timeout {
-			s.failRelay(follower)
-		}
-	}
-}
-
-// isOrderInTransit reports whether the relay still waits for the entries that precede the order for the follower's next ones.
-func (s *stream) isOrderInTransit() bool {
-	for _, sent := range s.parts {
-		if sent.lastIndex > s.receivedIndex {
-			return s.relay.receivedIndex < max(sent.precedingIndex, sent.lastIndex)
-		}
-	}
-	return false
-}
-
-func (s *Sender) recordLostRun(follower *stream) {
-	if follower.check.lostRunCount++; follower.check.lostRunCount >= maxLostRunCount {
-		s.failRelay(follower)
-	}
-}
-
-func (s *Sender) failRelay(follower *stream) {
-	relayID, now := follower.relay.id, s.round.Now
-	previous, backoff := follower.failures[relayID], minRelayBackoff
-	if now.Sub(previous.retryAt) < maxRelayBackoff {
-		backoff = min(2*previous.backoff, maxRelayBackoff)
-	}
-	if follower.failures == nil {
-		follower.failures = map[ledger.NodeID]relayFailure{}
-	}
-	follower.failures[relayID] = relayFailure{retryAt: now.Add(backoff), backoff: backoff}
-	follower.abandonRelay()
-	s.options.OnRelayFailure(relayID, follower.id)
-}
-
-// GetCheckTime returns when the leader should send a heartbeat, because a commit may wait for a failed relay and
-// only the answers can show that, or because a window needs samples. Otherwise it is zero. heartbeatAt is the last one.
-func (s *Sender) GetCheckTime(heartbeatAt time.Time) (dueAt time.Time) {
-	for _, follower := range s.streams {
-		if follower.isPaced && follower.contactAt.After(heartbeatAt) {
-			return heartbeatAt.Add(minRelayTimeout)
-		}
-		if follower.relay == nil || len(follower.parts) == 0 || follower.getSentIndex() <= max(s.round.CommitIndex, follower.receivedIndex) {
-			continue
-		}
-		if overdueAt := follower.parts[0].sentAt.Add(2 * s.round.CommitLatency); dueAt.IsZero() || overdueAt.Before(dueAt) {
-			dueAt = overdueAt
-		}
-	}
-	if earliestAt := heartbeatAt.Add(max(s.round.CommitLatency/2, minRelayTimeout)); !dueAt.IsZero() && dueAt.Before(earliestAt) {
-		return earliestAt
-	}
-	return dueAt
 }

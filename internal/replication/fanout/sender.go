@@ -52,7 +52,7 @@ type Options struct {
 	IsConnected func(ledger.NodeID) bool
 	// SupportsRelay reports whether a follower is connected, and its binary knows the messages of a relay.
 	SupportsRelay func(ledger.NodeID) bool
-	// OnRelayFailure reports that relayID has stopped passing entries to followerID.
+	// OnRelayFailure reports that relayID passes entries to followerID too slowly, or not at all.
 	OnRelayFailure func(relayID, followerID ledger.NodeID)
 }
 
@@ -227,7 +227,7 @@ func (s *Sender) flushStream(follower *stream) {
 		}
 		follower.setRelay(route.relay)
 		s.sendAppend(follower, count)
-		follower.recordPart(count, windowBytes, s.round.Now)
+		follower.recordPart(count, windowBytes, s.round)
 	}
 	// An append without entries carries the commit index, and makes a follower that has missed entries reject it.
 	// While entries wait, the next of them do both, unless the wait is for the acknowledgement of lost ones.
@@ -293,6 +293,14 @@ func (s *Sender) sendAppend(follower *stream, count int) {
 	}
 	follower.needsAppend, follower.sentAt = false, s.round.Now
 	s.options.Send(follower.buildAppend(count), relayID)
+}
+
+// GetFirstHopID returns the follower whose link limits the entries that followerID acknowledges. That is its relay, unless it is silent itself.
+func (s *Sender) GetFirstHopID(followerID ledger.NodeID) ledger.NodeID {
+	if follower := s.findStream(followerID); follower != nil && follower.relay != nil && follower.relay.contactAt.Sub(follower.contactAt) <= lenientRelayTimeout+s.round.HeartbeatInterval {
+		return follower.relay.id
+	}
+	return followerID
 }
 
 // GetRelayID returns the follower through which the last entries went to followerID, or 0.

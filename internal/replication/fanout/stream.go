@@ -55,6 +55,8 @@ type stream struct {
 	check        relayCheck
 	// failures holds the site peers that have failed as this follower's relay.
 	failures map[ledger.NodeID]relayFailure
+	// barredUntil is the latest retryAt of this follower's own failures as a relay.
+	barredUntil time.Time
 }
 
 // part is an append in flight.
@@ -64,6 +66,8 @@ type part struct {
 	sentAt      time.Time
 	// precedingIndex is the last entry that was sent to the relay before the order for this part.
 	precedingIndex cluster.LogIndex
+	// isBacklog is set if the leader had applied all its entries before it sent them.
+	isBacklog bool
 }
 
 func (s *stream) getSentIndex() cluster.LogIndex {
@@ -90,7 +94,8 @@ func (s *stream) restartAt(start cluster.LogPosition) {
 }
 
 func (s *stream) markUnsent() {
-	s.sentCount, s.parts, s.windowBytes, s.relayedIndex, s.check.suspectedAt = 0, nil, 0, 0, time.Time{}
+	s.sentCount, s.parts, s.windowBytes, s.relayedIndex = 0, nil, 0, 0
+	s.check.suspectedAt, s.check.sample = time.Time{}, lagSample{}
 }
 
 // buildAppend returns the append of the next count entries.
@@ -112,9 +117,9 @@ func getPosition(entry *raftpb.Entry) cluster.LogPosition {
 	return cluster.LogPosition{Term: ledger.Term(entry.GetTerm()), Index: cluster.LogIndex(entry.GetIndex())}
 }
 
-func (s *stream) recordPart(count, windowBytes int, now time.Time) {
+func (s *stream) recordPart(count, windowBytes int, round Round) {
 	s.sentCount, s.windowBytes = s.sentCount+count, s.windowBytes+windowBytes
-	s.parts = append(s.parts, part{lastIndex: s.getSentIndex(), windowBytes: windowBytes, sentAt: now})
+	s.parts = append(s.parts, part{lastIndex: s.getSentIndex(), windowBytes: windowBytes, sentAt: round.Now, isBacklog: s.getSentIndex() <= round.AppliedIndex})
 	if s.relay != nil {
 		s.relayedIndex, s.parts[len(s.parts)-1].precedingIndex = s.getSentIndex(), s.relay.getSentIndex()
 	}

@@ -15,7 +15,7 @@ func init() {
 		newSimulationMutation("sites/no-relay", "TestEachEntryCrossesALinkOnce", "the copies of the log",
 			replaceText(routePath, "len(follower.sitePeers) == 0 ||", "true ||")),
 		newSimulationMutation("sites/failed-relay-is-kept", "TestLeaderFallsBackWhenARelayFails", "the longest time without a commit",
-			replaceText(routePath, "check.suspectingCount >= minSuspectingCount &&", "false &&")),
+			replaceText("replication/fanout/route_check.go", "check.suspectingCount >= minSuspectingCount &&", "false &&")),
 		newSimulationMutation("sites/backlog-is-not-paced", "TestReturningSiteTakesTheSpareBandwidth", "the p99 wait during the catch-up",
 			replaceText(senderPath, "case windowBytes < freeBytes:", "case windowBytes < freeBytes || true:")),
 		newSimulationMutation("sites/bulk-writes-do-not-yield", "TestBulkWritesYieldWhileTheSpareVoterFallsBehind", "the bulk writes in 2 s",
