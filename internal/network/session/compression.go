@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -10,22 +11,58 @@ import (
 	"hubbard.example/ledgerkv/internal/model/linkmeter"
 )
 
-// Compression costs CPU time and saves bandwidth, which is scarce only between sites. journal/decisions/207 has the figures.
+// Compression costs CPU time on the commit path and saves bandwidth, which is scarce only between sites. journal/decisions/207 and 511 have the figures.
 const (
-	// A link is worth it if it is distant, or if it is saturated below maxSlowBytesPerSecond.
+	// A local link is worth it if it is saturated below maxSlowBytesPerSecond.
 	maxSlowBytesPerSecond = 30 << 20
 	// A smaller fragment has too few repetitions.
 	minCompressedBytes = 512
-	// A fragment is sent compressed if that saves its size divided by minSavingDivisor. Otherwise the
-	// compressor skips further fragments, twice as many after each such failure, up to maxSkippedCount.
-	minSavingDivisor = 10
-	maxSkippedCount  = 64
+	// A fragment is sent compressed if that saves its size divided by minSavingDivisor, or by largeSavingDivisor. Otherwise
+	// the compressor skips further fragments, twice as many after each such failure, up to maxSkippedCount.
+	minSavingDivisor, largeSavingDivisor = 10, 4
+	maxSkippedCount                      = 64
+	// A tail of minSharedBytes gets frames of its own, which adds a header.
+	minSharedBytes = 1 << 10
 	// maxBriefWorkBytes take about 0.2 ms.
 	maxBriefWorkBytes = 64 << 10
 )
 
-func isWorthCompressing(estimate linkmeter.Estimate) bool {
-	return estimate.IsDistant || estimate.IsSaturated && estimate.BytesPerSecond < maxSlowBytesPerSecond
+type compressionMode uint8
+
+const (
+	compressNothing compressionMode = iota
+	// compressSelectively requires a large saving of a single entry, for which a commit may wait. Entries that share
+	// a message have waited, as those of a catch-up do, whose pacing keeps the link from ever counting as saturated.
+	compressSelectively
+	compressAll
+)
+
+func selectCompressionMode(estimate linkmeter.Estimate) compressionMode {
+	switch {
+	case estimate.MayLackBandwidth, estimate.IsSaturated && estimate.BytesPerSecond < maxSlowBytesPerSecond:
+		return compressAll
+	case estimate.IsDistant:
+		return compressSelectively
+	}
+	return compressNothing
+}
+
+// isSingleEntry reports whether m is one entry with its envelope, or a part of that entry.
+func isSingleEntry(m Message) bool {
+	return len(m.Head) < minCompressedBytes && len(m.Tail) > 0
+}
+
+// alignFragment lowers maxBytes, so that the fragments of an entry are equal for peers with different heads and similar windows.
+func alignFragment(m Message, maxBytes int) int {
+	switch {
+	case !isSingleEntry(m) || len(m.Tail) < minSharedBytes:
+		return maxBytes
+	case len(m.Head) > 0:
+		return len(m.Head)
+	case len(m.Tail) <= maxBytes:
+		return maxBytes
+	}
+	return 1 << (bits.Len(uint(maxBytes)) - 1)
 }
 
 // encoderState is pooled, since most links never compress and an encoder has large tables.
@@ -49,10 +86,16 @@ var (
 
 // compressor compresses each fragment by itself, so a repeated frame needs no history.
 type compressor struct {
-	remainingSkipCount, lastSkipCount int
+	cache *fragmentCache
+	// Each of the two required savings has its own failures.
+	anySaving, largeSaving skipBackoff
 }
 
-func (c *compressor) compressFrames(frames []frame, beforeLongWork func()) {
+type skipBackoff struct {
+	remainingCount, lastCount int
+}
+
+func (c *compressor) compressFrames(frames []frame, mode compressionMode, beforeLongWork func()) {
 	workBytes := 0
 	for index := range frames {
 		next := &frames[index]
@@ -61,20 +104,29 @@ func (c *compressor) compressFrames(frames []frame, beforeLongWork func()) {
 		if sizeBytes < minCompressedBytes || lane(next.descriptor>>laneShift&laneMask) == requestLane {
 			continue
 		}
-		if c.remainingSkipCount > 0 {
-			c.remainingSkipCount--
+		skips, savingDivisor := &c.anySaving, minSavingDivisor
+		if mode == compressSelectively && isSingleEntry(next.payload) {
+			skips, savingDivisor = &c.largeSaving, largeSavingDivisor
+		}
+		if skips.remainingCount > 0 {
+			skips.remainingCount--
 			continue
 		}
 		if workBytes += sizeBytes; workBytes > maxBriefWorkBytes {
 			beforeLongWork()
 		}
-		compressed := compressFragment(next.payload, sizeBytes-sizeBytes/minSavingDivisor)
-		if compressed == nil {
-			c.lastSkipCount = min(2*c.lastSkipCount+1, maxSkippedCount)
-			c.remainingSkipCount = c.lastSkipCount
+		var compressed []byte
+		if maxBytes := sizeBytes - sizeBytes/minSavingDivisor; len(next.payload.Head) == 0 {
+			compressed = c.cache.compressOnce(next.payload.Tail, maxBytes)
+		} else {
+			compressed = compressFragment(next.payload, maxBytes)
+		}
+		if compressed == nil || len(compressed) > sizeBytes-sizeBytes/savingDivisor {
+			skips.lastCount = min(2*skips.lastCount+1, maxSkippedCount)
+			skips.remainingCount = skips.lastCount
 			continue
 		}
-		c.lastSkipCount, next.payload = 0, Message{Head: compressed}
+		skips.lastCount, next.payload = 0, Message{Head: compressed}
 		if next.descriptor |= flagCompressed; next.messageBytes != 0 {
 			next.descriptor |= flagMessageSize
 		}

@@ -79,7 +79,7 @@ func (m Message) splitAt(offset int) (before, after Message) {
 		return Message{Head: m.Head[:offset]}, Message{m.Head[offset:], m.Tail}
 	}
 	offset -= len(m.Head)
-	return Message{m.Head, m.Tail[:offset]}, Message{Head: m.Tail[offset:]}
+	return Message{m.Head, m.Tail[:offset]}, Message{Tail: m.Tail[offset:]}
 }
 
 // frame is one frame of a Sender.

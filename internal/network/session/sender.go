@@ -101,7 +101,7 @@ func NewSender(options SenderOptions) *Sender {
 	options.Meter.Lock()
 	defer options.Meter.Unlock()
 	options.Meter.SetAcknowledgementsDelayed(options.IsLegacy)
-	return &Sender{options: options}
+	return &Sender{options: options, compressor: compressor{cache: &sharedFragments}}
 }
 
 // Enqueue takes ownership of message. It returns false if the queue is full, or after Seal or Close.
@@ -132,10 +132,10 @@ type Batch struct {
 // PrepareBatch chooses the frames for WriteBatch, by priority and within the window. It calls beforeLongWork before it compresses much data.
 func (s *Sender) PrepareBatch(beforeLongWork func()) Batch {
 	firstIndex := len(s.batch) // Resume has added the earlier frames.
-	batch, mayCompress := s.takeFrames()
+	batch, mode := s.takeFrames()
 	added := s.batch[firstIndex:]
-	if mayCompress {
-		s.compressor.compressFrames(added, beforeLongWork)
+	if mode != compressNothing {
+		s.compressor.compressFrames(added, mode, beforeLongWork)
 	}
 	s.retainFrames(added)
 	for index := range s.batch {
@@ -144,13 +144,13 @@ func (s *Sender) PrepareBatch(beforeLongWork func()) Batch {
 	return batch
 }
 
-func (s *Sender) takeFrames() (_ Batch, mayCompress bool) {
+func (s *Sender) takeFrames() (_ Batch, mode compressionMode) {
 	meter, channel, now := s.options.Meter, s.options.Channel, time.Now()
 	meter.Lock()
 	defer meter.Unlock()
 	windowBytes := math.MaxInt / requestWindowFactor
 	if s.fragmentBytes = math.MaxInt; channel == linkmeter.Data && !s.options.IsLegacy {
-		windowBytes, mayCompress = meter.GetWindowBytes(now), isWorthCompressing(meter.GetEstimate(now))
+		windowBytes, mode = meter.GetWindowBytes(now), selectCompressionMode(meter.GetEstimate(now))
 		s.fragmentBytes = min(max(windowBytes/linkmeter.AcknowledgementsPerWindow, minFragmentBytes), maxFragmentBytes)
 	}
 	batchBytes := 0
@@ -160,7 +160,11 @@ func (s *Sender) takeFrames() (_ Batch, mayCompress bool) {
 			limitBytes *= requestWindowFactor
 		}
 		for !queue.isEmpty() && meter.GetInFlightBytes(channel) < limitBytes && batchBytes < maxBatchBytes {
-			next, isLast := queue.takeFragment(s.fragmentBytes)
+			maxBytes := s.fragmentBytes
+			if mode != compressNothing && current != requestLane {
+				maxBytes = alignFragment(queue.messages[queue.firstIndex], maxBytes)
+			}
+			next, isLast := queue.takeFragment(maxBytes)
 			next.meteredBytes = next.payload.GetSizeBytes()
 			if s.queuedBytes -= next.meteredBytes; isLast {
 				s.queuedBytes -= QueueEntryOverheadBytes
@@ -180,7 +184,7 @@ func (s *Sender) takeFrames() (_ Batch, mayCompress bool) {
 		s.lastProgressAt = now
 	}
 	s.isWaitingForWindow = s.queuedBytes > 0
-	return Batch{HasMore: s.queuedBytes > 0 && batchBytes >= maxBatchBytes, IsLast: s.isSealed && s.queuedBytes == 0}, mayCompress
+	return Batch{HasMore: s.queuedBytes > 0 && batchBytes >= maxBatchBytes, IsLast: s.isSealed && s.queuedBytes == 0}, mode
 }
 
 // retainFrames gives frames their offsets, and keeps them until they are acknowledged.

@@ -1,0 +1,16 @@
+package main
+
+// These mutations keep a route that is slow, bar a relay that is healthy, or confuse the fragments that peers share.
+func init() {
+	const checkPath, routeTest = "replication/fanout/route_check.go", "TestRandomFaultsOfARoute"
+	registerMutations(
+		newSimulationMutation("routes/link-to-the-relay-is-not-judged", routeTest, "the longest time without a commit",
+			replaceText(checkPath, " || isLinkSlower(s.options.GetLinkEstimate(follower.relay.id), ownLink)", "")),
+		newSimulationMutation("routes/link-from-the-relay-is-not-judged", routeTest, "the lag of the follower",
+			replaceText(checkPath, "s.measureRelayDelay(follower) > maxHopDelay+ownLink.ResponseDelay || ", "")),
+		newSimulationMutation("routes/roles-do-not-swap", routeTest, "the copies of the log",
+			replaceText("replication/fanout/route.go", "s.barredUntil.Compare(other.barredUntil)", "0")),
+		newElectionUnitMutation("routes/cached-fragment-has-other-content", "./internal/network/session", "TestCachedFragmentsExpandToTheirOwnContent", "another fragment",
+			replaceText("network/session/fragment_cache.go", "bytes.Equal(slot.content, content)", "bytes.HasPrefix(slot.content, content[:1])")),
+	)
+}
