@@ -239,11 +239,17 @@ func (l *expiringLedger) checkEarlierScan(read *store.Store, scan transaction.Sc
 	scanner := NewScanner(ScannerOptions{Limits: limits, IsDiskLow: func() bool { return false }, CreateFile: func() (TemporaryFile, error) { return os.CreateTemp(l.t.TempDir(), "") }})
 	defer scanner.Close()
 	expected, items := l.listItems(scan, asOf.Version), []transaction.Item(nil)
+	releasedAt, pageCount := time.Now(), 0
 	for hasMore := true; hasMore; {
 		page, err := scanner.ScanItems(l.t.Context(), replica, scan, asOf, time.Now().Add(time.Hour))
 		require.NoError(l.t, err)
 		require.False(l.t, page.HasMore && bytes.Equal(page.NextStartAfter, scan.StartAfter), "the page made no progress")
 		items, hasMore, scan.StartAfter = append(items, page.Items...), page.HasMore, page.NextStartAfter
+		// This narrows the snapshot. Half of the scans without an earlier one also lose it after every third page.
+		if pageCount++; earlier != nil || asOf.Version%2 == 0 || pageCount%3 != 0 {
+			releasedAt = releasedAt.Add(narrowingInterval)
+		}
+		scanner.ReleaseSnapshots(releasedAt)
 		for range l.random.IntN(8) {
 			l.commitNextRecord()
 		}

@@ -108,6 +108,11 @@ func (r *redoState) applyWrites(earlier transaction.Page, scan transaction.ScanR
 	return append(merged, remaining...)
 }
 
+// NarrowRange implements Snapshot.
+func (r *redoState) NarrowRange(remaining transaction.ScanRange) {
+	r.earlier.NarrowRange(remaining)
+}
+
 // Close implements Snapshot.
 func (r *redoState) Close() {
 	r.budget.memoryBytes.Add(-r.sizeBytes)
@@ -132,9 +137,8 @@ func (s *Scanner) prepareRedoState(current *session, replica Replica, asOf ledge
 	}
 	err := redo.indexWrites(replica.OpenSource, shouldStop)
 	if errors.Is(err, errRedoTooLarge) {
-		redo.Close()
-		s.adjustSnapshotCount(-1)
-		current.snapshot, current.hasAbandonedRedo = nil, true
+		s.adjustSnapshotCount(-current.closeSnapshot())
+		current.hasAbandonedRedo = true
 		return true, nil
 	}
 	return redo.indexedVersion == asOf.Version, err

@@ -126,6 +126,10 @@ func (f *runFile) appendRun(callDisk diskCaller, entries iter.Seq2[string, ledge
 		}
 		content, lastKey = codec.AppendUvarint(codec.AppendBytes(content, key), version), key
 	}
+	// The scan may have passed all entries.
+	if len(content) == 0 {
+		return nil
+	}
 	if err := writeBlock(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -28,6 +29,8 @@ type State interface {
 // Snapshot is a State whose version is fixed.
 type Snapshot interface {
 	State
+	// NarrowRange frees what only the keys outside of remaining need. Every later scan is within remaining.
+	NarrowRange(remaining transaction.ScanRange)
 	Close()
 }
 
@@ -83,6 +86,8 @@ type Scanner struct {
 	snapshotCount int
 	// lacksSnapshot is set if a session was refused a Snapshot since the last ExpireSessions.
 	lacksSnapshot bool
+	// narrowedAt is the time of the last call of ReleaseSnapshots.
+	narrowedAt time.Time
 	// pages counts the calls that hold a session.
 	pages sync.WaitGroup
 }
@@ -94,12 +99,15 @@ type sessionKey struct {
 }
 
 type session struct {
-	// lock is held for a page, and guards the next four fields.
+	// lock is held for a page, and guards the next six fields.
 	lock             chan struct{}
 	index            undoIndex
 	snapshot         Snapshot
 	hasAbandonedRedo bool
 	hasCuts          bool
+	// startAfter is that of the newest page. If isNarrowed, snapshot may lack the keys that index does not cover.
+	startAfter []byte
+	isNarrowed bool
 
 	// Guarded by Scanner.mutex.
 	userCount         int
@@ -107,8 +115,8 @@ type session struct {
 	isFinished        bool
 	// principal has read the newest page.
 	principal string
-	// mustEndSnapshot is set by EndSnapshotSessions during a page.
-	mustEndSnapshot bool
+	// pendingRelease is set by ReleaseSnapshots during a page.
+	pendingRelease releaseKind
 }
 
 // NewScanner returns a Scanner. The caller calls ExpireSessions every second or so, and Close before it closes the store.
@@ -140,8 +148,10 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 		}
 	}
 	current.hasCuts, scan.Cuts = true, new(current.index.cuts)
-	if !current.index.coversStart(scan.StartAfter) {
-		current.index.resetIndex(scan.StartAfter)
+	if current.startAfter = bytes.Clone(scan.StartAfter); !current.index.coversStart(scan.StartAfter) {
+		if current.index.resetIndex(scan.StartAfter); current.isNarrowed {
+			s.adjustSnapshotCount(-current.closeSnapshot())
+		}
 	}
 	builder := pageBuilder{
 		replica: replica, index: &current.index, scan: scan,
@@ -194,6 +204,7 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte, principal st
 		keys := transaction.ScanRange{Prefix: []byte(key.prefix), EndBefore: []byte(key.endBefore), IsReverse: key.isReverse}
 		current = &session{createdAt: time.Now(), lock: make(chan struct{}, 1), index: undoIndex{budget: &s.budget, keys: keys, asOf: key.asOf, startVersion: key.asOf}}
 		current.index.resetIndex(startAfter)
+		current.startAfter = current.index.keys.StartAfter
 		s.sessions[key] = current
 	}
 	current.userCount++
@@ -208,29 +219,9 @@ func (s *Scanner) releaseSession(key sessionKey, current *session, isFinished bo
 	current.userCount--
 	current.usedAt, current.isFinished = time.Now(), isFinished
 	if s.sessions != nil {
-		s.endSnapshotSessionLocked(key, current)
+		s.applyPendingReleaseLocked(current)
 	}
 	s.pages.Done()
-}
-
-// EndSnapshotSessions frees the tables that the sessions retain. A session that is in use ends after its page.
-func (s *Scanner) EndSnapshotSessions() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for key, current := range s.sessions {
-		current.mustEndSnapshot = true
-		s.endSnapshotSessionLocked(key, current)
-	}
-}
-
-func (s *Scanner) endSnapshotSessionLocked(key sessionKey, current *session) {
-	if current.userCount > 0 {
-		return
-	}
-	if current.mustEndSnapshot && current.snapshot != nil {
-		s.endSessionLocked(key, current)
-	}
-	current.mustEndSnapshot = false
 }
 
 // evictSessionLocked ends an unused session, if there is one. It prefers a finished scan, and then one of the principal with
@@ -274,10 +265,8 @@ func (s *Scanner) getExpiryLocked(idle *session) time.Time {
 
 func (s *Scanner) endSessionLocked(key sessionKey, idle *session) {
 	delete(s.sessions, key)
-	if idle.index.resetIndex(nil); idle.snapshot != nil {
-		idle.snapshot.Close()
-		s.snapshotCount--
-	}
+	idle.index.resetIndex(nil)
+	s.snapshotCount -= idle.closeSnapshot()
 }
 
 // ListLongScans returns, in ascending order, the versions of the unfinished scans that began over duration before now and have read a page since.

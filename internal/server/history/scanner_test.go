@@ -48,6 +48,10 @@ func (s *modelState) ScanItems(scan transaction.ScanRange) (transaction.Page, er
 	return page, nil
 }
 
+func (s *modelState) NarrowRange(remaining transaction.ScanRange) {
+	maps.DeleteFunc(s.entries, func(key string, _ transaction.Entry) bool { return !isKeyInRange(key, remaining) })
+}
+
 func (s *modelState) Close() {
 	s.onClose()
 }
@@ -149,7 +153,7 @@ func (r *modelReplica) readPage(ctx context.Context, scanner *Scanner, scan tran
 			return nil, 0
 		}
 		r.snapshotCount++
-		return r.retained, r.retained.id.Version
+		return &modelState{id: r.retained.id, entries: maps.Clone(r.retained.entries), onClose: r.retained.onClose}, r.retained.id.Version
 	}}, scan, asOf, time.Now().Add(pageTime))
 }
 
@@ -328,6 +332,8 @@ func TestLongestIdleScanIsEvictedWhileSnapshotsAreScarce(t *testing.T) {
 
 type emptySnapshot struct{ State }
 
+func (emptySnapshot) NarrowRange(transaction.ScanRange) {}
+
 func (emptySnapshot) Close() {}
 
 func TestMultiGetOfHotKeysReadsFewRecords(t *testing.T) {
@@ -443,11 +449,11 @@ func TestScanContinuesAfterItsSnapshotWasEnded(t *testing.T) {
 		if key := (sessionKey{asOf: earlier.id.Version}); isInUse {
 			current, err := scanner.acquireSession(key, nil, "")
 			require.NoError(t, err)
-			scanner.EndSnapshotSessions()
+			closeSnapshots(scanner)
 			require.Equal(t, 1, scanner.snapshotCount)
 			scanner.releaseSession(key, current, false)
 		} else {
-			scanner.EndSnapshotSessions()
+			closeSnapshots(scanner)
 		}
 		require.Zero(t, scanner.snapshotCount)
 	}

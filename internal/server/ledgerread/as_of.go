@@ -151,6 +151,14 @@ func (g *guardedSnapshot) ScanItems(scan transaction.ScanRange) (transaction.Pag
 	return g.guardedState.ScanItems(scan)
 }
 
+// NarrowRange does nothing during a scan.
+func (g *guardedSnapshot) NarrowRange(remaining transaction.ScanRange) {
+	if g.mutex.TryLock() {
+		defer g.mutex.Unlock()
+		g.opened.NarrowRange(remaining)
+	}
+}
+
 // Close does not wait for a scan.
 func (g *guardedSnapshot) Close() {
 	closeAndUnlock := func() {

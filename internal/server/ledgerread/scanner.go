@@ -22,13 +22,19 @@ func (s *Service) NewScanner() *history.Scanner {
 	}
 	limits, shares := history.DefaultScanLimits, s.Admission.GetLimits()
 	limits.SessionCount, limits.IndexMemoryBytes = shares.ScanCount, int64(shares.ScanIndexBytes)
-	return history.NewScanner(history.ScannerOptions{Limits: limits, IsDiskLow: s.Disk.IsLow, CreateFile: func() (history.TemporaryFile, error) {
+	return history.NewScanner(history.ScannerOptions{Limits: limits, IsDiskLow: s.isDiskAlmostFull, CreateFile: func() (history.TemporaryFile, error) {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return nil, err
 		}
 		file, err := os.CreateTemp(directory, "")
 		return temporaryFile{file, s.Disk.FS}, err
 	}})
+}
+
+// isDiskAlmostFull turns true later than volume.Disk.IsLow, at which a scan loses its snapshot and needs the far smaller file of an index instead.
+func (s *Service) isDiskAlmostFull() bool {
+	freeBytes, resumeBytes, err := s.Disk.GetSpace()
+	return err == nil && freeBytes < resumeBytes
 }
 
 // temporaryFile is removed through the node's file system, which paces the deletion.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/server/volume"
 	"hubbard.example/ledgerkv/internal/storage/datadir"
@@ -29,7 +30,7 @@ func (m *maintainer) listRetainers() (retainers []volume.Retainer) {
 	}
 	retainers = append(retainers,
 		volume.Retainer{Name: "scans", OpenBytes: committed.GetOpenRetainedBytes(), Release: func() {
-			m.current.Scanner.EndSnapshotSessions()
+			m.current.Scanner.ReleaseSnapshots(time.Now())
 			m.scrubber.CancelDigestPass() // At cluster version 1 it reads a view, as a scan does.
 		}},
 		volume.Retainer{Name: "the scrub", Paths: retained.Scrubbed, Release: m.scrubber.CancelDigestPass},

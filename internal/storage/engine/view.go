@@ -30,7 +30,11 @@ type View struct {
 }
 
 func (e *Engine) newView(listed layout) *View {
-	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: &e.counters, fingerprints: &e.fingerprints, width: &e.width}
+	return newView(listed, &e.counters, &e.fingerprints, &e.width)
+}
+
+func newView(listed layout, counters *counters, fingerprints *fingerprintState, width *widthSelector) *View {
+	view := &View{layout: listed, runs: listed.listRuns(), tables: listed.listTables(), counters: counters, fingerprints: fingerprints, width: width}
 	view.index, view.hasHashTrees = buildRangeIndex(view.runs), haveHashTrees(view.tables)
 	view.referenceCount.Store(1)
 	for _, held := range view.tables {

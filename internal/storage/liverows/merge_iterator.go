@@ -67,12 +67,16 @@ type mergeIterator struct {
 // seekRange moves to the first row of scan.
 func (m *mergeIterator) seekRange(scan *transaction.ScanRange) {
 	m.start, m.end = scan.GetBounds()
-	keys := engine.KeyRange{Start: encodeRowKey(m.start), End: encodeRowKey(m.end)}
-	if m.end == "" {
-		keys.End = []byte{Keyspace + 1}
-	}
-	m.isReverse, m.disk = scan.IsReverse, m.view.NewScanIterator(keys, scan.IsReverse)
+	m.isReverse, m.disk = scan.IsReverse, m.view.NewScanIterator(encodeRowRange(m.start, m.end), scan.IsReverse)
 	m.seekMemory()
+}
+
+// encodeRowRange takes the results of transaction.ScanRange.GetBounds.
+func encodeRowRange(start, end string) engine.KeyRange {
+	if end == "" {
+		return engine.KeyRange{Start: encodeRowKey(start), End: []byte{Keyspace + 1}}
+	}
+	return engine.KeyRange{Start: encodeRowKey(start), End: encodeRowKey(end)}
 }
 
 func (m *mergeIterator) seekMemory() {

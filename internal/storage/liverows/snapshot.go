@@ -52,6 +52,13 @@ func (s *Snapshot) ScanItems(scan transaction.ScanRange) (transaction.Page, erro
 	return page, err
 }
 
+// NarrowRange releases the tables that hold no key of remaining. Every later scan must be within remaining.
+func (s *Snapshot) NarrowRange(remaining transaction.ScanRange) {
+	whole := s.view
+	s.view = whole.SelectRange(encodeRowRange(remaining.GetBounds()))
+	whole.Release()
+}
+
 // Close releases the view.
 func (s *Snapshot) Close() {
 	s.view.Release()

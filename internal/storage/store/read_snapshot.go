@@ -29,6 +29,11 @@ func (r *ReadSnapshot) ScanItems(scan transaction.ScanRange) (transaction.Page, 
 	return r.store.runScan(scan, r.rows.ScanItems)
 }
 
+// NarrowRange releases the tables that hold no key of remaining. Every later scan must be within remaining.
+func (r *ReadSnapshot) NarrowRange(remaining transaction.ScanRange) {
+	r.rows.NarrowRange(remaining)
+}
+
 // Close releases the snapshot.
 func (r *ReadSnapshot) Close() {
 	r.store.scanStateBytes.Add(-r.scanStateBytes)

@@ -1,0 +1,18 @@
+package main
+
+import "hubbard.example/ledgerkv/internal/testkit/overlay"
+
+func init() {
+	newMutation := func(name, test, file, oldText, newText string) mutation {
+		return mutation{
+			name: "scan-release/" + name, edits: []overlay.Replacement{replaceText("server/history/"+file, oldText, newText)},
+			packagePath: "./internal/server/history", test: test, expectedFailure: "Not equal",
+		}
+	}
+	const modelTest = "TestPagesAtAnyStartAreRightWhileSnapshotsAreReleased"
+	registerMutations(
+		newMutation("narrowed-snapshot-serves-earlier-keys", modelTest, "snapshot_release.go", "current.isNarrowed = true", ""),
+		newMutation("index-is-discarded", "TestLowDiskFirstNarrowsASnapshotAndNeverRepeatsTheIndex", "snapshot_release.go",
+			"current.closeSnapshot(); s.budget.options.IsDiskLow() {", "current.closeSnapshot(); true {"),
+	)
+}
