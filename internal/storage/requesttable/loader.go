@@ -47,7 +47,8 @@ func (l *Loader) finishClient() {
 	loaded := l.clients[len(l.clients)-1]
 	entries := loaded.removeExpired(l.entries)
 	slices.SortFunc(entries, compareEntries)
-	loaded.buffer = append(make([]entry, 0, min(2*len(entries), maxWindowCapacity)), entries...)
+	loaded.buffer = make([]entry, 0, min(2*len(entries), maxBufferCount))
+	loaded.replaceBuffer(entries)
 	l.entries = l.entries[:0]
 }
 
@@ -72,7 +73,7 @@ func (l *Loader) BuildTable(limits Limits) *Table {
 	for _, loaded := range l.clients {
 		table.byActivity.appendClient(loaded)
 		table.clients[loaded.name] = loaded
-		table.outcomeCount += len(loaded.buffer)
+		table.outcomeCount += loaded.countEntries()
 	}
 	return table
 }

@@ -1,8 +1,6 @@
 package requesttable
 
 import (
-	"slices"
-
 	"hubbard.example/ledgerkv/internal/model/transaction"
 )
 
@@ -37,9 +35,9 @@ func (t *Table) VisitActiveRefusals(visit func(name string, row InactiveClient, 
 
 func (w *window) expireThrough(number uint64) {
 	w.expiredThrough = max(w.expiredThrough, number)
-	for len(w.getEntries()) > 0 && w.buffer[w.start].number <= w.expiredThrough {
-		w.start++
-	}
+	entries := w.removeExpired(w.getEntries())
+	w.packed, w.packedCount = nil, 0
+	w.replaceBuffer(entries)
 }
 
 // MergeActiveRefusals adds a result of ExtractRefusals to an active client, and reports false for any other.
@@ -48,9 +46,9 @@ func (t *Table) MergeActiveRefusals(name []byte, refusals InactiveClient) bool {
 	if active == nil {
 		return false
 	}
-	t.outcomeCount -= len(active.getEntries())
+	t.outcomeCount -= active.countEntries()
 	active.expireThrough(refusals.expiredThrough)
-	t.outcomeCount += len(active.getEntries())
+	t.outcomeCount += active.countEntries()
 	for _, refusal := range refusals.appendEntries(nil) {
 		t.insertEntry(active, refusal)
 	}
@@ -66,9 +64,8 @@ func (c InactiveClient) MergeRefusals(name []byte, refusals InactiveClient) Inac
 	}
 	merged := c.getWindow()
 	merged.expireThrough(refusals.expiredThrough)
-	merged.buffer, merged.start = slices.Clone(merged.getEntries()), 0
 	for _, refusal := range refusals.appendEntries(nil) {
 		merged.insertEntry(refusal)
 	}
-	return merged.shrinkToRow(len(merged.getEntries()))
+	return merged.shrinkToRow(merged.countEntries())
 }

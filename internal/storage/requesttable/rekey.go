@@ -75,7 +75,7 @@ func IsRekeyedName(name []byte) bool {
 // VisitActiveRows passes each active client to visit, in no order, as a row with all its outcomes.
 func (t *Table) VisitActiveRows(visit func(name string, row InactiveClient) error) error {
 	for name, active := range t.clients {
-		if err := visit(name, active.shrinkToRow(len(active.getEntries()))); err != nil {
+		if err := visit(name, active.shrinkToRow(active.countEntries())); err != nil {
 			return err
 		}
 	}

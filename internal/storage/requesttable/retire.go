@@ -10,6 +10,5 @@ import (
 var retirement = entry{number: math.MaxUint64, detail: math.MaxUint32}
 
 func (w *window) isRetired() bool {
-	entries := w.getEntries()
-	return len(entries) > 0 && entries[len(entries)-1] == retirement
+	return len(w.buffer) > 0 && w.buffer[len(w.buffer)-1] == retirement
 }

@@ -162,11 +162,19 @@ func (t *Table) loadClients(decisions []transaction.Decision) []*client {
 	}
 	var loader cacheline.Loader
 	for _, active := range t.batchClients {
-		if active != nil && active.start < len(active.buffer) {
-			cacheline.AddPointer(&loader, &active.buffer[active.start])
+		if active != nil && len(active.buffer) > 0 {
+			if len(active.packed) > 0 {
+				cacheline.AddPointer(&loader, &active.packed[0])
+			}
 			cacheline.AddPointer(&loader, &active.buffer[:cap(active.buffer)][min(len(active.buffer), cap(active.buffer)-1)])
 			cacheline.AddPointer(&loader, &cmp.Or(active.older, active).newer)
 			cacheline.AddPointer(&loader, &cmp.Or(active.newer, active).older)
+		}
+	}
+	loader.StartLoads()
+	for _, active := range t.batchClients {
+		if active != nil && active.countEntries() >= transaction.RetainedOutcomeCount {
+			cacheline.AddPointer(&loader, &active.packed[0].content[0])
 		}
 	}
 	loader.StartLoads()
@@ -203,7 +211,7 @@ func (t *Table) deactivateClient(active *client) InactiveClient {
 		}
 	}
 	row := active.shrinkToRow(retainedCount)
-	t.outcomeCount -= len(active.getEntries())
+	t.outcomeCount -= active.countEntries()
 	t.byActivity.removeClient(active)
 	delete(t.clients, active.name)
 	active.window = window{}
@@ -221,11 +229,11 @@ func (t *Table) recordActivity(active *client, now ledger.Timestamp) {
 }
 
 func (t *Table) insertEntry(active *client, added entry) {
-	previousCount := len(active.getEntries())
+	previousCount := active.countEntries()
 	if active.insertEntry(added) {
 		t.markChanged(active)
 		t.added, active.highestAddedNumber = append(t.added, addedEntry{added, active.changeOrdinal}), max(active.highestAddedNumber, added.number)
-		t.outcomeCount += len(active.getEntries()) - previousCount
+		t.outcomeCount += active.countEntries() - previousCount
 	}
 }
 
