@@ -1,8 +1,9 @@
 """Runs the main job on five local nodes, withholds half of one node's time, and prints the waits of each phase.
 
-Usage: measure.py GENERATOR NODE_BINARY {follower,leader,none} STOPPED_MS [BENCH_FLAG...]
+Usage: measure.py GENERATOR NODE_BINARY {follower,leader,all,none} STOPPED_MS [BENCH_FLAG...]
 
 The node is stopped for STOPPED_MS and then runs for as long, in turn, as under a hypervisor that steals half of its time.
+With "all", every node is stopped once, so that all terminals time out together. GENERATOR_CORES then confines the generator, as in "30-31".
 journal/decisions/490-a-slow-node-by-its-result.md has the results.
 """
 import json
@@ -17,7 +18,7 @@ import tempfile
 import threading
 import time
 
-WARMUP_SECONDS, CALM_SECONDS, SETTLE_SECONDS, SLOW_SECONDS, AFTER_SECONDS = 3, 10, 10, 8, int(os.environ.get("AFTER_SECONDS", "0"))
+WARMUP_SECONDS, CALM_SECONDS, SETTLE_SECONDS, SLOW_SECONDS, AFTER_SECONDS = 3, 7, 10, 6, int(os.environ.get("AFTER_SECONDS", "0"))
 FAULT_END_SECONDS = CALM_SECONDS + SETTLE_SECONDS + SLOW_SECONDS
 
 
@@ -43,6 +44,14 @@ def withhold_time(process_id: int, stopped_seconds: float, end_time: float) -> N
         time.sleep(stopped_seconds)
 
 
+def pause_nodes(process_ids: list[int], stopped_seconds: float) -> None:
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    time.sleep(stopped_seconds)
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGCONT)
+
+
 def print_phase(name: str, intervals: list[dict], start_seconds: float, end_seconds: float) -> None:
     if selected := [interval for interval in intervals if start_seconds <= interval["start_seconds"] < end_seconds]:
         p50s, p99s = ([interval["latency"][key] for interval in selected] for key in ("p50_ms", "p99_ms"))
@@ -61,10 +70,14 @@ def run_measurement(generator: str, binary: str, role: str, stopped_milliseconds
             if "of warm-up" in line:
                 break
         start_time, process_ids = time.monotonic() + WARMUP_SECONDS, find_nodes(bench.pid)
+        if cores := os.environ.get("GENERATOR_CORES"):
+            subprocess.run(["taskset", "--all-tasks", "--pid", "--cpu-list", cores, str(bench.pid)], stdout=subprocess.DEVNULL, check=True)
         time.sleep(WARMUP_SECONDS + CALM_SECONDS)
         leader_id = int(re.findall(r"leader changed.*leader_id\W+(\d+)", "\n".join(read_logs(directory)))[-1])
         slow_id = leader_id if role == "leader" else leader_id % len(process_ids) + 1
-        if role != "none":
+        if role == "all":
+            pause_nodes(list(process_ids.values()), float(stopped_milliseconds) / 1000)
+        elif role != "none":
             threading.Thread(target=withhold_time, args=(process_ids[slow_id], float(stopped_milliseconds) / 1000, start_time + FAULT_END_SECONDS)).start()
         descriptor_counts = []
         while time.monotonic() < start_time + FAULT_END_SECONDS + AFTER_SECONDS - 1:
