@@ -1,0 +1,1 @@
+# 490. A slow node is judged by its result
