@@ -153,7 +153,7 @@ func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Pe
 			return newPeerError("%v", err)
 		}
 		defer stream.Close()
-		if err = chunks.PrependChunk(header.Name, peerStream{stream, throttle}); err == nil {
+		if err = chunks.PrependChunk(header.Name, peerStream{&resumingChunkStream{ReadCloser: stream, ctx: ctx, peer: peer, header: header}, throttle}); err == nil {
 			peers[0], peers[triedCount-1] = peer, peers[0]
 		}
 		if _, isLocalDamage := errors.AsType[*chunkstore.DamageError](err); isLocalDamage {

@@ -60,6 +60,15 @@ func (i Inventory) getDurableVersion() ledger.Version {
 	return i.Deltas[len(i.Deltas)-1].Version
 }
 
+// listFiles returns the files of the base and of deltas, in a new slice.
+func (i Inventory) listFiles(deltas []Delta) []File {
+	files := slices.Clone(i.BaseFiles)
+	for _, delta := range deltas {
+		files = append(files, delta.File)
+	}
+	return files
+}
+
 // selectDeltasAfter returns the deltas that follow the flush point at index, if any do.
 func (i Inventory) selectDeltasAfter(index cluster.LogIndex) []Delta {
 	start := slices.IndexFunc(i.Deltas, func(delta Delta) bool { return delta.PreviousIndex == index })

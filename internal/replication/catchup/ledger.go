@@ -93,7 +93,7 @@ func (s *session) fetchFramesOverAnyLink(ctx context.Context, last ledger.Versio
 
 // fetchFrames appends through the chunk store, which makes the files equal to the peer's.
 func (s *session) fetchFrames(ctx context.Context, peer Peer, first, last ledger.Version) error {
-	stream, err := peer.OpenFrames(ctx, first, last)
+	stream, err := s.meter.openStream(func() (io.ReadCloser, error) { return peer.OpenFrames(ctx, first, last) })
 	if err != nil {
 		return newPeerError("%v", err)
 	}
@@ -106,6 +106,9 @@ func (s *session) fetchFrames(ctx context.Context, peer Peer, first, last ledger
 			err = s.chunks.AppendFrames(frame)
 		}
 		if err != nil {
+			if version > first {
+				s.meter.interruptionCount.Add(1)
+			}
 			return attributeInvalidData(err, io.EOF, chunkstore.ErrVersionGap, chunkstore.ErrDiverged)
 		}
 		switch offset := reader.GetOffset(); {

@@ -39,12 +39,12 @@ func (r *receiver) orderPeers(ctx context.Context) []Peer {
 func (s *session) copyStateWithRetries(ctx context.Context) error {
 	defer s.stopPeerLeases()
 	for failureCount := 1; ; failureCount++ {
-		stagedBytes := s.stagedBytes.Load()
+		stagedBytes, interruptionCount := s.stagedBytes.Load(), s.meter.interruptionCount.Load()
 		err := s.copyState(ctx)
-		if s.stagedBytes.Load() > stagedBytes {
+		if s.stagedBytes.Load() > stagedBytes || s.meter.interruptionCount.Load() > interruptionCount {
 			failureCount = 1
 		}
-		if !isPeerError(err) || s.WaitForPeer == nil || !s.WaitForPeer(s.stagedBytes.Load(), failureCount) {
+		if !isPeerError(err) || s.fasterPeer.Load() != nil || s.WaitForPeer == nil || !s.WaitForPeer(s.stagedBytes.Load(), s.meter.getDuration(), failureCount) {
 			return err
 		}
 	}

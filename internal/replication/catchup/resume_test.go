@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,7 +33,7 @@ func TestRebuildResumesAfterItsSourceRestartsWithANewerBase(t *testing.T) {
 		node := h.newNode(t, 0)
 		options := node.getOptions(peer)
 		options.RequiredIndex = getFlushIndex(baseFlushCount)
-		options.WaitForPeer = func(stagedBytes int64, failureCount int) bool {
+		options.WaitForPeer = func(stagedBytes int64, _ time.Duration, failureCount int) bool {
 			source.applyThrough(len(h.batches))
 			// A lease that nobody renews outlasts only one restart.
 			for range restartCount {

@@ -67,9 +67,9 @@ type Options struct {
 	// VerificationThrottle, unless nil, receives the bytes that the verification of a base reads.
 	VerificationThrottle pacing.Throttle
 	// WaitForPeer, unless nil, is called after each failure of a peer, with the
-	// bytes of its base that another peer would have to send again. It returns
-	// true to try that peer again.
-	WaitForPeer func(stagedBytes int64, failureCount int) bool
+	// verified bytes that another peer would have to send again, the time that the downloads have taken,
+	// and the number of failures since the last progress. It returns true to try that peer again.
+	WaitForPeer func(stagedBytes int64, copyDuration time.Duration, failureCount int) bool
 	// SelectLedgerPeer, unless nil, returns a peer that can send records while source sends deltas, over another link, or nil.
 	SelectLedgerPeer func(source Peer) Peer
 	// HoldLog, unless nil, asks the peers to keep their write-ahead logs after index for a LeaseInterval, and reports whether they can.
@@ -101,6 +101,8 @@ type receiver struct {
 	hasDeclared     bool
 	// startedWithNewStore is set if the store had no flush point when the Run began.
 	startedWithNewStore bool
+	// failedPeerIDs were faster than a source, but could not replace it.
+	failedPeerIDs []ledger.NodeID
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -149,7 +151,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			return repairErr
 		}
 	}
-	copyState := func(peer Peer) error { return (&session{receiver: r, peer: peer}).copyStateWithRetries(ctx) }
+	copyState := func(peer Peer) error { return r.copyStateFromFastest(ctx, peer) }
 	err = tryPeers(ctx, r.orderPeers(ctx), copyState)
 	if errors.Is(err, ErrNoSource) && r.HasArchive && r.unservedVersion > r.chunks.GetLastID().Version {
 		r.mustDefer = true
@@ -247,6 +249,11 @@ type session struct {
 	heldIndex cluster.LogIndex
 	// stagedBytes counts the verified downloads that the store does not yet hold.
 	stagedBytes atomic.Int64
+	// plannedBytes is the size of all files of a rebuild in progress, or 0.
+	plannedBytes atomic.Int64
+	meter        transferMeter
+	// fasterPeer, unless nil, ends the session at its next transfer.
+	fasterPeer atomic.Pointer[Client]
 	// verifiedPaths holds the downloads that a retry need not verify again.
 	verifiedPaths sync.Map
 	// checkProgress, unless nil, can end a transfer or a verification.
@@ -258,6 +265,7 @@ type session struct {
 // copyState runs rounds until the store is current. A round copies what the peer
 // wrote during the previous one.
 func (s *session) copyState(ctx context.Context) error {
+	defer s.watchSourceRate(ctx)()
 	for {
 		inventory, err := s.getInventory(ctx)
 		if err != nil {
@@ -325,6 +333,7 @@ func (s *session) runRound(ctx context.Context, inventory Inventory) (isCurrent 
 func (s *session) refuseLaggingPeer(ctx context.Context, format string, arguments ...any) error {
 	s.releaseLease(ctx)
 	s.hasLaggingPeer = true
+	s.meter.resetDuration()
 	return newPeerError(format, arguments...)
 }
 
@@ -397,6 +406,15 @@ func (s *session) releaseLease(ctx context.Context) {
 
 func (s *session) newTransferThrottle(ctx context.Context) pacing.Throttle {
 	return func(bytes int) error {
+		if faster := s.fasterPeer.Load(); faster != nil {
+			return newPeerError("%v sends at least %d times as fast", faster, minSpeedup)
+		}
 		return cmp.Or(s.recordReceivedBytes(bytes), s.renewLease(ctx))
 	}
+}
+
+// resetStagedBytes follows the use or the removal of the downloads.
+func (s *session) resetStagedBytes() {
+	s.stagedBytes.Store(0)
+	s.meter.resetDuration()
 }

@@ -171,7 +171,7 @@ func TestInterruptedDownloadResumesAtItsOffset(t *testing.T) {
 	counter := newInterceptingPeer(peer, nil)
 	require.NoError(t, Run(t.Context(), node.getOptions(counter)))
 	name := snapshot.FormatDeltaName(getFlushIndex(2))
-	require.Equal(t, len(source.readFiles("snapshots", name)[name])-2*transferBytes, counter.readBytes[name])
+	require.Equal(t, len(source.readFiles("snapshots", name)[name])-(2*transferBytes+1), counter.readBytes[name])
 	node.requireEqual(source)
 }
 

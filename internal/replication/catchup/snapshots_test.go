@@ -4,6 +4,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -105,7 +106,7 @@ func TestBaseCopyResumesWithItsPeer(t *testing.T) {
 			require.ErrorIs(t, Run(t.Context(), node.getOptions(failing)), ErrNoSource)
 			options = node.getOptions(other, failing)
 		} else {
-			options.WaitForPeer = func(stagedBytes int64, failureCount int) bool {
+			options.WaitForPeer = func(stagedBytes int64, _ time.Duration, failureCount int) bool {
 				require.EqualValues(t, failing.sumReadBytes("base-")+failing.sumReadBytes(snapshot.DeltaSuffix), stagedBytes)
 				return failureCount == 1
 			}

@@ -133,13 +133,14 @@ func (s *session) attemptDownload(ctx context.Context, file File, verify func(pa
 	if _, isStreaming := s.peer.(streamingPeer); !isRepeated && (offset > 0 || isStreaming) {
 		return s.attemptDownload(ctx, file, verify, true)
 	}
+	s.meter.resetDuration()
 	return "", newPeerError("received an invalid %s: %v", file.Name, err)
 }
 
 func (s *session) appendToDownload(ctx context.Context, file File, target string, offset int64, isRepeated bool) (err error) {
 	s.downloadSlots <- struct{}{}
 	defer func() { <-s.downloadSlots }()
-	stream, err := s.openFile(ctx, file.Name, offset, isRepeated)
+	stream, err := s.meter.openStream(func() (io.ReadCloser, error) { return s.openFile(ctx, file.Name, offset, isRepeated) })
 	if err != nil {
 		return newPeerError("%v", err)
 	}
@@ -153,15 +154,20 @@ func (s *session) appendToDownload(ctx context.Context, file File, target string
 
 	source := peerStream{stream, s.newTransferThrottle(ctx)}
 	buffer := make([]byte, min(transferBytes, file.SizeBytes-offset))
-	for offset < file.SizeBytes {
-		block := buffer[:min(transferBytes, file.SizeBytes-offset)]
-		if _, err := io.ReadFull(source, block); err != nil {
-			return attributeInvalidData(err, io.EOF, io.ErrUnexpectedEOF)
+	for startOffset := offset; offset < file.SizeBytes; {
+		// A part of a block is kept too, since a link may fail before it has carried a whole one.
+		count, readErr := io.ReadFull(source, buffer[:min(transferBytes, file.SizeBytes-offset)])
+		if count > 0 {
+			if _, err := output.WriteAt(buffer[:count], offset); err != nil {
+				return err
+			}
 		}
-		if _, err := output.WriteAt(block, offset); err != nil {
-			return err
+		if offset += int64(count); readErr != nil {
+			if offset > startOffset {
+				s.meter.interruptionCount.Add(1)
+			}
+			return attributeInvalidData(readErr, io.EOF, io.ErrUnexpectedEOF)
 		}
-		offset += int64(len(block))
 		// Early writeback keeps the final fsync from delaying other writers of the disk.
 		if err := host.StartWriteback(output, offset); err != nil {
 			return s.staging.discardUnsyncedFile(target, err)

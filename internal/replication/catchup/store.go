@@ -29,7 +29,7 @@ func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
 		if err := s.committed.ApplyDeltas(paths...); err != nil {
 			return err
 		}
-		s.stagedBytes.Store(0)
+		s.resetStagedBytes()
 		if err := s.staging.retainDownloads(nil); err != nil {
 			return err
 		}
@@ -42,10 +42,13 @@ func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
 func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err error) {
 	defer s.prepareBase(ctx, inventory)()
 	deltas := inventory.selectDeltasAfter(inventory.BaseIndex)
-	files := slices.Clone(inventory.BaseFiles)
-	for _, delta := range deltas {
-		files = append(files, delta.File)
+	files := inventory.listFiles(deltas)
+	var plannedBytes int64
+	for _, file := range files {
+		plannedBytes += file.SizeBytes
 	}
+	s.plannedBytes.Store(plannedBytes)
+	defer s.plannedBytes.Store(0)
 	if err := errors.Join(s.closeStore(), s.staging.resetAssembly(), s.staging.retainDownloads(files)); err != nil {
 		return err
 	}
@@ -74,7 +77,7 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 		return err
 	}
 	// The staged links would keep every table of the base after its compaction.
-	s.stagedBytes.Store(0)
+	s.resetStagedBytes()
 	return s.staging.removeAll()
 }
 
@@ -158,7 +161,7 @@ func (s *session) downloadBase(ctx context.Context, inventory Inventory) error {
 	if !isInvalidFile(err) {
 		return err
 	}
-	s.stagedBytes.Store(0)
+	s.resetStagedBytes()
 	if err := s.staging.removeAll(); err != nil {
 		return err
 	}

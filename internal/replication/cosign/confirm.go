@@ -34,6 +34,8 @@ type Confirmer struct {
 	// OnUnconfirmed is called for each file that lacks a majority, and refuses it with an error.
 	// hasMissingWitness is set if a voter that has not answered could still confirm or contradict it.
 	OnUnconfirmed func(sourceID ledger.NodeID, hasMissingWitness bool) error
+	// Pending, unless nil, receives each file of a peer that OnUnconfirmed accepts with hasMissingWitness.
+	Pending *PendingFiles
 
 	// absenceDeadline is nil until a file lacks a majority, and again once a file has one.
 	absenceDeadline atomic.Pointer[time.Time]
@@ -110,7 +112,11 @@ func (c *Confirmer) confirmStatement(ctx context.Context, request Request, state
 		case counted.hasAbsentVoter() && (c.isAbsenceRecent() || time.Since(pendingAt) < absenceTimeout):
 			timing.SleepContext(ctx, answerTimeout/10)
 		default:
-			return c.OnUnconfirmed(sourceID, counted.hasMissingWitness())
+			err := c.OnUnconfirmed(sourceID, counted.hasMissingWitness())
+			if err == nil && sourceID != 0 && counted.hasMissingWitness() {
+				c.Pending.addFile(pendingFile{request, statement, sourceID})
+			}
+			return err
 		}
 	}
 }

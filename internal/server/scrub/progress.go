@@ -60,6 +60,8 @@ type Progress struct {
 	mutex     sync.Mutex
 	position  scrubPosition
 	isChanged bool
+	// comparedAtBeforeCopy is what position.ComparedAt would be without the calls of MarkCopyUnconfirmed since StartCopy, or zero.
+	comparedAtBeforeCopy time.Time
 }
 
 // LoadFile does nothing after its first call.
@@ -101,7 +103,26 @@ func (p *Progress) MarkStateCompared() {
 
 // MarkStateUnconfirmed makes the comparison due, because neither the node's own hashes nor a majority vouch for some rows.
 func (p *Progress) MarkStateUnconfirmed() {
+	p.updatePosition(func(position *scrubPosition) {
+		position.ComparedAt, p.comparedAtBeforeCopy = unconfirmedTime, time.Time{}
+	})
+}
+
+// StartCopy precedes the calls of MarkCopyUnconfirmed that one MarkCopyConfirmed reverts.
+func (p *Progress) StartCopy() {
+	p.updatePosition(func(position *scrubPosition) { p.comparedAtBeforeCopy = position.ComparedAt })
+}
+
+// MarkCopyUnconfirmed is MarkStateUnconfirmed for a copied file whose hash the voters can confirm later.
+func (p *Progress) MarkCopyUnconfirmed() {
 	p.updatePosition(func(position *scrubPosition) { position.ComparedAt = unconfirmedTime })
+}
+
+// MarkCopyConfirmed records that a majority has confirmed each such file. The comparison stays due if it is for another reason.
+func (p *Progress) MarkCopyConfirmed() {
+	p.updatePosition(func(position *scrubPosition) {
+		position.ComparedAt = cmp.Or(p.comparedAtBeforeCopy, position.ComparedAt)
+	})
 }
 
 // IsStateUnconfirmed takes no lock.

@@ -54,3 +54,17 @@ func TestDailyComparisonKeepsItsTimerAcrossRestarts(t *testing.T) {
 		require.True(t, loadScrubProgress(path).IsComparisonDue())
 	})
 }
+
+func TestConfirmedCopyLeavesOtherReasonsForAComparison(t *testing.T) {
+	for unconfirmedStep := range 4 {
+		var progress Progress
+		progress.LoadFile("")
+		for index, step := range []func(){progress.StartCopy, progress.MarkCopyUnconfirmed, progress.MarkCopyConfirmed} {
+			if index == unconfirmedStep {
+				progress.MarkStateUnconfirmed()
+			}
+			step()
+		}
+		require.Equal(t, unconfirmedStep < 3, progress.IsComparisonDue(), "due after another reason before step %d", unconfirmedStep)
+	}
+}

@@ -45,6 +45,8 @@ type Service struct {
 
 	// service is nil unless a replica is open and its hashes count as a vote.
 	service atomic.Pointer[cosign.Service]
+	// pendingFiles has every file that makes the store an unconfirmed copy. It is nil if an earlier process copied one.
+	pendingFiles atomic.Pointer[cosign.PendingFiles]
 }
 
 // Reviewer is the Service of one open replica.
@@ -94,13 +96,22 @@ func (s *Service) CollectStatement(ctx context.Context, index cluster.LogIndex, 
 
 // NewConfirmer calls onMissingWitness for each file that lacks a majority which a later answer could complete.
 func (s *Service) NewConfirmer(leaderID ledger.NodeID, onMissingWitness func(sourceID ledger.NodeID) error) *cosign.Confirmer {
+	if s.Health.GetState().UnconfirmedSourceID == nil {
+		s.pendingFiles.Store(new(cosign.PendingFiles))
+		s.Scrubs.StartCopy()
+	}
 	return &cosign.Confirmer{
+		Pending:     s.pendingFiles.Load(),
 		LeaderID:    leaderID,
 		NodeID:      s.Config.NodeID,
 		AskPeer:     cosign.NewAskFunc(s.Peers.GetFromConnectedPeer),
 		GetVoterIDs: s.Peers.GetVoterIDs,
 		OnUnconfirmed: func(sourceID ledger.NodeID, hasMissingWitness bool) error {
-			s.Scrubs.MarkStateUnconfirmed()
+			if hasMissingWitness && sourceID != 0 {
+				s.Scrubs.MarkCopyUnconfirmed()
+			} else {
+				s.Scrubs.MarkStateUnconfirmed()
+			}
 			if hasMissingWitness {
 				return onMissingWitness(sourceID)
 			}

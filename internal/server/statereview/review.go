@@ -61,11 +61,18 @@ func (r *Reviewer) confirmCopiedStore(ctx context.Context) {
 		if !r.canReachMajority(*sourceID) {
 			continue
 		}
+		refuseFile := func(ledger.NodeID) error { return errWitnessMissing }
+		err := r.NewConfirmer(0, refuseFile).ConfirmPendingFiles(ctx, r.pendingFiles.Load())
+		if err == nil {
+			r.Scrubs.MarkCopyConfirmed()
+			r.current.StopWithError(repair.ErrStoreConfirmed)
+			return
+		}
+		r.Logger.Debug("comparing the whole state in place of the copied files", "reason", err)
 		request := cosign.Request{Index: r.current.Replica.GetStore().GetDurableIndex(), Priority: cosign.PriorityRebuild}
 		own, err := r.HashService.HashOwnState(ctx, request)
 		if err == nil {
-			confirmer := r.NewConfirmer(0, func(ledger.NodeID) error { return errWitnessMissing })
-			err = confirmer.ConfirmBase(ctx, store.HashedState{Index: request.Index, Statement: own}, *sourceID, ctx.Err)
+			err = r.NewConfirmer(0, refuseFile).ConfirmBase(ctx, store.HashedState{Index: request.Index, Statement: own}, *sourceID, ctx.Err)
 		}
 		if err == nil || errors.Is(err, store.ErrDamaged) {
 			r.current.StopWithError(cmp.Or(err, repair.ErrStoreConfirmed))

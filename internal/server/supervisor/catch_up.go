@@ -97,22 +97,22 @@ func (s *Supervisor) runCatchUp(ctx context.Context, cause error, requiredIndex 
 }
 
 // newSourceWait returns a catchup.Options.WaitForPeer. It measures the attempts, since a silent peer fails only after peerset.StallTimeout.
-func newSourceWait(ctx context.Context) func(stagedBytes int64, failureCount int) bool {
+func newSourceWait(ctx context.Context) func(stagedBytes int64, copyDuration time.Duration, failureCount int) bool {
 	var firstFailureAt, lastFailureAt time.Time
-	return func(stagedBytes int64, failureCount int) bool {
+	return func(stagedBytes int64, copyDuration time.Duration, failureCount int) bool {
 		now := time.Now()
 		if failureCount == 1 {
 			firstFailureAt, lastFailureAt = now, now
 		}
 		nextFailureAt := now.Add(now.Sub(lastFailureAt))
 		lastFailureAt = now
-		return shouldRetrySource(stagedBytes, nextFailureAt.Sub(firstFailureAt)) && timing.SleepContext(ctx, sourceRetryDelay)
+		return shouldRetrySource(stagedBytes, copyDuration, nextFailureAt.Sub(firstFailureAt)) && timing.SleepContext(ctx, sourceRetryDelay)
 	}
 }
 
-// shouldRetrySource waits about as long for a source as another would need to send stagedBytes again.
-func shouldRetrySource(stagedBytes int64, waitDuration time.Duration) bool {
-	copyDuration := time.Duration(float64(stagedBytes) / repeatedCopyBytesPerSecond * float64(time.Second))
+// shouldRetrySource waits about as long for a source as another would need to send stagedBytes again, which on a slow link is the copyDuration so far.
+func shouldRetrySource(stagedBytes int64, copyDuration, waitDuration time.Duration) bool {
+	copyDuration = max(copyDuration, time.Duration(float64(stagedBytes)/repeatedCopyBytesPerSecond*float64(time.Second)))
 	return copyDuration >= sourceRetryDelay && waitDuration <= min(max(copyDuration, minSourceWait), maxSourceWait)
 }
 

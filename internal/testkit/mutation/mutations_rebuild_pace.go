@@ -13,4 +13,17 @@ func init() {
 		scrub, "TestPausedPassReleasesItsTablesWhenCanceled", "Max difference")
 	register("rebuild-has-no-deadline", replaceText("base/pacing/limiters.go", "deadlineRate > minRate", "deadlineRate < 0"),
 		pacing, "TestRebuildMeetsItsDeadlineWhileCommitsAreLate", "simulated seconds")
+	register("confirmed-copy-excuses-other-rows", replaceText("server/scrub/progress.go", "= unconfirmedTime, time.Time{}", "= unconfirmedTime, p.comparedAtBeforeCopy"),
+		scrub, "TestConfirmedCopyLeavesOtherReasonsForAComparison", "due after another reason")
+	const catchup, slowSource = "./internal/replication/catchup", "TestCopyLeavesASlowSourceOnlyForAFasterOne"
+	register("slow-source-is-kept", replaceText("replication/catchup/run.go", "defer s.watchSourceRate(ctx)()", ""),
+		catchup, slowSource, "slow source: the second peer has sent more")
+	register("slow-receiver-changes-its-source", replaceText("replication/catchup/slow_source.go", "waitCount >= minWaitShare*sampleCount", "waitCount >= 0"),
+		catchup, slowSource, "slow receiver: the second peer has sent more")
+	register("interrupted-file-is-no-progress", replaceText("replication/catchup/resume.go", "Load() > interruptionCount", "Load() < interruptionCount"),
+		catchup, "TestCopyKeepsItsProgressAcrossBrokenConnections", "no peer can supply")
+	register("broken-chunk-starts-again", replaceText("replication/catchup/resuming_chunk.go", "s.offset == 0 {", "s.offset >= 0 {"),
+		catchup, "TestDeferredChunkResumesAfterABrokenConnection", "one attempt without progress")
+	register("pending-base-is-not-compared", replaceText("replication/cosign/pending_files.go", "append(deltas, bases...)", "deltas"),
+		"./internal/replication/cosign", "TestReturningVotersJudgeTheHashesOfEveryCopiedFile", "in chain but got nil")
 }
