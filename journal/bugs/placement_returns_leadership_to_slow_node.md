@@ -1,17 +1,16 @@
-# Placement returns the leadership to a node with a slow uplink, which then keeps it (open)
+# Placement returned the leadership to a node with a slow uplink, which then kept it
 
-Case: `placement_returns_leadership_to_slow_node`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+A model tester found this on release 0.3.0. The case is `placement_returns_leadership_to_slow_node`.
 
-**Class:** cluster stall
+**How it showed.** A preferred leader's outbound links fell to 30 kB/s. It handed over, got the leadership back 3 s later, and committed 48 of 600 handoffs a second for five minutes.
 
-**Trigger:** one ordinary fault. Under load, the leader's outbound links fall to 30 kB/s; the other nodes remain a fast majority. That node has a `leader_priority` or, with default settings, the best round trips.
+**Cause.** The node received fast, so it looked current, and no other node knew why it had resigned. In its second leadership it assumed that all nodes shared the cause, although its successor's links had been fast.
 
-**Promise:** CORE-16 and CORE-15 (docs/internals/failure-detection.md, docs/reference/guarantees.md).
+**Fix.** A leader that resigns for any slowness, or is replaced while its links are saturated, is [excluded](../decisions/500-one-exclusion-list.md) for a time that doubles with each repetition.
+A leader whose predecessor's links were fast does not assume a shared cause, so a return to links that are still slow ends after the usual 6 s.
 
-**Observed:** 3 of 3 runs failed. The leader hands over for "saturated links", the cluster recovers, and 3 to 4 s later the successor transfers back for "placement". The cluster then commits 48 of 600 handoffs/s for the remaining minute. The control (same fault, no priority) commits 595. One run without any setting (round trips of 10, 10 and 40 ms) behaved alike. With large segments blocked instead (MTU black hole), five versions committed in 55 s. Nothing was lost.
+**Test.** `TestSlowPreferredLeaderReturnsOnlyAfterItsExclusion`, and the mutation `exclusions/placement-ignores-them`.
 
-**Cause:** the node receives fast, so it is current and `MayLead` (internal/replication/consensus/placement.go:62). A first loss has no backoff, whatever its reason (internal/replication/sites/planner.go:106). Its second leadership starts with `mayShareCause` (internal/replication/detector/saturation.go:42), so it waits five minutes, although its successor's links were fast. By the code, the cycle then repeats.
+**Cost.** A preferred node whose fault has ended gets the leadership back after two minutes or more instead of 3 s. While the fault lasts, each return costs about 6 s of slow commits, after 2, 4, 8, 16 and then every 32 minutes.
 
-**Elsewhere:** a transfer for stalled reads or commits is undone likewise, and each multiplies the stall timeout by four, up to 80 s. `slow_site_uplink_keeps_leadership` has another cause, and its fix alone would end here.
-
-**Fix hint:** bar a node that resigned for slowness from placement for minutes. Reset the backoff once a successor's links were fast.
+**Wrong guess.** The first version excluded only a leader that resigned. The seeded test showed that a queue also delays the heartbeats, so the followers often replace the leader before its verdict.

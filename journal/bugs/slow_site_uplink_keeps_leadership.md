@@ -1,17 +1,16 @@
-# A slow uplink of the leader's site limits the whole cluster until it ends (open)
+# A slow uplink of the leader's site limited the whole cluster until it ended
 
-Case: `slow_site_uplink_keeps_leadership`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+A model tester found this on release 0.3.0. The case is `slow_site_uplink_keeps_leadership`.
 
-**Class:** cluster stall
+**How it showed.** In sites of 2+2+1, the links of the leader's site fell to a seventh of the log's rate. The three other nodes were a fast majority, but committed 36 of 300 writes a second.
 
-**Trigger:** one ordinary fault. In sites of 2+2+1, 10 ms apart and under load, the links of the leader's site fall to about a seventh of the log's rate. The other three nodes remain a fast majority.
+**Cause.** The leader detected its saturated links, but its site peer had the longest log and succeeded it. That node shared the uplink, had never seen a higher rate, and so stayed.
 
-**Promise:** CORE-16, and the rule for links below "a quarter of what they recently did" (docs/internals/failure-detection.md). Journal/decisions/206 admits only links that were always slow.
+**Fix.** The leader [excludes](../decisions/500-one-exclusion-list.md) itself and the voters behind the same uplink, which then campaign after a majority of the others has had its round.
+A new leader also inherits its predecessor's peak throughput. That covers the sibling in which delayed heartbeats elect the site peer before any verdict.
 
-**Observed:** 4 of 4 runs failed, committing 36 of 300 writes/s; both controls passed. With kernel TCP and `bench`, 3 of 10 runs kept the leader in the slow site, at 300 to 600 of 4,500 or 6,000 handoffs/s, with waits up to 49 s. The other seven elected a remote node. Nothing was lost.
+**Test.** The seeded `TestFastMajorityLeadsAndServesTheFullRate`.
 
-**Cause:** the leader detects "saturated links", but its site peer has the longest log. `chooseSuccessor` (internal/replication/consensus/succession.go:53) usually names it, and it also wins elections. It shares the uplink. Its monitor starts with `peakBytesPerSecond` 0 (internal/replication/detector/saturation.go:42), so `isSlow` (line 74) holds only below 64 KiB/s. Placement sees only round trips.
+**Cost.** Heartbeats under load carry about six more bytes. An excluded voter that alone has the longest log starts its campaign later.
 
-**Elsewhere:** an election after delayed heartbeats ended the same way (one run).
-
-**Fix hint:** after "saturated links", exclude the leader's site from the succession and the election. Seed a new leader's peak with the log rate that it recently received.
+**What remains.** The detection reads the leader's outbound queues. If only the links towards a leader with a `leader_priority` are slow, it keeps the leadership; that was not run on processes.

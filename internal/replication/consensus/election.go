@@ -124,20 +124,45 @@ func (e *election) suspectLeader() {
 }
 
 // getRankDelay orders the voters by node ID, cyclically, from the named successor
-// or else from the node after the last leader.
+// or else from the node after the last leader. The excluded voters follow all others.
 func (e *election) getRankDelay() time.Duration {
 	members := e.node.membership.GetVoterIDs()
 	firstIndex := slices.Index(members, e.successorID)
 	if firstIndex < 0 {
 		firstIndex = slices.Index(members, e.leaderID) + 1
 	}
-	rank := (slices.Index(members, e.node.options.NodeID) - firstIndex + len(members)) % len(members)
+	var preferredIDs, excludedIDs []ledger.NodeID
+	for offset := range members {
+		if id := members[(firstIndex+offset)%len(members)]; e.isExcluded(id) {
+			excludedIDs = append(excludedIDs, id)
+		} else {
+			preferredIDs = append(preferredIDs, id)
+		}
+	}
+	rank := slices.Index(append(preferredIDs, excludedIDs...), e.node.options.NodeID)
+	if rank < 0 {
+		rank = (len(members) - 1 - firstIndex + len(members)) % len(members) // This node is no voter.
+	}
 	latencyCount := rank
 	if e.successorID != 0 && e.node.detector.IsMajorityDistant() {
 		// The successor may have failed with the leader's site. If not, its pre-vote arrives before the next voter's ends.
 		latencyCount = max(rank-1, 0)
 	}
-	return time.Duration(rank)*minRankDelay + time.Duration(latencyCount)*e.node.detector.GetCommitLatency()/2
+	return time.Duration(rank)*minRankDelay + time.Duration(latencyCount)*e.node.detector.GetCommitLatency()/2 + e.getExclusionDelay()
+}
+
+// isExcluded is false for a named successor, which is excluded only if no other voter is current.
+func (e *election) isExcluded(id ledger.NodeID) bool {
+	return id != e.successorID && e.node.IsExcluded(id)
+}
+
+// getExclusionDelay leaves the other voters the time for one election, if they are a majority. An excluded voter often has the
+// longest log, and would then win. It still campaigns and votes, so an exclusion never prevents an election.
+func (e *election) getExclusionDelay() time.Duration {
+	if !e.isExcluded(e.node.options.NodeID) || !e.node.hasUnexcludedMajority(e.leaderID) {
+		return 0
+	}
+	return minRoundTimeout + 3*e.getLatency()
 }
 
 // deferCampaign allows time for one election: two round trips and two syncs.
@@ -147,7 +172,7 @@ func (e *election) deferCampaign() {
 	backoff := min(minRoundTimeout<<min(e.failedRoundCount, maxDoublingCount), maxBackoff)
 	e.campaignLatency = e.getLatency()
 	timeout := backoff + 3*e.campaignLatency
-	e.campaignTimeout = detector.NewTimeout(n.now, timeout+time.Duration(n.options.Random.Int64N(int64(timeout))))
+	e.campaignTimeout = detector.NewTimeout(n.now, timeout+time.Duration(n.options.Random.Int64N(int64(timeout)))+e.getExclusionDelay())
 }
 
 func (e *election) getLatency() time.Duration {

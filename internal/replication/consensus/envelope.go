@@ -32,6 +32,11 @@ const (
 	heartbeatTimeField
 )
 
+const (
+	exclusionsField protowire.Number = 1040 + iota
+	peakThroughputField
+)
+
 // Envelope is a Raft message and what travels with it.
 type Envelope struct {
 	// incarnations is the encoding of the sender's rejoin.Incarnations at the
@@ -46,6 +51,8 @@ type Envelope struct {
 	isLedgerIncomplete bool
 	// siteReport is the encoding of a follower's sites.Report, or empty.
 	siteReport []byte
+	// exclusions is the encoding of the sender's sites.Exclusions, or empty.
+	exclusions []byte
 }
 
 // hints affect timing and retention, never safety.
@@ -62,6 +69,8 @@ type hints struct {
 	successorID       ledger.NodeID
 	// isRequestedTransfer is set in a MsgTimeoutNow that follows TransferLeadership.
 	isRequestedTransfer bool
+	// peakBytesPerSecond is the result of detector.SaturationMonitor.GetProvenThroughput. Only a heartbeat has it.
+	peakBytesPerSecond uint64
 }
 
 // encode returns the encoding in two parts. tail is the data of the last entry itself, which all followers share.
@@ -96,6 +105,10 @@ func (e *Envelope) encode() (head, tail []byte) {
 	}
 	if len(e.siteReport) > 0 {
 		buffer = append(appendBytesHead(buffer, siteReportField, len(e.siteReport)), e.siteReport...)
+	}
+	buffer = appendExtension(buffer, peakThroughputField, e.hints.peakBytesPerSecond)
+	if len(e.exclusions) > 0 {
+		buffer = append(appendBytesHead(buffer, exclusionsField, len(e.exclusions)), e.exclusions...)
 	}
 	if last == nil {
 		return buffer, nil
@@ -160,11 +173,15 @@ func (e *Envelope) readExtensions(fields []byte) {
 				e.hints.isRequestedTransfer = value != 0
 			case heartbeatTimeField:
 				e.hints.heartbeatTime = time.Duration(value) * time.Microsecond
+			case peakThroughputField:
+				e.hints.peakBytesPerSecond = value
 			case receivedIndexField:
 				e.hints.receivedIndex = cluster.LogIndex(value)
 			}
 		} else if field == siteReportField && wireType == protowire.BytesType {
 			e.siteReport, _ = protowire.ConsumeBytes(fields)
+		} else if field == exclusionsField && wireType == protowire.BytesType {
+			e.exclusions, _ = protowire.ConsumeBytes(fields)
 		}
 		fields = fields[protowire.ConsumeFieldValue(field, wireType, fields):]
 	}

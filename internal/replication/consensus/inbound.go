@@ -21,6 +21,9 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		return err
 	}
 	n.takeClockReading(peerID, envelope)
+	if len(envelope.exclusions) > 0 {
+		_ = n.exclusions.Merge(envelope.exclusions, n.now) // A malformed hint equals an absent one.
+	}
 	term, report := ledger.Term(message.GetTerm()), envelope.hints.report
 	if report.RequestsElection() && n.state.LeaderID == 0 && term == n.state.Term {
 		// To step the message would end the election that replaces its sender. If the
@@ -87,6 +90,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
 		if message.GetType() == raftpb.MsgHeartbeat {
 			n.outbox.heartbeatTime = envelope.hints.heartbeatTime
+			n.detector.RecordLeaderThroughput(envelope.hints.peakBytesPerSecond)
 		}
 		n.replicatedIndex = envelope.hints.replicatedIndex
 		n.applied.recordLeaderIndex(term, envelope.hints.appliedIndex)

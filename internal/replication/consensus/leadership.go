@@ -80,6 +80,9 @@ func newLeadership(n *Node) leadership {
 	})
 	l.appendTimers.recordProposal(l.firstIndex, n.now)
 	l.succession.saturation = n.detector.NewSaturationMonitor()
+	if n.IsExcluded(n.options.NodeID) && n.hasUnexcludedMajority(0) {
+		l.succession.saturation.AssumeOwnCause()
+	}
 	return l
 }
 

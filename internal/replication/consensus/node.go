@@ -138,6 +138,9 @@ type Node struct {
 	// probedIndex was the end of the log at the last site report.
 	probedIndex cluster.LogIndex
 	planner     *sites.Planner
+	exclusions  sites.Exclusions
+	// placementTarget is set from the start of a transfer for reasonPlacement until its outcome is known.
+	placementTarget placementTarget
 }
 
 // NewNode starts as a follower if the sync marker proves the disk current, and
@@ -149,7 +152,7 @@ func NewNode(options Options, now time.Time) (*Node, error) {
 	}
 	n := &Node{options: &options, membership: options.Membership, now: now, detector: options.Detector, disk: disk}
 	n.outbox, n.rejoiner, n.election = outbox{node: n}, Rejoiner{node: n, disk: disk}, election{node: n}
-	n.sites = sites.NewMap(sites.Options{NodeID: options.NodeID, Placement: options.Placement, GetLinkEstimate: n.detector.GetLinkEstimate})
+	n.sites = sites.NewMap(sites.Options{NodeID: options.NodeID, Placement: options.Placement, GetLinkEstimate: n.detector.GetLinkEstimate, IsConnected: n.detector.IsConnected})
 	n.planner = sites.NewPlanner(n.sites)
 	n.applied.index, disk.writer.onWritten = options.Applied.Index, n.completeWrites
 	n.detector.SetMembership(n.membership)
@@ -254,12 +257,16 @@ func (n *Node) refreshState() {
 	}
 	n.detector.SetLeader(n.state.Term, n.state.LeaderID)
 	n.planner.SetLeader(n.state.LeaderID, n.now)
+	n.reviewPlacement()
 	if isLeader, wasLeader := n.state.Role == cluster.RoleLeader, previous.Role == cluster.RoleLeader; isLeader && !wasLeader {
 		n.leadership = newLeadership(n)
 		n.options.Clock.RequestRound()
 	} else if wasLeader && !isLeader {
 		// The queued entries are released. The round that has ended the leadership may still use the Sender.
 		n.leadership.sender = n.newSender()
+		if n.leadership.succession.saturation.WasRecentlySaturated() {
+			n.excludeSlowLeader(detector.SaturatedLinks)
+		}
 		n.election.deferCampaign()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
+	"hubbard.example/ledgerkv/internal/replication/detector"
 	"hubbard.example/ledgerkv/ledger"
 )
 
@@ -194,11 +195,16 @@ func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		envelope.hints.heartbeatTime = n.now.Sub(n.leadership.startedAt)
+		envelope.hints.peakBytesPerSecond = n.leadership.succession.saturation.GetProvenThroughput()
 	case raftpb.MsgHeartbeatResp:
 		envelope.hints.receivedIndex, envelope.hints.heartbeatTime = n.disk.lastPosition.Index, o.heartbeatTime
 	case raftpb.MsgTimeoutNow:
 		envelope.hints.isRequestedTransfer = n.leadership.succession.lastTransferReason == reasonRequest
 	default:
+	}
+	// Any message with FlagResigned may start the election, whose order depends on the exclusions.
+	if message.GetType() == raftpb.MsgHeartbeat || envelope.siteReport != nil || envelope.hints.report.Flags&detector.FlagResigned != 0 {
+		envelope.exclusions = n.exclusions.Encode(n.state.Role == cluster.RoleLeader, n.now)
 	}
 	return envelope
 }

@@ -62,8 +62,17 @@ func (l *leadership) placeLeadership(followers []fanout.Progress) {
 			voters = append(voters, sites.Voter{ID: follower.ID, MayLead: isCurrent && contact.report.Flags&detector.FlagDelayed == 0})
 		}
 	}
+	voterCount := len(n.membership.GetVoterIDs())
+	for index := 1; index < len(voters); index++ {
+		voter := &voters[index]
+		if n.sites.LacksMajority(voter.ID, voters, cluster.GetMajority(voterCount)) {
+			n.ExcludeVoter(voter.ID, sites.NoMajority)
+		}
+		voter.MayLead = voter.MayLead && !n.IsExcluded(voter.ID)
+	}
 	l.placedAppliedIndex = n.applied.index
-	if targetID := n.planner.EndSample(voters, len(n.membership.GetVoterIDs()), n.state.Term, n.now); targetID != 0 && !n.state.Transferring {
+	if targetID := n.planner.EndSample(voters, voterCount, n.state.Term, n.now); targetID != 0 && !n.state.Transferring {
+		n.placementTarget = placementTarget{voterID: targetID, term: n.state.Term}
 		l.succession.startPlannedTransfer(targetID, reasonPlacement)
 	}
 }

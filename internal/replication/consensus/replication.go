@@ -102,16 +102,20 @@ func (n *Node) takeSiteReport(message *raftpb.Message) []byte {
 		return nil
 	}
 	n.probePeers()
+	if n.detector.HasSlowWrites() {
+		n.ExcludeVoter(n.options.NodeID, sites.SlowWrites)
+	}
 	return n.sites.GetReport(n.options.NodeID).Encode()
 }
 
-// probePeers renews the round trips to the other followers, which need traffic to be measured. An idle cluster needs none.
+// probePeers renews the round trips to the other followers, which need traffic to be measured.
+// An idle cluster needs none, except to find whether a preferred voter reaches a majority, and that an unreachable peer has returned.
 func (n *Node) probePeers() {
 	const minBusyEntryCount = 4
-	isBusy := n.disk.lastPosition.Index >= n.probedIndex+minBusyEntryCount
+	probesAll := n.disk.lastPosition.Index >= n.probedIndex+minBusyEntryCount || n.options.Placement.LeaderPriority > 0
 	n.probedIndex = n.disk.lastPosition.Index
 	for _, member := range n.membership.Nodes {
-		if isBusy && member.ID != n.options.NodeID && member.ID != n.state.LeaderID && n.supportsVersion3(member.ID) {
+		if member.ID != n.options.NodeID && member.ID != n.state.LeaderID && n.supportsVersion3(member.ID) && (probesAll || !n.sites.IsReachable(member.ID)) {
 			n.options.Network.Send(member.ID, cluster.ControlStream, []byte{byte(cluster.LinkProbeMessage)})
 		}
 	}

@@ -55,13 +55,21 @@ func (s *succession) chooseSuccessor() (successorID ledger.NodeID) {
 	voterIDs := n.membership.GetVoterIDs()
 	nextIndex := slices.Index(voterIDs, n.options.NodeID) + 1
 	maxSilence := 2 * (n.detector.GetHeartbeatInterval() + n.detector.GetCommitLatency())
+	isCandidate := func(id ledger.NodeID) bool {
+		contact, found := n.leadership.followers[id]
+		return found && n.detector.IsResponsive(id) && n.now.Sub(contact.at) <= maxSilence
+	}
+	// Without a current alternative, an excluded voter may be the only one that a transfer or an election can make the leader.
+	omitsExcluded := slices.ContainsFunc(voterIDs, n.IsExcluded) && slices.ContainsFunc(s.getCurrentFollowerIDs(), func(id ledger.NodeID) bool {
+		return isCandidate(id) && !n.IsExcluded(id) && id != s.lastTransfereeID
+	})
 	var bestScore cluster.LogIndex
 	for offset := range voterIDs {
 		id := voterIDs[(nextIndex+offset)%len(voterIDs)]
-		contact, found := n.leadership.followers[id]
-		if !found || !n.detector.IsResponsive(id) || n.now.Sub(contact.at) > maxSilence {
+		if !isCandidate(id) || omitsExcluded && n.IsExcluded(id) {
 			continue
 		}
+		contact := n.leadership.followers[id]
 		const failedScore, delayedScore, minUsableScore = 1, 2, 3
 		score := minUsableScore + min(contact.appliedIndex, s.foremostIndexes[0])
 		if id == s.lastTransfereeID {
@@ -89,7 +97,7 @@ func (s *succession) advanceTransfer() time.Time {
 		s.startTransferIfNeeded(progress)
 		s.startTransferAfterReadError()
 	} else if !n.now.Before(s.transferAbortAt) {
-		n.planner.RecordFailedTransfer(s.lastTransfereeID, n.now)
+		n.endPlacement(n.options.NodeID)
 		n.raft.TransferLeader(uint64(n.options.NodeID))
 		n.refreshState()
 	}
@@ -103,6 +111,7 @@ func (s *succession) advanceTransfer() time.Time {
 func (s *succession) replaceStalledLeader(stall detector.Slowness) {
 	n := s.node
 	n.options.Logger.Warn("asking the followers for an election", "term", n.state.Term, "reason", stall)
+	n.excludeSlowLeader(stall)
 	if s.successorID = s.chooseSuccessor(); s.successorID != 0 {
 		s.startTransfer(s.successorID, string(stall))
 	}
@@ -126,6 +135,7 @@ func (s *succession) startTransferIfNeeded(progress detector.Progress) {
 		s.startTransfer(successorID, "resignation")
 	// A stall that all nodes share, such as a large flush, is no reason.
 	case slowness != detector.StalledDisk || n.leadership.followers[successorID].appliedIndex > n.applied.index:
+		n.excludeSlowLeader(slowness)
 		s.startTransfer(successorID, string(slowness))
 		if slowness == detector.StalledDisk {
 			n.detector.RecordStalledDiskTransfer()

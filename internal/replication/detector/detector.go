@@ -101,6 +101,7 @@ type Detector struct {
 	router          router
 	links           linkSummary
 	writes          writeMonitor
+	throughput      leaderThroughput
 }
 
 type peer struct {

@@ -13,7 +13,7 @@ const (
 	throughputPeriod = time.Second
 	// A link limits the commits while its data waits for minQueueDelay.
 	minQueueDelay = 250 * time.Millisecond
-	// Links are slow below minLinkBytesPerSecond, or once they carry slowdownFactor times less than they did for this leader.
+	// Links are slow below minLinkBytesPerSecond, or once they carry slowdownFactor times less than they did for this leader or its predecessor.
 	// An overload of links that are as fast as ever would only follow the leadership.
 	slowdownFactor     = 4
 	throughputHalfLife = time.Minute
@@ -31,15 +31,67 @@ type SaturationMonitor struct {
 	// saturatedSince is the start of consecutive samples in which slow links limited the commits, or zero.
 	saturatedSince time.Time
 	mayShareCause  bool
+	// lastSaturatedAt is the last of those samples. It outlasts a silence of the followers.
+	lastSaturatedAt time.Time
 }
 
-// NewSaturationMonitor returns the monitor of a leadership that starts now.
+// leaderThroughput is what the links of the previous leaders have carried.
+type leaderThroughput struct {
+	peakBytesPerSecond float64
+	recordedAt         time.Time
+	// isProven is set if the last leader's links were fast until its end.
+	isProven bool
+}
+
+// RecordLeaderThroughput takes the GetProvenThroughput of the present leader.
+func (d *Detector) RecordLeaderThroughput(bytesPerSecond uint64) {
+	if d.throughput.isProven = bytesPerSecond > 0; d.throughput.isProven {
+		d.throughput.peakBytesPerSecond, d.throughput.recordedAt = float64(bytesPerSecond), d.round.now
+	}
+}
+
+func (t leaderThroughput) getPeak(now time.Time) float64 {
+	return t.peakBytesPerSecond * math.Exp2(-float64(now.Sub(t.recordedAt))/float64(throughputHalfLife))
+}
+
+// NewSaturationMonitor returns the monitor of a leadership that starts now. It compares this leader's links with those of
+// its predecessor, unless that one has asked for an election because of them, in which case all nodes may share the cause.
 func (d *Detector) NewSaturationMonitor() SaturationMonitor {
 	now := d.round.now
 	for _, member := range d.peers {
 		member.sampledBytes = member.estimate.DeliveredBytes
 	}
-	return SaturationMonitor{detector: d, sampledAt: now, mayShareCause: d.diskBackoff.getTimeout(now) > minStalledDiskTimeout}
+	monitor := SaturationMonitor{detector: d, sampledAt: now, mayShareCause: d.diskBackoff.getTimeout(now) > minStalledDiskTimeout}
+	if d.throughput.isProven {
+		monitor.AssumeOwnCause()
+	}
+	return monitor
+}
+
+// AssumeOwnCause tells a new monitor that other voters' links are likely to carry what those of the previous leaders did.
+func (m *SaturationMonitor) AssumeOwnCause() {
+	m.mayShareCause, m.peakBytesPerSecond = false, m.detector.throughput.getPeak(m.sampledAt)
+}
+
+// GetProvenThroughput returns the recent peak in bytes per second, or 0 if that is low or if all nodes may have slow links.
+func (m *SaturationMonitor) GetProvenThroughput() uint64 {
+	if m.mayShareCause || m.peakBytesPerSecond < minLinkBytesPerSecond {
+		return 0
+	}
+	return uint64(m.peakBytesPerSecond)
+}
+
+// WasRecentlySaturated runs at the end of a leadership. A queue also delays the heartbeats, so the
+// followers often replace a leader with slow links before it asks them to.
+func (m *SaturationMonitor) WasRecentlySaturated() bool {
+	const recentSampleCount = 3
+	return !m.mayShareCause && m.detector.round.now.Sub(m.lastSaturatedAt) < recentSampleCount*throughputPeriod
+}
+
+// HasLongQueue reports whether the data for a peer waits long enough to limit the commits.
+func (d *Detector) HasLongQueue(peerID ledger.NodeID) bool {
+	member := d.findPeer(peerID)
+	return member != nil && member.estimate.QueueDelay >= minQueueDelay
 }
 
 // CheckProgress runs in each round of the leader. After SaturatedLinks, the leader's messages ask its followers for an election.
@@ -71,9 +123,13 @@ func (m *SaturationMonitor) CheckProgress(progress Progress, getFirstHopID func(
 		m.mayShareCause = m.mayShareCause && highestRate < minLinkBytesPerSecond
 	}
 	m.sampledAt, m.peakBytesPerSecond = now, max(m.peakBytesPerSecond, highestRate)
+	d.RecordLeaderThroughput(m.GetProvenThroughput())
 	isSlow := queuedRate < max(minLinkBytesPerSecond, m.peakBytesPerSecond/slowdownFactor)
 	// Only a majority without this leader can replace it, since a transfer would wait in its queues.
 	trackCondition(&m.saturatedSince, isLimited && isSlow && d.isMajority(false, isResponsive), now)
+	if !m.saturatedSince.IsZero() {
+		m.lastSaturatedAt = now
+	}
 
 	timeout := stallTimeoutFactor*d.diskBackoff.getTimeout(now) + progress.TransmissionTime
 	if m.mayShareCause {
@@ -83,6 +139,7 @@ func (m *SaturationMonitor) CheckProgress(progress Progress, getFirstHopID func(
 		return NotSlow
 	}
 	m.saturatedSince, m.mayShareCause = time.Time{}, true
+	d.RecordLeaderThroughput(0)
 	d.resignAfterStall()
 	// The election does not wait in this leader's queues, but it does wait for the followers' syncs.
 	d.commitLatency, d.latencyHistory.lastSample = maxLatencySample, maxLatencySample

@@ -2,7 +2,7 @@
 //
 // Each follower reports its label, if it has one, and its round trips to the others. Nothing here is replicated or durable.
 //
-// Invariant: no result affects safety. Each one only selects a relay, a successor, or the target of a leadership transfer.
+// Invariant: no result affects safety. Each one only selects a relay, a successor, the order of campaigns, or the target of a leadership transfer.
 //
 // The types belong to the replica's loop and read no clock.
 package sites
@@ -21,6 +21,8 @@ const (
 	reportInterval = time.Second
 	// Two followers without labels share a site if the leader is minDistanceRatio times further from them than they are from each other.
 	minDistanceRatio = 4
+	// A peer is unreachable once a message to it has been unacknowledged for minCutDuration longer than two round trips.
+	minCutDuration = time.Second
 )
 
 // Options describes this node.
@@ -29,6 +31,8 @@ type Options struct {
 	cluster.Placement
 	// GetLinkEstimate describes the link to a peer.
 	GetLinkEstimate func(ledger.NodeID) linkmeter.Estimate
+	// IsConnected reports whether this node has a connection to a peer.
+	IsConnected func(ledger.NodeID) bool
 }
 
 // Map holds the last report of each member.
@@ -52,7 +56,7 @@ func (m *Map) UpdateOwnReport(membership *ledger.Membership, term ledger.Term, n
 	}
 	report := Report{Placement: m.options.Placement}
 	for _, member := range membership.Nodes {
-		if member.ID == m.options.NodeID {
+		if member.ID == m.options.NodeID || !m.IsReachable(member.ID) {
 			continue
 		}
 		if link := m.options.GetLinkEstimate(member.ID); link.MinRoundTrip > 0 {
@@ -61,6 +65,27 @@ func (m *Map) UpdateOwnReport(membership *ledger.Membership, term ledger.Term, n
 	}
 	m.reports[m.options.NodeID], m.reportedTerm, m.reportedAt = report, term, now
 	return true
+}
+
+// IsReachable reports whether this node's link to a peer works in both directions, as far as its traffic shows.
+func (m *Map) IsReachable(peerID ledger.NodeID) bool {
+	link := m.options.GetLinkEstimate(peerID)
+	return m.options.IsConnected(peerID) && link.ControlDelay < 2*link.RoundTrip+minCutDuration
+}
+
+// LacksMajority reports whether the reports show that candidateID reaches fewer than majority of voters, itself included.
+// A link counts unless one of its ends omits it from a report. Release 0.2.0 sends no report.
+func (m *Map) LacksMajority(candidateID ledger.NodeID, voters []Voter, majority int) bool {
+	omitsLink := func(from, to ledger.NodeID) bool {
+		return from != to && len(m.reports[from].RoundTrips) > 0 && m.reports[from].getRoundTrip(to).Minimum == 0
+	}
+	reachedCount := 0
+	for _, voter := range voters {
+		if !omitsLink(candidateID, voter.ID) && !omitsLink(voter.ID, candidateID) {
+			reachedCount++
+		}
+	}
+	return reachedCount < min(majority, len(voters))
 }
 
 // SetReport replaces the report of a peer.

@@ -24,8 +24,9 @@ const (
 
 	// A voter that has lost the leadership repeatedly has a flaky link, is slow, or has clients that come and go. It waits
 	// for minLossBackoff after the second loss, and for twice as long after each further one, until lossMemory passes without any.
-	minLossBackoff = 10 * time.Second
-	lossMemory     = 10 * time.Minute
+	minLossBackoff   = 10 * time.Second
+	maxDoublingCount = 5
+	lossMemory       = 10 * time.Minute
 
 	// RequestedLeaderHold is how long the leadership stays where a request has put it.
 	RequestedLeaderHold = 10 * time.Minute
@@ -34,7 +35,7 @@ const (
 // Voter is a member that answers the leader, or the leader itself.
 type Voter struct {
 	ID ledger.NodeID
-	// MayLead is set if it is current and not short of CPU time.
+	// MayLead is set if it is current, not short of CPU time and not excluded.
 	MayLead bool
 }
 
@@ -101,7 +102,6 @@ func (p *Planner) recordLoss(id ledger.NodeID, now time.Time) {
 }
 
 func (p *Planner) isBackingOff(id ledger.NodeID, now time.Time) bool {
-	const maxDoublingCount = 5
 	history := p.losses[id]
 	return history.count > 1 && now.Sub(history.lastAt) < minLossBackoff<<min(history.count-2, maxDoublingCount)
 }
@@ -141,11 +141,6 @@ func (p *Planner) EndSample(voters []Voter, voterCount int, term ledger.Term, no
 	}
 	p.winCount = 0
 	return bestID
-}
-
-// RecordFailedTransfer makes repeated attempts at a voter back off, since each one delays the writes.
-func (p *Planner) RecordFailedTransfer(id ledger.NodeID, now time.Time) {
-	p.recordLoss(id, now)
 }
 
 // updatePredictions reports whether the sample had enough writes. Otherwise they count towards the next one.

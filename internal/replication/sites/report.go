@@ -15,7 +15,7 @@ const maxRoundTrip = time.Minute
 // Report is what a member tells its leader about its place in the network.
 type Report struct {
 	cluster.Placement
-	// RoundTrips omits the members to which the round trip is unknown.
+	// RoundTrips omits the members that are unreachable, or to which the round trip is unknown.
 	RoundTrips []RoundTrip
 }
 
