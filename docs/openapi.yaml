@@ -2017,6 +2017,7 @@ components:
               log_end: {$ref: "#/components/schemas/LogPosition"}
               committed: {$ref: "#/components/schemas/LogPosition"}
               min_vote: {$ref: "#/components/schemas/LogPosition"}
+              min_vote_waivable: {type: boolean, description: "The disk has shown no loss, so a confirmation may drop a `min_vote` that is in no reachable log."}
     BackupPlan:
       type: object
       required: [format_version, genesis, required_version, last_version, snapshot, lease_id]

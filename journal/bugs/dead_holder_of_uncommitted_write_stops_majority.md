@@ -1,17 +1,16 @@
-# After a power loss, one machine that boots and dies stops the other four (open)
+# After a power loss, one machine that booted and died stopped the other four
 
-Case: `dead_holder_of_uncommitted_write_stops_majority`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+A model tester found this on release 0.3.0. The case is `dead_holder_of_uncommitted_write_stops_majority`.
 
-**Class:** cluster stall
+**How it showed.** Five nodes lost power while the leader had an uncommitted write. All booted, and the former leader answered the recovery queries and died. The four others had every committed write, but accepted no write, and a true `rejoin --confirm-no-disk-restored` refused.
 
-**Trigger:** several faults. Five nodes lose power while the leader has an uncommitted write. All boot. The former leader answers the recovery queries, and dies before the election, which is a short window.
+**Cause.** Each node had adopted the dead node's log end as its minimum vote position. That position was lowered only if all peers answered, and a confirmation applied only before the end of a recovery query.
 
-**Promise:** CORE-15 (writes continue while a majority is connected and not recovering) and STORE-5. docs/operations/rejoin.md lists the refusal.
+**Fix.** A node whose position is in no reachable log is `waiting` in the plan, and the confirmation lowers the position to the node's own log end. [Decision 501](../decisions/501-dropping-a-minimum-vote-position.md) has the argument for its safety.
+Two siblings work too: survivors that restart or reboot before the confirmation, and a survivor with a lost disk or a torn write beside a majority without one.
 
-**Observed:** four nodes with intact disks and every committed write accept no write for 45 s, and report "its log ends at term=3 index=11 and must reach term=3 index=12". A true `rejoin --confirm-no-disk-restored` refuses, and advises `recover` (3 of 3 runs). The control, without the last write, passes.
+**Tests.** `TestConfirmationDropsThePositionOfADeadHolder`, `TestConfirmationKeepsAPositionThatMayCoverALoss`, the seeded `TestRandomLossesOfHoldersAfterAPowerLoss`, the search `3 nodes, waiver` of package rejoin, and three mutations.
 
-**Cause:** internal/replication/consensus/rejoin.go:136 stores the highest reported position, which is lowered only if all peers answer. internal/replication/rejoin/confirmation.go:69 refuses, although a confirmed majority that lacks an entry proves that it never committed.
+**Cost.** The operator's statement now also covers nodes that have rejoined and never caught up. After a second reboot the command is needed twice. A position that release 0.3.0 adopted cannot be dropped, since that release does not record whether a torn write preceded it.
 
-**Elsewhere:** not run: a holder that is cut off after its answer.
-
-**Fix hint:** let a confirmed majority lower a minimum vote position, if none of its nodes adopted it after a lost disk.
+**Wrong guess.** The report's hint was to lower the position unless a node had adopted it after a lost disk. `MinVoteCoversLoss` does not cover a damaged last write, so that alone loses a confirmed write; the mutation `rejoin/position-after-a-dropped-tail-is-waived` shows it.

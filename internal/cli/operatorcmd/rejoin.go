@@ -18,8 +18,9 @@ func NewRejoinCommand() *cobra.Command {
 		Long: `Print each voter's log position, and let a rebooted majority resume without the rest.
 
 After a reboot, a node cannot tell its data directory from an old copy, so it waits
-for its peers. If some do not return, confirm one fact: no waiting node's data
-directory was replaced by a backup, a disk snapshot or another earlier copy.
+for its peers, and then for the longest log that they have reported. If some do not
+return, confirm one fact: no waiting node's data directory was replaced by a backup,
+a disk snapshot or another earlier copy since that node last served.
 
 If that is true, no committed write is lost and no transaction ID is issued again,
 and the missing nodes may return later with any disk. The command is refused if no

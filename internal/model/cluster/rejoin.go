@@ -9,7 +9,7 @@ type RejoinState string
 const (
 	// RejoinUnreachable is the state of a node that reported none.
 	RejoinUnreachable RejoinState = "unreachable"
-	// RejoinWaiting means that the disk shows no loss, but may be an old copy.
+	// RejoinWaiting means that the disk shows no loss, but may be an old copy. The node waits for its peers or, in a RejoinPlan, for a log that none of them has.
 	RejoinWaiting RejoinState = "waiting"
 	// RejoinConfirmed means that an operator has confirmed the disk, and the node has yet to rejoin.
 	RejoinConfirmed RejoinState = "confirmed"
@@ -41,6 +41,8 @@ type RejoinNode struct {
 	Committed RejoinPosition `json:"committed,omitzero"`
 	// MinVote is the lowest log end for which the node votes.
 	MinVote RejoinPosition `json:"min_vote,omitzero"`
+	// IsMinVoteWaivable is set if the disk has shown no loss that MinVote, or one that the node is about to adopt, may stand for.
+	IsMinVoteWaivable bool `json:"min_vote_waivable,omitempty"`
 }
 
 // RejoinPlan is the response of /v1/rejoin.

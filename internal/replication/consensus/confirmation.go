@@ -17,6 +17,20 @@ func (r *Rejoiner) ConfirmDisk(startID uint64) {
 	}
 }
 
+// WaiveMinVotePosition is ConfirmDisk for a node that has rejoined, and whose minimum vote position is in no reachable log.
+// A node that has forgotten no acknowledgement may vote by its own log, as in plain Raft. Its term and its incarnation stay.
+func (r *Rejoiner) WaiveMinVotePosition(startID uint64) {
+	n := r.node
+	if r.disk.startID != startID || n.raft == nil {
+		return
+	}
+	if n.DrainReady(); r.disk.isBelowMinVotePosition() && r.disk.isMinVoteWaivable() {
+		n.options.Logger.Warn("disk confirmed by the operator; dropping the minimum vote position",
+			"min_vote_position", r.disk.metadata.MinVoteLogPosition.String(), "log_end", r.disk.lastPosition.String())
+		r.lowerMinVotePosition(r.disk.lastPosition)
+	}
+}
+
 // GetRejoinState says whether the node may vote with its disk.
 func (r *Rejoiner) GetRejoinState() cluster.RejoinState {
 	switch {
@@ -39,7 +53,7 @@ func (r *Rejoiner) DescribeRejoin() cluster.RejoinNode {
 	report := r.getReport(0)
 	node := cluster.RejoinNode{
 		ID: n.options.NodeID, State: r.GetRejoinState(), StartID: r.disk.startID, Term: report.Term,
-		LogEnd: cluster.RejoinPosition(report.LogEnd), MinVote: cluster.RejoinPosition(report.MinVoteLogPosition),
+		LogEnd: cluster.RejoinPosition(report.LogEnd), MinVote: cluster.RejoinPosition(report.MinVoteLogPosition), IsMinVoteWaivable: r.disk.isMinVoteWaivable(),
 	}
 	if node.State == cluster.RejoinUnconfirmable {
 		node.Error = "the last write of its write-ahead log is torn or damaged, and may have been acknowledged"
@@ -68,6 +82,10 @@ func (r *Rejoiner) DescribeRecovery() string {
 	case r.node.raft == nil:
 		return "recording the result of its rejoin"
 	default:
-		return fmt.Sprintf("catching up: its log ends at %v and must reach %v", r.disk.writer.syncedPosition, r.disk.metadata.MinVoteLogPosition)
+		text := fmt.Sprintf("catching up: its log ends at %v and must reach %v", r.disk.writer.syncedPosition, r.disk.metadata.MinVoteLogPosition)
+		if r.node.state.LeaderID == 0 && r.disk.isMinVoteWaivable() {
+			text += "; if the nodes with that log stay down, see `ledgerkv rejoin --help`"
+		}
+		return text
 	}
 }

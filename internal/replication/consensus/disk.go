@@ -96,7 +96,7 @@ func (d *diskState) inspectDisk() (result rejoin.DiskCheckResult, err error) {
 // other copy of it outdated. The sync marker then also covers a write that preceded
 // a crash, whose promises Raft repeats without a new sync.
 func (d *diskState) persistWriterID() error {
-	writerID := rejoin.WriterID(d.startID)
+	writerID := rejoin.NewWriterID(d.startID, d.isBelowMinVotePosition() && d.isMinVoteWaivable())
 	if err := d.options.SyncMarker.RecordClaim(d.metadata.WriterID, writerID, d.options.Recovery.Sequence); err != nil {
 		return err
 	}
@@ -153,6 +153,10 @@ func (d *diskState) getIncarnationEncoding() []byte {
 
 func (d *diskState) isBelowMinVotePosition() bool {
 	return d.lastPosition.Compare(d.metadata.MinVoteLogPosition) < 0
+}
+
+func (d *diskState) isMinVoteWaivable() bool {
+	return d.metadata.IsMinVoteWaivable(d.lastPosition)
 }
 
 // getReport describes this node as of the last DrainReady.

@@ -132,9 +132,9 @@ func (r *Rejoiner) sendProbes(probe rejoin.Probe, recipients []ledger.NodeID) {
 func (r *Rejoiner) completeRecoveryQuery(term ledger.Term, minVotePosition cluster.LogPosition) {
 	n := r.node
 	r.recoveryQuery, r.disk.incarnationEncoding = nil, nil
-	incarnation := r.disk.metadata.Incarnations[n.options.NodeID]
+	incarnation, isWaivable := r.disk.metadata.Incarnations[n.options.NodeID], r.disk.isMinVoteWaivable()
 	r.disk.metadata.Disk, r.disk.metadata.Certified, r.disk.metadata.MinVoteLogPosition = rejoin.DiskIntact, incarnation, minVotePosition
-	r.disk.metadata.WriterID = rejoin.WriterID(r.disk.startID)
+	r.disk.metadata.WriterID = rejoin.NewWriterID(r.disk.startID, isWaivable && r.disk.isBelowMinVotePosition())
 	// A vote for itself, without a campaign, is a vote that nobody can count.
 	r.disk.hardState = &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(n.options.NodeID)), Commit: r.disk.hardState.Commit}
 	n.options.Logger.Info("rejoined", "incarnation", incarnation, "term", term, "min_vote_position", minVotePosition.String())

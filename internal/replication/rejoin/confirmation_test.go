@@ -52,3 +52,37 @@ func TestCheckConfirmation(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmationOfAPositionInNoReachableLog(t *testing.T) {
+	newNode := func(isWaivable bool, commitIndex, lastIndex, minVoteIndex cluster.LogIndex) cluster.RejoinNode {
+		return cluster.RejoinNode{
+			State: cluster.RejoinJoined, IsMinVoteWaivable: isWaivable, Committed: cluster.RejoinPosition{Term: 2, Index: commitIndex},
+			LogEnd: cluster.RejoinPosition{Term: 2, Index: lastIndex}, MinVote: cluster.RejoinPosition{Term: 2, Index: minVoteIndex},
+		}
+	}
+	intact, torn, short := newNode(true, 9, 10, 11), newNode(false, 9, 10, 11), newNode(true, 5, 5, 11)
+	for name, testCase := range map[string]struct {
+		nodes              []cluster.RejoinNode
+		expectedWaitingIDs []ledger.NodeID
+		expectedRefusal    string
+	}{
+		"a majority may drop it":     {[]cluster.RejoinNode{intact, torn, intact, short}, []ledger.NodeID{1, 3, 4}, ""},
+		"one node never adopted it":  {[]cluster.RejoinNode{intact, intact, newNode(false, 9, 10, 10)}, []ledger.NodeID{1, 2}, ""},
+		"a needed node must keep it": {[]cluster.RejoinNode{intact, torn, intact}, []ledger.NodeID{1, 3}, "may be committed"},
+		"a majority lacks a commit":  {[]cluster.RejoinNode{intact, short, short, short}, []ledger.NodeID{1, 2, 3, 4}, "a disk was restored"},
+		"a reachable log holds it":   {[]cluster.RejoinNode{intact, short, newNode(true, 9, 11, 11)}, nil, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for index := range testCase.nodes {
+				testCase.nodes[index].ID = getNodeID(index)
+			}
+			MarkWaitingNodes(testCase.nodes)
+			require.Equal(t, testCase.expectedWaitingIDs, cluster.RejoinPlan{Nodes: testCase.nodes}.ListNodeIDs(cluster.RejoinWaiting))
+			if err := CheckConfirmation([][]ledger.NodeID{{1, 2, 3, 4, 5}}, testCase.nodes); testCase.expectedRefusal == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, testCase.expectedRefusal)
+			}
+		})
+	}
+}

@@ -11,7 +11,7 @@
 //  2. A term in which it casts no vote, at least that of any vote that counted.
 //  3. A minimum vote position, at least every entry whose acknowledgement counted. It neither
 //     campaigns with nor votes for a log below the minimum vote position. A LogPositionQuery lowers
-//     a minimum vote position that no disk holds any more.
+//     a minimum vote position that no disk holds any more, and an operator's confirmation one that no reachable disk holds.
 //
 // It also gives the newest KnownMembership, and needs a quorum of each voter set in that.
 //
@@ -104,6 +104,15 @@ type Metadata struct {
 	MinVoteCoversLoss bool
 	Incarnations      Incarnations
 	KnownMembership   KnownMembership
+}
+
+// IsMinVoteWaivable reports whether the node can have forgotten an acknowledgement only if its disk was replaced by an earlier copy.
+// A minimum vote position stands only for the node's own acknowledgements, so an operator who rules that out may drop it.
+func (m *Metadata) IsMinVoteWaivable(logEnd cluster.LogPosition) bool {
+	if m.Disk != DiskIntact || m.WriterID == DroppedTailWriterID {
+		return false
+	}
+	return logEnd.Compare(m.MinVoteLogPosition) >= 0 || !m.MinVoteCoversLoss && m.WriterID&waivableTagMask == waivableTag
 }
 
 // Encode returns the stored form.

@@ -141,6 +141,8 @@ const (
 	ruleTrueConfirmation rule = "confirming only a current disk"
 	ruleConfirmedQuorum  rule = "a majority for a confirmed disk"
 
+	ruleTrueWaiver rule = "waiving only on a disk without a loss"
+
 	ruleReviewLogEnds      rule = "the peers' log ends in a review"
 	ruleReviewSimultaneous rule = "simultaneous reports in a review"
 )
@@ -202,12 +204,19 @@ func (m *model) confirmDisk(node *modelNode) bool {
 	return node.role == roleRecovering && node.disk == DiskIntact && (!node.outdated || m.removedRule == ruleTrueConfirmation)
 }
 
+// waiveMinVotePosition is that statement for a node that has rejoined, at any time and whichever logs are reachable.
+func (m *model) waiveMinVotePosition(node *modelNode) bool {
+	isEnabled := node.role != roleRecovering && node.isBelowMinVotePosition() && (!node.countsAsOutdated() || m.removedRule == ruleTrueWaiver)
+	node.minVoteTerm = node.log.getLastTerm()
+	return isEnabled
+}
+
 // injectFault refuses a loss that would make a majority of the disks outdated.
 func (m *model) injectFault(s *modelState, index int, kind faultKind) bool {
 	node := &s.nodes[index]
 	if startID := node.startID; kind != faultReboot {
 		*node = m.getInitialNode()
-		node.startID, node.outdated, node.hasLostDisk = startID, true, m.reviewers != 0
+		node.startID, node.outdated, node.hasLostDisk = startID, true, m.reviewers|m.waivingNodes != 0
 	}
 	if kind == faultEmptyDisk {
 		node.disk, node.known = DiskLost, modelIncarnations{}

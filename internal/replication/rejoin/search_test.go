@@ -34,6 +34,8 @@ type bounds struct {
 	stalledQueries nodeSet
 	// An operator may confirm the disks of confirmedNodes.
 	confirmedNodes nodeSet
+	// An operator may drop the minimum vote positions of waivingNodes.
+	waivingNodes nodeSet
 	// Only reviewers review their minimum vote position.
 	reviewers nodeSet
 	// copiers copy the logs of closed replicas, and readOnlyNodes have a full disk after a fault.
@@ -65,6 +67,8 @@ var (
 	}
 	// A reboot adopts an uncommitted entry as the minimum vote position, and its holder may then lose it.
 	threeNodesReview = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b110}, faultTargets: []nodeSet{0b100, 0b011}, faultKinds: allFaults, reviewers: 0b100}
+	// A node that has dropped its minimum vote position may report to one that has lost its disk, or lose its own afterwards.
+	threeNodesWaiver = bounds{nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b110}, faultTargets: []nodeSet{0b100, 0b111}, faultKinds: allFaults, waivingNodes: 0b111}
 	// A committed entry can move to a peer that has reported, and leave those that have not.
 	fiveNodesReview = bounds{
 		nodeCount: 5, initialReplicas: 0b00111, initialLeader: 0b00100, candidates: []nodeSet{3: 0b01000},
@@ -90,6 +94,7 @@ type search struct {
 	hasRejoined bool
 	// hasLoweredMinVotePosition is set once a review lowers a minimum vote position.
 	hasLoweredMinVotePosition bool
+	hasWaived                 bool
 }
 
 func runSearch(t *testing.T, limits bounds, removedRule rule) *search {
@@ -136,6 +141,13 @@ func (s *search) expandState(state *modelState) {
 		}
 		if s.confirmedNodes.hasNode(index) {
 			tryStep(searchStep{"confirm the disk of", index, index}, func() bool { return s.confirmDisk(&next.nodes[index]) })
+		}
+		if s.waivingNodes.hasNode(index) {
+			tryStep(searchStep{"drop the minimum vote position of", index, index}, func() bool {
+				isEnabled := s.waiveMinVotePosition(&next.nodes[index])
+				s.hasWaived = s.hasWaived || isEnabled
+				return isEnabled
+			})
 		}
 		if fault := int(state.faultCount); fault < len(s.faultTargets) && s.faultTargets[fault].hasNode(index) {
 			for _, kind := range s.faultKinds {
@@ -204,6 +216,7 @@ func requireNoViolation(t *testing.T, cases map[string]bounds) {
 			require.Empty(t, result.violation, result.formatPath())
 			require.True(t, result.hasRejoined, "no recovery query completes after the last fault")
 			require.Equal(t, limits.confirmedNodes != 0, result.hasRejoinedConfirmed, "whether a confirmed node rejoins")
+			require.Equal(t, limits.waivingNodes != 0, result.hasWaived, "whether a node drops its minimum vote position")
 			// A minimum vote position can be lowered only if it is uncommitted, which initialReplicas excludes.
 			require.Equal(t, limits.reviewers != 0 && limits.initialReplicas == 0, result.hasLoweredMinVotePosition, "whether a review lowers a minimum vote position")
 		})
@@ -221,6 +234,7 @@ func TestSearchFindsNoViolation(t *testing.T) {
 		"5 nodes, 3 losses":  fiveNodesThreeLosses,
 		"3 nodes, confirmed": threeNodesConfirmed,
 		"3 nodes, review":    threeNodesReview,
+		"3 nodes, waiver":    threeNodesWaiver,
 	})
 	if *runLargeSearch {
 		t.Run("large", checkLargeBounds)
@@ -239,6 +253,7 @@ func checkLargeBounds(t *testing.T) {
 		"3 nodes, site reboot": {nodeCount: 3, initialReplicas: 0b011, candidates: []nodeSet{3: 0b110}, faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: []faultKind{faultReboot}, confirmedNodes: 0b110},
 		"5 nodes, review":      fiveNodesReview,
 		"3 nodes, reviews":     {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b111}, faultTargets: []nodeSet{0b110, 0b111}, faultKinds: allFaults, delayedSenders: 0b110, reviewers: 0b111},
+		"5 nodes, waiver":      {nodeCount: 5, candidates: []nodeSet{2: 0b00001, 3: 0b01000}, faultTargets: []nodeSet{0b01000, 0b00110}, faultKinds: rebootsAndOldDisks, waivingNodes: 0b11111},
 		"3 nodes, 3 terms":     {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111, 4: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111},
 		"3 nodes, 2 faults":    {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: allFaults, delayedSenders: 0b111},
 		"3 nodes, 3 faults":    {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111, 0b111}, faultKinds: allFaults},
@@ -274,6 +289,7 @@ func TestSearchFindsViolationWithoutRule(t *testing.T) {
 		{ruleSimultaneous, fiveNodesThreeLosses, lostEntry},
 		{ruleRegistration, fiveNodesThreeTerms, lostEntry},
 		{ruleTrueConfirmation, threeNodesConfirmed, twoLeaders},
+		{ruleTrueWaiver, threeNodesWaiver, lostEntry},
 		{ruleReviewLogEnds, threeNodesReview, lostEntry},
 		{ruleReviewSimultaneous, fiveNodesReview, lostEntry},
 	} {

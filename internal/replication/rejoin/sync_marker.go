@@ -37,6 +37,21 @@ type WriterID uint64
 // may have been synced and acknowledged, so no operator can confirm the disk. The next recovery query replaces it.
 const DroppedTailWriterID WriterID = 1
 
+// The high bits of a WriterID equal waivableTag if its disk has shown no loss since its log last reached its minimum vote position.
+// The tag is stored atomically with that position, in a field that earlier releases replace at each start, which safely removes it.
+const waivableTag, waivableTagMask WriterID = 0xa7c35e << 40, 0xffffff << 40
+
+// NewWriterID returns the WriterID of a start.
+func NewWriterID(startID uint64, isMinVoteWaivable bool) WriterID {
+	writerID := WriterID(startID)
+	if isMinVoteWaivable {
+		return writerID&^waivableTagMask | waivableTag
+	} else if writerID&waivableTagMask == waivableTag {
+		return writerID &^ waivableTagMask
+	}
+	return writerID
+}
+
 // DiskCheckResult is what a sync marker says about a disk.
 type DiskCheckResult uint8
 

@@ -276,9 +276,10 @@ func (r *Replica) ForceRejoin() {
 	r.consensus.GetRejoiner().ForceRejoin()
 }
 
-// ConfirmDisk is that of consensus.Rejoiner.
+// ConfirmDisk is ConfirmDisk of consensus.Rejoiner before the node has rejoined, and WaiveMinVotePosition afterwards.
 func (r *Replica) ConfirmDisk(startID uint64) {
 	r.consensus.GetRejoiner().ConfirmDisk(startID)
+	r.consensus.GetRejoiner().WaiveMinVotePosition(startID)
 }
 
 // DescribeRejoin is that of consensus.Rejoiner.

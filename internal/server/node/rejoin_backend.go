@@ -62,8 +62,10 @@ func (b memberBackend) GetRejoinPlan(ctx context.Context, principalName string) 
 	for _, report := range reports {
 		plan.Nodes, principalItems = append(plan.Nodes, report.RejoinNode), append(principalItems, report.PrincipalItems...)
 	}
-	if len(plan.ListNodeIDs(cluster.RejoinWaiting)) > 0 && len(plan.ListNodeIDs(cluster.RejoinJoined)) > 0 {
+	hasJoinedNodes := len(plan.ListNodeIDs(cluster.RejoinJoined)) > 0
+	if rejoin.MarkWaitingNodes(plan.Nodes); len(plan.ListNodeIDs(cluster.RejoinWaiting)) > 0 && hasJoinedNodes {
 		b.addRunningCommits(ctx, plan.Nodes, reports)
+		rejoin.MarkWaitingNodes(plan.Nodes)
 	}
 	if err := rejoin.CheckConfirmation(voterSets, plan.Nodes); err != nil {
 		plan.Refusal = err.Error()
@@ -175,10 +177,13 @@ func (b memberBackend) describeOwnRejoin(ctx context.Context, query rejoinQuery)
 // confirmOwnDisk only describes the node if confirmedStartID is 0.
 func (b memberBackend) confirmOwnDisk(ctx context.Context, current *instance.Instance, confirmedStartID uint64) (cluster.RejoinNode, error) {
 	node, err := current.DescribeRejoin(ctx, 0)
-	if err != nil || node.State != cluster.RejoinWaiting {
+	isConfirmed := confirmedStartID == node.StartID
+	if err == nil && node.State == cluster.RejoinJoined && isConfirmed {
+		// A copy on an earlier host needs no check, since the node has registered its incarnation.
+		return current.DescribeRejoin(ctx, confirmedStartID)
+	} else if err != nil || node.State != cluster.RejoinWaiting {
 		return node, err
 	}
-	isConfirmed := confirmedStartID == node.StartID
 	if err := b.directory.Host.CheckLastMarker(isConfirmed); err != nil {
 		node.State, node.Error = cluster.RejoinUnconfirmable, err.Error()
 	} else if isConfirmed {

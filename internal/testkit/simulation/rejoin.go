@@ -50,11 +50,14 @@ func (n *Node) ConfirmDisks() error {
 			voters = append(voters, open.DescribeRejoin())
 		}
 	}
+	rejoin.MarkWaitingNodes(voters)
 	if err := rejoin.CheckConfirmation(voterSets, voters); err != nil {
 		return err
 	}
 	for _, voter := range voters {
-		c.GetNode(voter.ID).postAction(func(open *replica.Replica) { open.ConfirmDisk(voter.StartID) })
+		if voter.State == cluster.RejoinWaiting {
+			c.GetNode(voter.ID).postAction(func(open *replica.Replica) { open.ConfirmDisk(voter.StartID) })
+		}
 	}
 	return nil
 }
@@ -74,12 +77,21 @@ func (f *faultSchedule) cutSitePower(target *Node) {
 			node.StartProcess()
 		}
 	}
-	f.scheduleAction(c.drawDuration(2*electionDuration), func() {
-		mayBeOldCopy := func(node *Node) bool { return node.lacksPromises && node.GetStatus().Rejoin == cluster.RejoinWaiting }
-		if !slices.ContainsFunc(c.Nodes, mayBeOldCopy) {
-			if err := drawElement(c.random, c.Nodes...).ConfirmDisks(); err != nil {
-				c.recordEvent("refused disk confirmation", err)
-			}
+	f.scheduleAction(c.drawDuration(2*electionDuration), c.confirmDisksIfTrue)
+}
+
+// confirmDisksIfTrue is an operator who knows which disks are old copies.
+func (c *Cluster) confirmDisksIfTrue() {
+	mayBeOldCopy := func(node *Node) bool {
+		if !node.lacksPromises || node.GetReplica() == nil {
+			return false
 		}
-	})
+		described := node.GetReplica().DescribeRejoin()
+		return described.State == cluster.RejoinWaiting || described.IsMinVoteWaivable && described.MinVote != described.LogEnd
+	}
+	if !slices.ContainsFunc(c.Nodes, mayBeOldCopy) {
+		if err := drawElement(c.random, c.Nodes...).ConfirmDisks(); err != nil {
+			c.recordEvent("refused disk confirmation", err)
+		}
+	}
 }
