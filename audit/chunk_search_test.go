@@ -76,3 +76,28 @@ func TestGapAfterAPartialListingFails(t *testing.T) {
 		requireCheckError(t, err, "are missing")
 	}
 }
+
+// probeCountingArchive counts the probes of searches through the whole ledger.
+type probeCountingArchive struct {
+	rangeArchive
+	probeCount int
+}
+
+func (a *probeCountingArchive) FindNextChunk(from ledger.Version) (ledger.ChunkName, error) {
+	a.probeCount++
+	return a.rangeArchive.FindNextChunk(from)
+}
+
+func TestVerificationOfARangeSearchesNoOtherChunks(t *testing.T) {
+	l := generateLedger(t, 1, 400)
+	archive, unsignedTailCount := &probeCountingArchive{rangeArchive: rangeArchive{chunkListArchive: l.encodeChunks()}}, 0
+	for first := ledger.Version(1); first < 300; first += 20 {
+		result, err := Source{Archive: archive}.Verify(t.Context(), VerifyOptions{Genesis: l.genesis, Range: Range{From: first, To: first + 5}})
+		require.NoError(t, err)
+		require.Zero(t, archive.probeCount, "probes for the range from version %d", first)
+		if result.UnsignedTransactionCount > 0 {
+			unsignedTailCount++
+		}
+	}
+	require.Positive(t, unsignedTailCount, "ranges whose last chunk ends with unsigned transactions")
+}

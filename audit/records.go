@@ -48,6 +48,10 @@ func readRange(ctx context.Context, source Source, versions Range, visit func(*l
 	if err != nil {
 		return err
 	}
+	return readListedRange(ctx, files, genesis, versions, visit)
+}
+
+func readListedRange(ctx context.Context, files []chunkFile, genesis *ledger.Genesis, versions Range, visit func(*ledger.Record, Location) error) error {
 	var sequence sequenceChecker
 	for _, file := range files {
 		scan, err := scanChunk(file, genesis, func(scan *chunkScan) error {

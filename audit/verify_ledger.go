@@ -145,7 +145,9 @@ func (v *ledgerVerifier) computeSignedDigest(ctx context.Context) (err error) {
 	}
 	var tailChange ledger.StateDigest
 	if result.UnsignedTransactionCount > 0 {
-		err = v.lastScan.handle.source.ReadUnverifiedRecords(ctx, Range{From: result.SignedVersion + 1, To: result.LastVersion}, func(record *ledger.Record) error {
+		// A read without the genesis would search the whole source for it.
+		tail, files := Range{From: result.SignedVersion + 1, To: result.LastVersion}, v.roots.files
+		err = readListedRange(ctx, files[max(findChunkIndex(files, tail.From), 0):], v.roots.genesis, tail, func(record *ledger.Record, _ Location) error {
 			tailChange.ApplyRecord(record)
 			return nil
 		})

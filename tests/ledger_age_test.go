@@ -181,6 +181,8 @@ func (l *agingLedger) measureServers() map[string]s3test.Traffic {
 		costs[name] = s3test.Traffic{OtherCount: traffic.OtherCount, OtherBytes: traffic.OtherBytes}
 	}
 	require.NoError(l.t, l.Stop(l.ctx))
+	// The scrub and the inspection begin with the snapshots, and their traffic follows the elapsed time. Neither operation may need a snapshot.
+	defer l.server.HoldSnapshotRequests()()
 	measureNodes("start of the nodes", func() {
 		startNodes(l.t, l.Nodes...)
 		require.NoError(l.t, l.WaitUntilReady(l.ctx))

@@ -29,6 +29,8 @@ type Traffic struct {
 // CountingServer is an S3 bucket in memory that counts the traffic of each access key. It verifies no signature.
 type CountingServer struct {
 	url string
+	// snapshotGate is locked while the requests for snapshots are held.
+	snapshotGate sync.RWMutex
 
 	mutex   sync.Mutex
 	objects btree.Map[string, storedObject]
@@ -67,6 +69,12 @@ func (s *CountingServer) TakeTraffic(accessKeyID string) Traffic {
 	return s.traffic[accessKeyID]
 }
 
+// HoldSnapshotRequests neither counts nor answers a request or listing in a directory "snapshots" until release is called.
+func (s *CountingServer) HoldSnapshotRequests() (release func()) {
+	s.snapshotGate.Lock()
+	return s.snapshotGate.Unlock
+}
+
 // CountObjects returns the number of objects whose keys end with suffix.
 func (s *CountingServer) CountObjects(suffix string) (objectCount int) {
 	s.mutex.Lock()
@@ -90,6 +98,10 @@ func (s *CountingServer) handleRequest(writer http.ResponseWriter, request *http
 	_, credential, _ := strings.Cut(request.Header.Get("Authorization"), "Credential=")
 	accessKeyID, _, _ := strings.Cut(credential, "/")
 	response := httptest.NewRecorder()
+	if strings.Contains(key+request.URL.Query().Get("prefix"), "/snapshots/") {
+		s.snapshotGate.RLock()
+		defer s.snapshotGate.RUnlock()
+	}
 
 	s.mutex.Lock()
 	traffic := s.traffic[accessKeyID]
