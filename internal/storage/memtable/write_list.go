@@ -60,6 +60,11 @@ func (l *WriteList) appendWrites(source []byte, added []Write) {
 	}
 }
 
+// AppendCopy adds to a list that belongs to no Table. It retains only a large value.
+func (l *WriteList) AppendCopy(added Write) {
+	l.appendWrites(nil, []Write{added})
+}
+
 func (l *WriteList) getStoredWrite(index uint32) *storedWrite {
 	return &l.blocks[index/writeBlockSize][index%writeBlockSize]
 }

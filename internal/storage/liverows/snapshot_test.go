@@ -1,0 +1,58 @@
+package liverows
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+	"weak"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/model/transaction"
+	"hubbard.example/ledgerkv/internal/storage/engine"
+	"hubbard.example/ledgerkv/internal/storage/memtable"
+	"hubbard.example/ledgerkv/ledger"
+)
+
+func TestOldSnapshotKeepsItsRowsAndFreesTheLogEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, err := engine.Open(engine.Options{FS: vfs.NewMem(), Deterministic: true}, "store")
+		require.NoError(t, err)
+		defer database.Close()
+		source := &testSource{active: memtable.NewTable(0, 0), database: database}
+		var logEntries []weak.Pointer[byte]
+		addWrites := func() {
+			for range 500 {
+				version := len(logEntries) + 1
+				logEntry := bytes.Repeat([]byte{byte(version)}, 100)
+				entry := transaction.Entry{ID: ledger.TransactionID{Term: 1, Version: ledger.Version(version)}, Value: logEntry[:50], Deleted: version%5 == 0}
+				source.active.AddWrites(logEntry, memtable.Write{Key: formatQueueKey(version * 7 % 301), Entry: entry})
+				logEntries = append(logEntries, weak.Make(&logEntry[0]))
+			}
+		}
+		addWrites()
+		scanner, scan := NewScanner(source), transaction.ScanRange{Limit: 1000, MaxBytes: 1 << 20}
+		expected, err := scanner.ScanItems(scan)
+		require.NoError(t, err)
+		require.NotEmpty(t, expected.Items)
+		for index := range expected.Items {
+			expected.Items[index].Value = bytes.Clone(expected.Items[index].Value)
+		}
+		snapshot := scanner.OpenSnapshot()
+		defer snapshot.Close()
+		addWrites()
+		source.active = memtable.NewTable(0, 0)
+
+		for _, isOld := range []bool{false, true, true} {
+			actual, err := snapshot.ScanItems(scan)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+			runtime.GC()
+			require.Equal(t, isOld, logEntries[0].Value() == nil, "the first log entry is freed")
+			time.Sleep(memtableRetention)
+		}
+	})
+}
