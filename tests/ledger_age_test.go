@@ -95,7 +95,7 @@ func (l *agingLedger) writeSignedKey(key string) ledger.TransactionID {
 }
 
 // writeUntilArchived overwrites the keys until the archive has chunkCount chunks, and a snapshot within the last interval.
-func (l *agingLedger) writeUntilArchived(chunkCount int) (last ledger.Version) {
+func (l *agingLedger) writeUntilArchived(chunkCount int) {
 	for missingCount := 1; missingCount > 0; missingCount = chunkCount - l.server.CountObjects(".chunk") {
 		var writers errgroup.Group
 		for index := range agedKeyCount {
@@ -107,17 +107,28 @@ func (l *agingLedger) writeUntilArchived(chunkCount int) (last ledger.Version) {
 			})
 		}
 		require.NoError(l.t, writers.Wait())
-		last = l.writeSignedKey("last").Version
+		last := l.writeSignedKey("last").Version
 		waitUntil(l.ctx, l.t, "the archive has the writes", func() bool { return l.getArchiveStatus(l.Nodes[0]).ArchivedVersion+agedKeyCount >= last })
 	}
-	return last
+}
+
+// writePastSnapshot ends at about the same distance from a snapshot at each age, because the cost of a backward search follows that distance.
+func (l *agingLedger) writePastSnapshot() ledger.Version {
+	for {
+		result, err := l.writer.Put(l.ctx, "key/0", bytes.Repeat([]byte{'v'}, agedValueBytes))
+		require.NoError(l.t, err)
+		if distance := result.TransactionID.Version % agedSnapshotInterval; distance >= 10 && distance <= 12 {
+			return l.writeSignedKey("last").Version
+		}
+	}
 }
 
 // measureAtAge returns the traffic of each operation.
 func (l *agingLedger) measureAtAge(chunkCount int) map[string]s3test.Traffic {
 	l.writeUntilArchived(chunkCount * 2 / 5)
 	l.replaceNode(l.Nodes[0])
-	middle, middleTime := l.writeUntilArchived(chunkCount/2), time.Now().Format(time.RFC3339Nano)
+	l.writeUntilArchived(chunkCount / 2)
+	middle, middleTime := l.writePastSnapshot(), time.Now().Format(time.RFC3339Nano)
 	l.writeSignedKey("after the middle")
 	l.writeUntilArchived(chunkCount)
 	var last ledger.Version
@@ -147,7 +158,7 @@ func (l *agingLedger) measureCommands(middle, last ledger.Version, middleTime st
 		"extract":                   "audit extract " + filepath.Join(directory, "extracted") + formatRange(middle) + source,
 		"compare":                   "audit compare --allow-missing-attestations" + formatRange(middle) + source + trust,
 		"get of the first key":      "audit get first " + source + trust,
-		"get as of a version":       fmt.Sprintf("audit get key/0 --as-of %d %s%s", middle, source, trust),
+		"get as of a version":       fmt.Sprintf("audit get first --as-of %d %s%s", middle, source, trust),
 		"members":                   "audit members " + source + trust,
 		"replay from a snapshot":    fmt.Sprintf("audit replay --from %d --quiet %s%s", last, source, trust),
 		"restore":                   "restore --accept-unchecked-history " + l.location + restoreFlags,
