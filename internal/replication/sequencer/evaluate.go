@@ -24,6 +24,12 @@ func (s *speculation) selectReadyQueue() *[]*prefetch {
 	return nil
 }
 
+// isLargeRequestNext reports whether the request that is evaluated next has at least minSeparateCost.
+func (s *speculation) isLargeRequestNext() bool {
+	ready := s.selectReadyQueue()
+	return ready == &s.ready[priorityBulk] && (*ready)[0].requests[0].cost >= minSeparateCost
+}
+
 func (s *speculation) mayEvaluateBulk() bool {
 	return s.unappliedBytes < maxBulkUnappliedBytes && !s.isStoreBehind && !s.isBulkDelayed && (!s.isBulkPaced || s.batchBulkCost < s.pacedBatchCost)
 }

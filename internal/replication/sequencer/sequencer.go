@@ -65,6 +65,8 @@ const (
 	minPacedRequests = 6
 	// Evaluating maxBriefBatchRequests takes about as long as waking another thread for the previous batch's answers.
 	maxBriefBatchRequests = 10
+	// A request of minSeparateCost takes milliseconds to replicate, so the small requests that are ready get a batch before it.
+	minSeparateCost transaction.Cost = 256 << 10
 	// Options.BatchInterval does not delay maxDelayedRequests ready requests. Without it, the limit is maxPacedReadyRequests.
 	maxDelayedRequests    = 200
 	maxPacedReadyRequests = 64
@@ -316,7 +318,12 @@ func (s *Sequencer) Advance(now time.Time, wallTime ledger.Timestamp, appliedInd
 		if isSmall && now.Before(dueAt) {
 			return dueAt, nil
 		}
-		if err := s.proposeBatch(now, wallTime); err != nil {
+		isSplit, err := s.proposeBatch(now, wallTime)
+		if isSplit && err == nil {
+			// The large request does not wait for the pipeline, since further small ones would overtake it.
+			_, err = s.proposeBatch(now, wallTime)
+		}
+		if err != nil {
 			return time.Time{}, err
 		}
 	}
@@ -366,14 +373,18 @@ func (s *speculation) isPipelineFull() bool {
 }
 
 // proposeBatch evaluates ready requests until the batch is full, and proposes it.
-func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error {
+// isSplit reports a batch of small requests that has ended only because a large request is next.
+func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) (isSplit bool, _ error) {
 	state := s.speculation
-	if state.countUnpacedRequests() > maxBriefBatchRequests {
+	if state.countUnpacedRequests() > maxBriefBatchRequests || state.isLargeRequestNext() {
 		stage.StartLongEvaluation(s.options.Scheduler)
 	}
 	startedAt := s.options.Timer.StartStep()
 	builder := state.startBatch(s.options.Genesis, s.fence.Term, wallTime)
 	for state.selectReadyQueue() != nil && !builder.isFull() && state.advanceCost < s.getAdvanceLimit() {
+		if isSplit = state.batchBulkCost == 0 && len(builder.batch.Decisions) > 0 && state.isLargeRequestNext(); isSplit {
+			break
+		}
 		s.evaluateNextRequest(builder)
 	}
 	if state.batchBulkCost > 0 {
@@ -381,7 +392,7 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 		state.batchBulkCost, state.bulkDueAt, state.isBulkDelayed = 0, now.Add(delay), delay > 0
 	}
 	if builder.isEmpty() {
-		return nil
+		return false, nil
 	}
 	state.payload = builder.batch.AppendEncoding(state.payload[:0])
 	payload := state.payload
@@ -394,7 +405,7 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	}
 	index, err := propose(s.fence.Term, payload)
 	if err != nil {
-		return fmt.Errorf("propose batch with term=%d first_version=%d: %w", s.fence.Term, builder.batch.FirstVersion, err)
+		return false, fmt.Errorf("propose batch with term=%d first_version=%d: %w", s.fence.Term, builder.batch.FirstVersion, err)
 	}
 	s.hasConcurrentRequests = len(builder.batch.Decisions) > 1
 	state.addProposedBatch(builder.pending, index, len(payload), now)
@@ -408,7 +419,7 @@ func (s *Sequencer) proposeBatch(now time.Time, wallTime ledger.Timestamp) error
 	for _, waiter := range builder.acceptWaiters {
 		s.options.Reply(waiter.origin, waiter.reply)
 	}
-	return nil
+	return isSplit, nil
 }
 
 // ReleaseCommittedBatches answers the requests of the batches through
