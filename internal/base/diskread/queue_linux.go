@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
+	"hubbard.example/ledgerkv/internal/base/unfair"
 )
 
 const (
@@ -44,7 +45,7 @@ type queue struct {
 	signalDescriptor int
 	tasks            [completionTaskCount]*reactor.Task
 
-	mutex sync.Mutex
+	mutex unfair.Mutex
 	// slots keeps the buffers that the kernel writes to reachable. A request's data is its index.
 	slots     [queueDepth]*read
 	freeSlots []uint64

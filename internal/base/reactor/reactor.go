@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"hubbard.example/ledgerkv/internal/base/unfair"
 )
 
 const (
@@ -34,8 +36,6 @@ const (
 	// A worker also yields before a wait, after idleYieldInterval. Otherwise the runtime's monitor would take its processor
 	// after 10 ms and then poll every 20 µs, and until then no thread might wait for the runtime's timers and sockets.
 	idleYieldInterval = 8 * time.Millisecond
-	// lockAttemptCount takes a few microseconds, which is much less than parking the worker does.
-	lockAttemptCount = 2000
 )
 
 // reactor schedules tasks. A worker is in one of four states:
@@ -49,7 +49,7 @@ type reactor struct {
 	// processorCount is a recent GOMAXPROCS. Reading that takes the lock of the runtime's scheduler.
 	processorCount atomic.Int64
 
-	mutex  sync.Mutex
+	mutex  unfair.Mutex
 	queues [priorityCount]taskQueue
 	// backlog is the sum of the expected durations of the queued tasks.
 	backlog         time.Duration
@@ -92,11 +92,6 @@ var getReactor = sync.OnceValue(func() *reactor {
 })
 
 func (r *reactor) lockMutex() {
-	for range lockAttemptCount {
-		if r.mutex.TryLock() {
-			return
-		}
-	}
 	r.mutex.Lock()
 }
 

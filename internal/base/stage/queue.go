@@ -1,16 +1,16 @@
 package stage
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
+	"hubbard.example/ledgerkv/internal/base/unfair"
 )
 
 // Queue passes items between goroutines in groups: the consumer takes
 // everything that accumulated while it was busy.
 type Queue[Item any] struct {
-	mutex sync.Mutex
+	mutex unfair.Mutex
 	items []Item
 }
 

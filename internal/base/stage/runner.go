@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hubbard.example/ledgerkv/internal/base/reactor"
+	"hubbard.example/ledgerkv/internal/base/unfair"
 )
 
 const (
@@ -41,7 +42,7 @@ type Runner struct {
 
 // pool holds the queued tasks and the idle coroutines of one stage.
 type pool struct {
-	mutex sync.Mutex
+	mutex unfair.Mutex
 	tasks []Task
 	// idle is a stack, whose top has the warmest caches.
 	idle []*reactor.Task

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
+	"hubbard.example/ledgerkv/internal/base/unfair"
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/linkmeter"
 )
@@ -25,7 +25,7 @@ const (
 
 // SharedMeter is the linkmeter.Meter of one peer. Its mutex also guards the Senders that use it.
 type SharedMeter struct {
-	sync.Mutex
+	unfair.Mutex
 	linkmeter.Meter
 }
 

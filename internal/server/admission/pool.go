@@ -2,7 +2,8 @@ package admission
 
 import (
 	"cmp"
-	"sync"
+
+	"hubbard.example/ledgerkv/internal/base/unfair"
 )
 
 // pool is a weighted semaphore that is fair between principals, and then between the connections of each.
@@ -17,7 +18,7 @@ type pool struct {
 	// mayOvershoot grants any amount while some capacity is free, so that a large one need not wait for all holders.
 	mayOvershoot bool
 
-	mutex       sync.Mutex
+	mutex       unfair.Mutex
 	used        int
 	waiterCount int
 	order       fairQueue[*principalQueue]

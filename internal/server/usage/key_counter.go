@@ -2,7 +2,8 @@ package usage
 
 import (
 	"hash/maphash"
-	"sync"
+
+	"hubbard.example/ledgerkv/internal/base/unfair"
 )
 
 // pendingKeyCount keys are counted at once. One at a time, each would find the sketches and their code evicted from the processor's caches.
@@ -12,7 +13,7 @@ const pendingKeyCount = 64
 type keyCounter struct {
 	seed maphash.Seed
 
-	mutex sync.Mutex
+	mutex unfair.Mutex
 	// pending holds the requests that the sketches lack, and pendingBytes their keys.
 	pending      []pendingKey
 	pendingBytes []byte
