@@ -197,7 +197,8 @@ func (r *reactor) dispatchEventsLocked(w *worker) {
 	r.isInterruptPending = r.isInterruptPending && !wasInterrupted
 }
 
-// runTasksLocked returns when no task is queued.
+// runTasksLocked returns when no task is queued, or more workers are active than there are processors. Each task that
+// has blocked leaves such a worker, and under a backlog they would all stay, and keep every other goroutine waiting for a processor.
 func (r *reactor) runTasksLocked(w *worker) {
 	for yieldAt := readClock() + yieldInterval; ; {
 		r.runQueueLocked(w, Urgent)
@@ -206,7 +207,7 @@ func (r *reactor) runTasksLocked(w *worker) {
 		r.runQueueLocked(w, Normal)
 		r.runQueueLocked(w, Urgent)
 		r.runQueueLocked(w, Background)
-		if !r.hasQueuedTaskLocked() {
+		if !r.hasQueuedTaskLocked() || len(r.activeWorkers) > int(r.processorCount.Load()) {
 			return
 		}
 		if w.startedAt > yieldAt {
