@@ -20,6 +20,8 @@ type Confirmer interface {
 	// ConfirmMismatch is ConfirmBase for a base whose rows differ from its state digest.
 	ConfirmMismatch(ctx context.Context, mismatch *store.DigestMismatchError, onPending func() error) error
 	ConfirmDelta(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error
+	// ConfirmDeltaByMajority is ConfirmDelta, but also fails if too few voters answer.
+	ConfirmDeltaByMajority(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error
 }
 
 // getSourceID returns 0 for a peer that is no Client.

@@ -113,9 +113,9 @@ func TestVotersConfirmEveryFileOfARebuildThatOutlastsTheirRetention(t *testing.T
 		}
 	}
 	for name, injectFault := range map[string]func(t *testing.T, c *loadedCluster, second int){
-		"no fault":                 func(*testing.T, *loadedCluster, int) {},
 		"source restarts":          restartTwice(1),
 		"hashing voter restarts":   restartTwice(2),
+		"no fault":                 requirePrefetchedDeltas,
 		"receiver restarts":        newReceiverOutage(200, 201),
 		"voter ends its idle hash": newReceiverOutage(200, 250),
 	} {
@@ -127,6 +127,13 @@ func TestVotersConfirmEveryFileOfARebuildThatOutlastsTheirRetention(t *testing.T
 			runtime.GC()
 			synctest.Test(t, func(t *testing.T) { runLoadedRebuild(t, h, injectFault) })
 		})
+	}
+}
+
+func requirePrefetchedDeltas(t *testing.T, c *loadedCluster, second int) {
+	if second == loadedHashSeconds {
+		minCount := (loadedHashSeconds - int(2*prefetchInterval/time.Second)) / loadedFlushSeconds
+		require.GreaterOrEqual(t, len(c.receiver.listFiles("catchup/downloads", ".delta")), minCount, "deltas copied during the voters' hashes")
 	}
 }
 

@@ -256,6 +256,8 @@ type session struct {
 	fasterPeer atomic.Pointer[Client]
 	// verifiedPaths holds the downloads that a retry need not verify again.
 	verifiedPaths sync.Map
+	// prefetchedFiles are deltas after newestDelta that may be among the downloads.
+	prefetchedFiles []File
 	// checkProgress, unless nil, can end a transfer or a verification.
 	checkProgress func() error
 	// cancelPeerLeases is nil unless holdPeerLeases is in effect.

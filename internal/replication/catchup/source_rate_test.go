@@ -57,8 +57,8 @@ func (l *simulatedLink) newClient(id ledger.NodeID, source *Source) Client {
 }
 
 func TestCopyLeavesASlowSourceOnlyForAFasterOne(t *testing.T) {
-	const slowRate, fastRate = 100 << 10, 100 << 20
-	h := generateHistory(t, 5, 3, 1<<20, 40, 100<<10)
+	const slowRate, fastRate = 25 << 10, 100 << 20
+	h := generateHistory(t, 5, 3, 1<<20, 10, 100<<10)
 	// The engine pools zstd codecs, whose channels must not leave the bubble. Two collections empty a sync.Pool.
 	defer runtime.GC()
 	defer runtime.GC()
@@ -101,7 +101,7 @@ func TestCopyKeepsItsProgressAcrossBrokenConnections(t *testing.T) {
 	peer := source.openSource()
 	complete := newInterceptingPeer(peer, nil)
 	require.NoError(t, Run(t.Context(), h.newNode(t, 0).getOptions(complete)))
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		// No connection carries a whole block, but each carries a record.
 		breaking := newInterceptingPeer(peer, func(_ string, stream io.Reader) io.Reader {

@@ -17,6 +17,7 @@ import (
 
 // applyDeltas advances the open store.
 func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
+	remainingFiles := Inventory{}.listFiles(deltas)
 	for group := range slices.Chunk(deltas, deltaGroupCount) {
 		if err := s.staging.resetAssembly(); err != nil {
 			return err
@@ -30,7 +31,8 @@ func (s *session) applyDeltas(ctx context.Context, deltas []Delta) error {
 			return err
 		}
 		s.resetStagedBytes()
-		if err := s.staging.retainDownloads(nil); err != nil {
+		remainingFiles = remainingFiles[len(group):]
+		if err := s.staging.retainDownloads(remainingFiles); err != nil {
 			return err
 		}
 	}
@@ -78,6 +80,9 @@ func (s *session) rebuildStore(ctx context.Context, inventory Inventory) (err er
 	}
 	// The staged links would keep every table of the base after its compaction.
 	s.resetStagedBytes()
+	if len(s.prefetchedFiles) > 0 {
+		return errors.Join(s.staging.resetAssembly(), s.staging.retainDownloads(s.prefetchedFiles))
+	}
 	return s.staging.removeAll()
 }
 
@@ -116,6 +121,14 @@ func (s *session) obtainDelta(ctx context.Context, delta Delta) (string, error) 
 }
 
 func (s *session) verifyDelta(ctx context.Context, path string, expected Delta, sourceID ledger.NodeID) error {
+	if err := s.compareDelta(path, expected); err != nil {
+		return err
+	}
+	return s.confirmDelta(ctx, path, sourceID)
+}
+
+// compareDelta verifies the checksums of the delta at path, and compares it with its entry in the inventory.
+func (s *session) compareDelta(path string, expected Delta) error {
 	actual, err := store.VerifyDelta(s.Store.UseLargeReads(), path)
 	if err != nil {
 		return err
@@ -124,7 +137,7 @@ func (s *session) verifyDelta(ctx context.Context, path string, expected Delta, 
 		return fmt.Errorf("%w: delta %s leads from log index %d to %d, version %d and root %v, which differs from the inventory",
 			store.ErrDamaged, expected.Name, actual.PreviousIndex, actual.Position.Log.Index, actual.Position.LastID.Version, actual.Root)
 	}
-	return s.confirmDelta(ctx, path, sourceID)
+	return nil
 }
 
 // assembleBase prefers the local base at the same flush point. Bases of
@@ -174,6 +187,7 @@ func (s *session) verifyRetainedBase(ctx context.Context, index cluster.LogIndex
 
 func (s *session) verifyBase(ctx context.Context, path string, index cluster.LogIndex, sourceID ledger.NodeID, verify func(store.Options, string, pacing.Throttle) (store.HashedState, error)) error {
 	s.startStep("verifying the base at log index %d", index)
+	defer s.prefetchDeltas(ctx)()
 	base, err := verify(s.Store, path, func(bytes int) error {
 		return cmp.Or(s.VerificationThrottle.WaitForBytes(bytes), s.renewLease(ctx))
 	})

@@ -59,9 +59,17 @@ func (c *Confirmer) ConfirmBase(ctx context.Context, base store.HashedState, sou
 // ConfirmMismatch is ConfirmBase for rows that differ from their state digest. It returns mismatch
 // unless a majority has computed the same hash, so the copy is not the vote of its source.
 func (c *Confirmer) ConfirmMismatch(ctx context.Context, mismatch *store.DigestMismatchError, onPending func() error) error {
-	strict := &Confirmer{NodeID: c.NodeID, LeaderID: c.LeaderID, GetVoterIDs: c.GetVoterIDs, AskPeer: c.AskPeer}
-	strict.OnUnconfirmed = func(ledger.NodeID, bool) error { return mismatch }
+	strict := c.newStrictConfirmer(func(ledger.NodeID, bool) error { return mismatch })
 	return strict.ConfirmBase(ctx, mismatch.State, 0, onPending)
+}
+
+// ConfirmDeltaByMajority is ConfirmDelta, but fails with ErrNoMajority in place of a call of OnUnconfirmed.
+func (c *Confirmer) ConfirmDeltaByMajority(ctx context.Context, delta store.HashedState, sourceID ledger.NodeID) error {
+	return c.newStrictConfirmer(func(ledger.NodeID, bool) error { return ErrNoMajority }).ConfirmDelta(ctx, delta, sourceID)
+}
+
+func (c *Confirmer) newStrictConfirmer(refuseFile func(ledger.NodeID, bool) error) *Confirmer {
+	return &Confirmer{NodeID: c.NodeID, LeaderID: c.LeaderID, GetVoterIDs: c.GetVoterIDs, AskPeer: c.AskPeer, OnUnconfirmed: refuseFile}
 }
 
 // ConfirmDelta fails with store.ErrDamaged if the voters contradict delta.

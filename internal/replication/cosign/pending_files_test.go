@@ -27,6 +27,7 @@ func TestReturningVotersJudgeTheHashesOfEveryCopiedFile(t *testing.T) {
 			}
 			copying := newConfirmer(nil)
 			copying.Pending = pending
+			require.ErrorIs(t, copying.ConfirmDeltaByMajority(t.Context(), delta, sourceIDs.delta), ErrNoMajority)
 			require.NoError(t, copying.ConfirmDelta(t.Context(), delta, sourceIDs.delta))
 			require.NoError(t, copying.ConfirmBase(t.Context(), base, sourceIDs.base, t.Context().Err))
 			require.Error(t, newConfirmer(errMissing).ConfirmPendingFiles(t.Context(), pending), "while the voters are down")

@@ -24,6 +24,8 @@ func init() {
 		catchup, "TestCopyKeepsItsProgressAcrossBrokenConnections", "no peer can supply")
 	register("broken-chunk-starts-again", replaceText("replication/catchup/resuming_chunk.go", "s.offset == 0 {", "s.offset >= 0 {"),
 		catchup, "TestDeferredChunkResumesAfterABrokenConnection", "one attempt without progress")
+	register("prefetched-delta-needs-no-majority", replaceText("replication/cosign/confirm.go", "error { return ErrNoMajority }", "error { return nil }"),
+		"./internal/replication/cosign", "TestReturningVotersJudgeTheHashesOfEveryCopiedFile", "in chain but got nil")
 	register("pending-base-is-not-compared", replaceText("replication/cosign/pending_files.go", "append(deltas, bases...)", "deltas"),
 		"./internal/replication/cosign", "TestReturningVotersJudgeTheHashesOfEveryCopiedFile", "in chain but got nil")
 }
