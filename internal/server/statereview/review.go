@@ -26,6 +26,8 @@ const (
 	// witnessTimeout lets a voter that starts together with a majority of unconfirmed copies connect.
 	witnessTimeout      = 5 * time.Second
 	witnessPollInterval = time.Second
+	// majorityPollInterval is short, because a returning voter soon deletes the files that confirm a copy.
+	majorityPollInterval = 100 * time.Millisecond
 	// unreadyWitnessTimeout is the wait for a connected voter that does not become ready, as on a stalled disk.
 	unreadyWitnessTimeout = 15 * time.Second
 )
@@ -58,8 +60,10 @@ func (r *Reviewer) confirmCopiedStore(ctx context.Context) {
 	}
 	var retries timing.Backoff
 	for timing.SleepContext(ctx, max(retries.GetNextDelay(repair.MaxRetryDelay), repair.PollInterval)) {
-		if !r.canReachMajority(*sourceID) {
-			continue
+		for !r.canReachMajority(*sourceID) {
+			if !timing.SleepContext(ctx, majorityPollInterval) {
+				return
+			}
 		}
 		refuseFile := func(ledger.NodeID) error { return errWitnessMissing }
 		err := r.NewConfirmer(0, refuseFile).ConfirmPendingFiles(ctx, r.pendingFiles.Load())

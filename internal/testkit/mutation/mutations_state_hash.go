@@ -27,7 +27,7 @@ func init() {
 	register("resumed-copy-releases-leases", replaceText("replication/catchup/resume.go", "r.Confirmer == nil", "true"),
 		catchup, loadedRebuild, "files that no majority confirmed")
 	register("lease-renewed-less-often-than-restarts", replaceText("replication/catchup/peer_leases.go", "= time.Second", "= 15 * time.Second"),
-		catchup, loadedRebuild, "files that no majority confirmed")
+		catchup, loadedRebuild, "FAIL: "+loadedRebuild+"/source_restarts")
 	register("leased-base-is-not-hashed", replaceText("storage/store/state_files.go", "PinIncludingBase(index)", "Pin()"),
 		catchup, loadedRebuild, "files that no majority confirmed")
 	register("later-flush-is-not-awaited", replaceText("replication/cosign/service.go", "durableIndex < request.Index {", "durableIndex < 0 {"),
