@@ -1,17 +1,17 @@
-# A follower behind a slow link reports ready while all its default reads time out (open)
+# A follower behind a slow link reports ready while all its default reads time out
 
-Case: `lagging_follower_reports_ready`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `lagging_follower_reports_ready`. A model tester found it on release 0.3.0. Release 0.2.0 fails too.
 
-**Class:** other broken promise
+**How it showed.** The leader's link to one follower carried 60% of the log's rate. The follower was 12 to 14 s behind and every default read got 504, but 85% or more of its `/readyz` answers were 200, in four of four runs.
+A load balancer therefore kept sending it reads, against promise OPS-6.
 
-**Trigger:** one ordinary fault. The leader's link to one follower carries 60% of the log's rate. No sites are needed.
+**Cause.** The follower took the leader's applied index from every message. An append that has waited in a queue, or at a relay, carries an index as old as itself, and replaced that of the last heartbeat.
+The follower then found itself current, and cleared its deadline. The hold on the peers' logs uses the same count.
 
-**Promise:** OPS-6: `/readyz` is 200 only if the node can serve reads and writes (docs/reference/api.md#node-endpoints).
+**Fix.** It keeps the maximum within a term. A new term starts afresh, since a forced rejoin can shorten the log. The replicated index is still taken from each message: it may rightly fall, and an outdated one is lower, which only keeps more of the log.
 
-**Observed:** 4 of 4 runs failed. The follower was 12 to 14 s behind and every default read got 504, but 85% or more of its `/readyz` answers were 200. A load balancer therefore keeps sending it reads. Both controls served all reads. At 1,500 handoffs/s the node was ready in another site (20 of 20 samples), but not on a local link. Release 0.2.0 fails too.
+**Test.** `TestDelayedAppendDoesNotHideTheLagOfAFollower`. In the case, all of 118 samples are now 503.
 
-**Cause:** `HandleEnvelope` (internal/replication/consensus/inbound.go:91) assigns `leaderAppliedIndex` from every message of the leader. An append that has waited in the queue carries an index as old as itself, and replaces that of the last heartbeat. `advanceTarget` (apply_tracker.go:38) then finds the node current and clears its deadline. This lasts while the lag fits Raft's window of 1,024 appends.
+**Cost.** None.
 
-**Elsewhere:** a relayed append is outdated in the same way (seen with `slow_relay_link_leaves_follower_behind`). `advanceLogHold` (internal/replication/replica/log_hold.go) releases the peers' logs on the same count. `replicatedIndex` and the detector's report also come from delayed appends.
-
-**Fix hint:** keep the maximum of `leaderAppliedIndex` within a term.
+**Wrong guess:** that the comparison of write latencies ([490](../decisions/490-a-slow-node-by-its-result.md)) would cover this. The node has no writers, and its writes would be fast, because a reply does not wait for the log.

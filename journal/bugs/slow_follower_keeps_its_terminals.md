@@ -1,16 +1,17 @@
-# A slow follower keeps its terminals, and can be made the leader (open)
+# A slow follower keeps its terminals, and can be made the leader
 
-Case: `slow_follower_keeps_its_terminals`. Found in one run of five machines with 1.2 billion keys each ([322](../decisions/322-where-the-time-goes-in-release-0.3.0.md)). No answer was wrong.
+Case: `slow_follower_keeps_its_terminals`. A model developer found it in one run of five machines with 1.2 billion keys each ([322](../decisions/322-where-the-time-goes-in-release-0.3.0.md)). No answer was wrong.
 
-**Trigger.** At 30,000 handoffs a second, the hypervisor withheld 51 to 61% of one follower's processor time for seven minutes, while another node was being rebuilt. The terminals were plain HTTP clients with an attempt timeout of 3 s.
+**How it showed.** At 30,000 handoffs a second, the hypervisor withheld 51 to 61% of one follower's processor time for seven minutes, while another node was being rebuilt. The terminals were plain HTTP clients with an attempt timeout of 3 s.
+Requests through that follower took about 150 ms, in which a terminal has more than one arrival. Waits reached 165 s, and the cluster committed 23,000 to 29,000 a second. Twelve seconds after the arrivals had ended, placement made that follower the leader.
 
-**Effect.** Requests through that follower took about 150 ms, in which a terminal has more than one arrival. Waits reached 165 s, and the cluster committed 23,000 to 29,000 a second.
-A timeout of 300 ms, or the hedging of the shipped clients, would probably have moved those terminals; neither was run. The follower's first tier also grew to 177 runs, against 100 on the others.
+**Cause.** Slowness was detected per cause. Starvation needs a usage below 1.1 cores, and a load of over 800 writes a second. A node that answered within its clients' timeout had no other reason to refuse a write.
 
-Twelve seconds after the arrivals had ended, the leader transferred the leadership to that follower, with `reason=placement`.
+**Fix.** Each node compares the mean time of its small writes with its peers'. A slow one refuses one write of a third of its writers each second, is not ready, and carries the flag that bars it from succession and placement ([490](../decisions/490-a-slow-node-by-its-result.md)).
 
-**Cause.** A node that answers slowly, but within the client's timeout, has no reason to refuse a small write. Placement weighs round trips and the writes of each entry node, and by then probably only that follower's terminals were still writing.
+**Test.** The case stops a follower for 700 ms after every 10 ms. Its terminal committed 64 of 400 arrivals before, and now moves. `TestFollowerWithSlowWritesIsNotReadyUntilItHasRecovered` runs the replicas,
+`TestSlowNodeShedsItsWritersAndRecovers` the detectors, and `TestOverloadDistanceAndBriefStallsMakeNoNodeSlow` is the seeded test against false verdicts.
 
-**Possible fixes,** none built: a follower whose requests take several times as long as the others' sends some terminals away, and placement excludes a voter whose syncs or applies are slow.
+**Cost.** A client that has only the slow node gets 503 for at most one write in 3 s per connection, or for one new connection in eight. The node is not ready for at least 10 s under load.
 
-**Test.** The case stops a follower for 700 ms after every 10 ms, since a small load needs far less than half of a processor. Its terminal committed 64 of 400 arrivals and never moved, while another committed all. The case does not show the transfer of the leadership.
+**Wrong guess:** that `Connection: close` would move a terminal without an error. A plain terminal then dials its first node, which is the slow one.
