@@ -15,7 +15,7 @@ import (
 // Invariants:
 //   - A node is compared with the upper median of its peers, in which a slow peer counts as infinitely slow. So at most a minority
 //     stays slow, and neither an overload nor a stall of all nodes makes one slow.
-//   - A node is slow only while some peer that is not slow serves writes.
+//   - A follower is slow only while some peer that is not slow serves writes. sample_stalls.go has a second comparison for a leader.
 //   - A node whose writes take at most minExcessLatency, plus its distance to the leader, sends no message.
 const (
 	// writeSampleDuration is the shortest duration of a sample. A sample is judged when the next one ends, by when the peers have answered.
@@ -68,9 +68,11 @@ func (s WriteSample) exceedsReference(reference time.Duration, factor int, dista
 // writeMonitor compares this node's small writes with those of its peers.
 type writeMonitor struct {
 	// samples holds the open sample, which began at sampleStartAt, and then the two before it.
-	samples       [3]WriteSample
-	sampleStartAt time.Time
-	score         int
+	samples        [3]WriteSample
+	sampleStartAt  time.Time
+	stalls         sampleStalls
+	leaderBaseline leaderBaseline
+	score          int
 
 	// slowSince is zero unless this node is slow. lastSlowAt and holdDuration outlast that.
 	slowSince, lastSlowAt, holdUntil, recoveredAt time.Time
@@ -98,12 +100,16 @@ func (d *Detector) RecordWrites(writes WriteSample) {
 // AdvanceWriteSamples runs in each round, and reports whether a sample has ended. It needs no timer, since a round follows each heartbeat.
 func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 	m, now := &d.writes, d.round.now
-	if now.Sub(m.sampleStartAt) < writeSampleDuration {
+	m.stalls.recordRound(d.round)
+	elapsed := now.Sub(m.sampleStartAt)
+	if elapsed < writeSampleDuration {
 		return false
 	}
 	ended, judged := m.samples[0], m.samples[1]
-	m.samples, m.sampleStartAt = [3]WriteSample{{}, ended, judged}, now
-	d.judgeWriteSample(judged)
+	ended.TotalDuration += time.Duration(ended.Count) * m.stalls.getArrivalWait(elapsed)
+	isStalledLeader := d.checkLeaderSample(ended, elapsed)
+	m.samples, m.sampleStartAt, m.stalls = [3]WriteSample{{}, ended, judged}, now, sampleStalls{lastRoundAt: now}
+	d.judgeWriteSample(judged, isStalledLeader)
 	if d.HasSlowWrites() || ended.exceedsReference(0, 1, d.getLeaderDistance()) {
 		query := Message{Type: LatencyQuery}
 		if d.HasSlowWrites() {
@@ -117,14 +123,14 @@ func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 	return true
 }
 
-func (d *Detector) judgeWriteSample(sample WriteSample) {
+func (d *Detector) judgeWriteSample(sample WriteSample, isStalledLeader bool) {
 	m, now := &d.writes, d.round.now
 	reference, hasReference := d.getReferenceLatency()
 	factor := slowLatencyFactor
 	if d.HasSlowWrites() {
 		factor = sheddingLatencyFactor
 	}
-	isSlowSample := hasReference && sample.exceedsReference(reference, factor, d.getLeaderDistance())
+	isSlowSample := isStalledLeader || hasReference && sample.exceedsReference(reference, factor, d.getLeaderDistance())
 	if isSlowSample {
 		m.score = min(m.score+slowSampleScore, minSlowScore)
 	} else {

@@ -30,6 +30,9 @@ type writeModelNode struct {
 	// The node answers writeCount writes in each step, after latency plus distance.
 	writeCount        int
 	latency, distance time.Duration
+	// Each round is late by roundDelay, and the process uses that many cores.
+	roundDelay, cpuTime time.Duration
+	cores               float64
 	// ignoresMessages stands for an earlier release.
 	ignoresMessages bool
 	hasBeenSlow     bool
@@ -42,9 +45,10 @@ func newWriteModel(t *testing.T, nodeCount int, seed uint64) *writeModel {
 		genesis.Members = append(genesis.Members, ledger.Member{ID: ledger.NodeID(index + 1)})
 	}
 	for _, member := range genesis.Members {
-		node := &writeModelNode{writeCount: 600, latency: 3 * time.Millisecond}
+		node := &writeModelNode{writeCount: 600, latency: 3 * time.Millisecond, cores: 3}
 		node.Detector = New(Options{
-			NodeID: member.ID, GetCPUTime: getZeroCPUTime, GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
+			NodeID: member.ID, GetCPUTime: func() time.Duration { return node.cpuTime }, MaxContactInterval: minInterval,
+			GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
 			GetLinkEstimate: func(ledger.NodeID, time.Time) linkmeter.Estimate {
 				return linkmeter.Estimate{MinRoundTrip: node.distance}
 			},
@@ -69,7 +73,8 @@ func (m *writeModel) runFor(duration time.Duration) {
 	for range duration / writeModelStep {
 		m.now = m.now.Add(writeModelStep)
 		for _, node := range m.nodes {
-			node.StartRound(m.now, 0)
+			node.cpuTime += time.Duration(node.cores * float64(writeModelStep))
+			node.StartRound(m.now, node.roundDelay)
 		}
 		deliveries := m.deliveries
 		m.deliveries = nil
@@ -205,5 +210,49 @@ func TestAtMostAMinorityStaysSlow(t *testing.T) {
 			peakSlowCount = max(peakSlowCount, m.countSlowNodes())
 		}
 		require.Equal(t, len(m.nodes)/2, peakSlowCount, "seed=%d: the highest number of slow nodes", seed)
+	}
+}
+
+// The node's own timers miss the wait of the requests that arrive while it does not run.
+func TestStallsOfAFollowerCountTowardsItsWrites(t *testing.T) {
+	m := newWriteModel(t, 5, 1)
+	stalled := m.nodes[2]
+	stalled.roundDelay = writeModelStep / 2
+	m.runFor(5 * time.Second)
+	require.True(t, stalled.IsSheddingWriters(), "whether the stalled follower sheds")
+
+	stalled.writeCount = 0
+	stalled.RecordMessage(1, 1, Report{Interval: minInterval, Flags: FlagHealthyMajority})
+	m.runFor(time.Minute)
+	require.True(t, stalled.HasShedWriters(), "its writers stay away while the stalls last")
+	stalled.roundDelay = 0
+	m.runFor(minSlowHold)
+	require.False(t, stalled.HasSlowWrites())
+}
+
+// A leader's stalls delay the writes of all nodes alike.
+func TestStalledLeaderIsComparedWithItsEarlierSamples(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		calmDuration time.Duration
+		cores        float64
+		peerFlags    Flags
+		expectsSlow  bool
+	}{
+		{"steal time", 10 * time.Second, 2.5, 0, true},
+		{"overload", 10 * time.Second, 4, 0, false},
+		{"stalls on all nodes", 10 * time.Second, 2.5, FlagDelayed, false},
+		{"stalls since the election", 0, 2.5, 0, false},
+	} {
+		m := newWriteModel(t, 5, 1)
+		m.runFor(test.calmDuration)
+		leader := m.nodes[0]
+		leader.roundDelay, leader.cores = writeModelStep/2, test.cores
+		for _, node := range m.nodes {
+			node.latency = 30 * time.Millisecond
+			leader.RecordMessage(node.options.NodeID, 1, Report{Interval: minInterval, Flags: test.peerFlags})
+		}
+		m.runFor(5 * time.Second)
+		require.Equal(t, test.expectsSlow, leader.hasBeenSlow, "%s: whether the leader counts as slow", test.name)
 	}
 }

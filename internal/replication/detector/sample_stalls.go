@@ -1,0 +1,80 @@
+package detector
+
+import (
+	"cmp"
+	"time"
+
+	"hubbard.example/ledgerkv/ledger"
+)
+
+// A leader that does not run delays the writes of all nodes alike, so its peers are no reference. It is compared with the earlier samples of its
+// own leadership instead. An overload raises its CPU usage, and a successor has no such samples, so no cause moves the leadership twice.
+const (
+	// A leader's sample is slow if its loop was late for minLeaderStallShare of it, and the mean has risen by leaderLatencyFactor
+	// without a rise of the CPU usage by maxLeaderUsageFactor.
+	minLeaderStallShare  = 0.25
+	leaderLatencyFactor  = 2
+	maxLeaderUsageFactor = 1.1
+	// baselineSampleCount is the inverse of the weight of one sample in a leaderBaseline.
+	baselineSampleCount = 4
+)
+
+// sampleStalls sums the delays of the loop within one WriteSample.
+type sampleStalls struct {
+	lastRoundAt   time.Time
+	totalDuration time.Duration
+	// squareSum is in seconds squared.
+	squareSum float64
+}
+
+// recordRound may be repeated within a round.
+func (s *sampleStalls) recordRound(current round) {
+	if current.delay >= minStallDuration && current.now.After(s.lastRoundAt) {
+		s.totalDuration, s.squareSum = s.totalDuration+current.delay, s.squareSum+current.delay.Seconds()*current.delay.Seconds()
+	}
+	s.lastRoundAt = current.now
+}
+
+// getArrivalWait estimates the mean time for which a request waits in a socket, or outside a virtual machine, where no timer of the node sees it.
+// It arrives during a stall in proportion to that stall's length, and waits for the rest of it and then behind the earlier arrivals.
+func (s *sampleStalls) getArrivalWait(elapsed time.Duration) time.Duration {
+	return time.Duration(min(s.squareSum/elapsed.Seconds(), elapsed.Seconds()) * float64(time.Second))
+}
+
+// leaderBaseline describes the samples of the leadership in term in which the loop was punctual. latency is 0 before the first.
+type leaderBaseline struct {
+	term    ledger.Term
+	latency time.Duration
+	cores   float64
+	// sampleStartCPUTime is that of the process at the start of the open sample.
+	sampleStartCPUTime time.Duration
+}
+
+// checkLeaderSample reports whether this node leads, and its stalls have slowed the sample that ends now while a majority has had none.
+func (d *Detector) checkLeaderSample(sample WriteSample, elapsed time.Duration) bool {
+	baseline := &d.writes.leaderBaseline
+	if !d.isLeading() {
+		return false
+	}
+	cpuTime := d.options.GetCPUTime()
+	if baseline.term != d.term {
+		*baseline = leaderBaseline{term: d.term, sampleStartCPUTime: cpuTime}
+		return false
+	}
+	cores := float64(cpuTime-baseline.sampleStartCPUTime) / float64(elapsed)
+	if baseline.sampleStartCPUTime = cpuTime; sample.Count < minReferenceWriteCount {
+		return false
+	}
+	if float64(d.writes.stalls.totalDuration) < minLeaderStallShare*float64(elapsed) {
+		baseline.latency, baseline.cores = cmp.Or(baseline.latency, sample.getMean()), cmp.Or(baseline.cores, cores)
+		baseline.latency += (sample.getMean() - baseline.latency) / baselineSampleCount
+		baseline.cores += (cores - baseline.cores) / baselineSampleCount
+		return false
+	}
+	// Only under a load with keep-alives do the followers sample their delays.
+	isUndelayed := func(member *peer) bool {
+		return d.pacer.needsKeepAlives() && member.flags&FlagDelayed == 0 && d.IsConnected(member.id)
+	}
+	return baseline.latency > 0 && cores <= maxLeaderUsageFactor*baseline.cores && d.isMajority(false, isUndelayed) &&
+		sample.exceedsReference(baseline.latency, leaderLatencyFactor, 0)
+}
