@@ -40,8 +40,11 @@ const (
 	stepRequestCount = 8
 	// Full transactions are bulk requests, which a busy leader admits at less than its rate of puts. So a pass uses
 	// small ones whenever it has deleted fewer than minDeletesPerPut keys for each that was added under the prefix.
-	minDeletesPerPut          = 2
-	maxConcurrentRequestCount = 128
+	minDeletesPerPut = 2
+	// Clients' writes queue behind the lookups of the small requests in flight. So a pass has one for each
+	// shortfallPerRequest deletes that it lacks to minDeletesPerPut, which settles at the fewest that reach that rate.
+	shortfallPerRequest                                  = 1024
+	minConcurrentRequestCount, maxConcurrentRequestCount = 2 * stepRequestCount, 128
 	// doubtCheckInterval limits the searches of the ledger for the record times of a backlog.
 	doubtCheckInterval = time.Minute
 )
@@ -104,11 +107,14 @@ type policyID struct {
 // pass is the current or the last scan of one prefix.
 type pass struct {
 	Deletion
-	// policy is the one for which Through was due at startedAt.
+	// policy is the one for which Through is due.
 	policy               ledger.RetentionPolicy
 	startedAt, steppedAt time.Time
 	// firstKeptVersion is at or below the version of each key that the pass has left, or that was put after its start.
 	firstKeptVersion ledger.Version
+	// keptBacklogEnd is above each key of the backlog that the pass has left. endBefore, unless empty, is that of the previous pass.
+	// A backlog gains no key, so a pass ends there.
+	keptBacklogEnd, endBefore []byte
 	// startKeyCount is the result of Policy.CountKeys at startedAt.
 	startKeyCount uint64
 	// isKeptKeyInDoubt is set if a kept key of the backlog was overdue by its record time at doubtCheckedAt.
@@ -194,6 +200,10 @@ func (w *BacklogWorker) advancePass(ctx context.Context, position Position, poli
 		return w.startDuePass(ctx, position, policy, nil)
 	case !current.IsComplete:
 		current.Conditions = []transaction.Condition{unchanged, w.evidence.getCondition()}
+		if policy.HasBacklog {
+			// Keys become due during a long pass.
+			current.Through = min(w.Ages.FindLastVersion(w.GetTime(), policy.GetDuration()), policy.Since)
+		}
 		current.Through = min(current.Through, w.evidence.FindLastVersion(policy.GetDuration()))
 		return true, w.deleteNextKeys(ctx, current, policy)
 	case policy.HasBacklog && current.firstKeptVersion > policy.Since:
@@ -240,9 +250,12 @@ func (w *BacklogWorker) startDuePass(ctx context.Context, position Position, pol
 	if w.passes == nil {
 		w.passes = map[policyID]*pass{}
 	}
-	w.passes[policyID{policy.Prefix, policy.Since}] = &pass{
+	started := &pass{
 		Deletion: Deletion{Prefix: []byte(policy.Prefix), Through: through}, policy: policy.RetentionPolicy,
 		startedAt: now, firstKeptVersion: position.LastVersion + 1, startKeyCount: policy.CountKeys(),
+	}
+	if w.passes[policyID{policy.Prefix, policy.Since}] = started; policy.HasBacklog && previous != nil {
+		started.endBefore = previous.keptBacklogEnd
 	}
 	return true, nil
 }
@@ -260,14 +273,15 @@ func (w *BacklogWorker) mayHaveOverdueKeys(policy *retention.Policy, through led
 // deleteNextKeys commits several transactions at once, since one at a time would delete fewer keys than a busy cluster adds.
 func (w *BacklogWorker) deleteNextKeys(ctx context.Context, current *pass, policy *retention.Policy) error {
 	defer func() { current.steppedAt = w.GetTime() }()
-	due, err := w.listDueKeys(ctx, current)
+	due, err := w.listDueKeys(ctx, current, policy.Since)
 	if err != nil {
 		return err
 	}
-	pages := splitPage(due, current.GetScan().Limit, current.startKeyCount+uint64(current.DeletedCount)/minDeletesPerPut < policy.CountKeys())
+	shortfall := minDeletesPerPut*(int(policy.CountKeys())-int(current.startKeyCount)) - current.DeletedCount
+	pages := splitPage(due, current.GetScan().Limit, shortfall > 0)
 	requests, areCommitted := make([]transaction.Request, len(pages)), make([]bool, len(pages))
 	var submissions errgroup.Group
-	submissions.SetLimit(maxConcurrentRequestCount)
+	submissions.SetLimit(min(max(shortfall/shortfallPerRequest, minConcurrentRequestCount), maxConcurrentRequestCount))
 	for index, page := range pages {
 		if requests[index], areCommitted[index] = current.BuildRequest(page), true; len(requests[index].Writes) > 0 {
 			submissions.Go(func() (err error) {
@@ -306,8 +320,9 @@ func splitPage(whole transaction.Page, maxKeyCount int, needsSmallRequests bool)
 }
 
 // listDueKeys omits the keys that are not due, but for the last of each scan.
-func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass) (transaction.Page, error) {
+func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass, lastBacklogVersion ledger.Version) (transaction.Page, error) {
 	scan := current.GetScan()
+	scan.EndBefore = current.endBefore
 	scan.Limit, scan.MaxBytes = stepRequestCount*scan.Limit, stepRequestCount*scan.MaxBytes
 	var items []transaction.Item
 	hasMore := true
@@ -319,6 +334,10 @@ func (w *BacklogWorker) listDueKeys(ctx context.Context, current *pass) (transac
 		for index, item := range page.Items {
 			if item.ID.Version > current.Through {
 				current.firstKeptVersion = min(current.firstKeptVersion, item.ID.Version)
+				// A step that follows a failed one passes keys again.
+				if item.ID.Version <= lastBacklogVersion && bytes.Compare(item.Key, current.keptBacklogEnd) >= 0 {
+					current.keptBacklogEnd = append(append(current.keptBacklogEnd[:0], item.Key...), 0)
+				}
 			}
 			if item.ID.Version <= current.Through || index == len(page.Items)-1 {
 				// The copy releases the page's values.
