@@ -1,17 +1,14 @@
-# Over a link with connection resets, a rebuild discards its downloads and never ends (open)
+# Over a link with connection resets, a rebuild discarded its downloads and never ended
 
-Case: `connection_resets_restart_rebuild`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `connection_resets_restart_rebuild`. A model tester found it on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** An empty node copied 17 MB over a link of 1 MB/s whose connections were reset every 6 s. In 80 s it received 76 MB, alternately from two peers, and was never ready. Without resets it needed 19 s.
 
-**Trigger:** several faults, both ordinary. A node copies files (here: an empty disk, 17 MB of state) over a link of 1 MB/s whose connections are reset every 6 s. New connections succeed at once.
+**Cause.** A source was retried only after 32 MiB of complete files, since the wait assumed 64 MiB/s. The next peer has other files, so the downloads were deleted. A broken stream also lost up to 512 KiB, and a deferred chunk started again at its first byte.
 
-**Promise:** SITE-6 ("converges on any link that carries more than the live log") and STORE-12 (the copy resumes); "waits for a failed peer for 3 s to 2 minutes" (docs/internals/recovery.md#rebuild).
+**Fix.** The wait for a source also follows the time that its downloads took. A transfer that stored anything before it broke counts as progress, and every received byte is kept. A deferred chunk continues in ranges ([522](../decisions/522-keeping-and-leaving-a-source.md)).
 
-**Observed:** 3 of 3 runs failed. In 80 s the node received 76 MB, always "from offset 0", alternately from nodes 1 and 2, and was never ready. Both controls without resets were ready after 19 s. Release 0.2.0 fails too.
+**Test.** The case is now ready after 21 to 22 s and 20 MB. `TestCopyKeepsItsProgressAcrossBrokenConnections` and `TestDeferredChunkResumesAfterABrokenConnection` each have a mutation.
 
-**Cause:** `shouldRetrySource` (internal/server/supervisor/catch_up.go:114) retries a source only after 32 MiB of complete, verified files, since it assumes 64 MiB/s. Below that, one reset makes `tryPeers` take the next peer, whose `retainDownloads` (internal/replication/catchup/store.go:49) deletes all files of the previous one. Partial files never count (staging.go:125).
-
-**Elsewhere:** by the code, the size of the state does not matter: any link that fails before 32 MiB are verified blocks the copy. At the guide's spare bandwidth of about 4 MB/s and four parallel deltas, that is a reset every 8 to 30 s. `CopyDeferredChunk` (deferred.go) restarts a whole chunk after each failure.
-
-**Fix hint:** retry the same source whenever the last attempt received bytes, and derive the wait from the measured rate.
+**Cost and limits.** A dead source behind a slow link is awaited for as long as its downloads took, from 3 s to 2 minutes, where the node used to change at once.
+The repair of a damaged chunk still starts again after a reset. It relies on the source's verification of the whole file, which a read of ranges omits.

@@ -1,16 +1,13 @@
-# A rebuild keeps a source that is slower than the ledger's growth (open)
+# A rebuild kept a source that was slower than the ledger's growth
 
-Case: `rebuild_keeps_slow_source`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `rebuild_keeps_slow_source`. A model tester found it on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** Under 1,500 handoffs a second, an empty node copied from a follower at 100 kB/s, although its link to the leader was fast. After 60 s it had 6 MB of its first 17, and the ledger had grown fourfold.
 
-**Trigger:** several faults, both ordinary. Under 1,500 handoffs/s, a node of three starts with an empty disk. Its link from the other follower carries 100 kB/s. Its link from the leader, the only one that it needs afterwards, is fast.
+**Cause.** A receiver left a source only after an error, and nothing compared one peer's rate with another's.
 
-**Promise:** STORE-12: a lagging or empty node rebuilds itself (docs/internals/recovery.md#rebuild).
+**Fix.** A receiver that waits for a slow source probes the other peers, and changes to one that is at least four times as fast. It then also takes the records from that peer, in case the slow link was that of a second site ([522](../decisions/522-keeping-and-leaving-a-source.md)).
 
-**Observed:** 3 of 3 runs failed. After 60 s the node had 6 MB of its first round of about 17 MB, while the leader had advanced from version 25,000 to 114,000. It took no file from the leader. Both controls without the limit were ready after 1 s.
+**Test.** The case is now ready after 8 to 10 s. `TestCopyLeavesASlowSourceOnlyForAFasterOne` also covers slow links to all peers, a slow receiver, and a fast peer that cannot complete the copy. It has two mutations.
 
-**Cause:** `ListSources` (internal/server/peerset/sources.go:67) orders the peers by role, site and ID. `tryPeers` (internal/replication/catchup/peer.go:77) leaves one only after an error, and a source is an error only below 32 KiB in 5 s (http_client.go:20). Nothing compares its rate with the ledger's growth or with another peer.
-Elsewhere, from reading: `SelectLedgerPeer` binds the copy of records to a second site, however slow its link. A slow copy also keeps the rest of its site waiting (internal/replication/sitecopy/coordinator.go, `WaitForTurn`), and its leases retain every delta on all peers.
-
-**Fix hint:** try the next peer when a source has stayed below the ledger's growth for some seconds, and keep the downloads of the first.
+**Cost and limits.** On a narrow link each round of probes takes up to a second per peer, at intervals that double from 5 s to 2 minutes. The downloads of the first source are discarded, which the decision to change includes.
