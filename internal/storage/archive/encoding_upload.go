@@ -71,7 +71,7 @@ func (u *ObjectUpload) createObject(ctx context.Context, bucket objectstore.Buck
 	stored := content
 	if err == nil && u.isCompressed {
 		digest := objectstore.NewDigestWriter()
-		err = u.copyObject(index, digest)
+		err = u.copyObject(index, digest, false)
 		stored = digest.GetDigest()
 	}
 	if err != nil {
@@ -79,7 +79,7 @@ func (u *ObjectUpload) createObject(ctx context.Context, bucket objectstore.Buck
 	}
 	reader, writer := io.Pipe()
 	var producer sync.WaitGroup
-	producer.Go(func() { writer.CloseWithError(u.copyObject(index, io.MultiWriter(throttle, writer))) })
+	producer.Go(func() { writer.CloseWithError(u.copyObject(index, io.MultiWriter(throttle, writer), true)) })
 	defer producer.Wait()
 	defer reader.CloseWithError(nil)
 	return content, bucket.CreateObject(ctx, objectName, io.MultiReader(io.LimitReader(reader, stored.SizeBytes-1), u.BeforeLastByte, reader), stored)
@@ -102,7 +102,8 @@ func (u *ObjectUpload) encodeContent(output io.Writer) (content objectstore.Dige
 	return content, index.EncodeIndex(), nil
 }
 
-func (u *ObjectUpload) copyObject(encodedIndex []byte, output io.Writer) (err error) {
+// copyObject releases each page that it has written if isLastUse, so that the next upload fills it while this one is sent.
+func (u *ObjectUpload) copyObject(encodedIndex []byte, output io.Writer, isLastUse bool) (err error) {
 	if u.isCompressed {
 		_, err = output.Write(encodedIndex)
 	}
@@ -110,7 +111,9 @@ func (u *ObjectUpload) copyObject(encodedIndex []byte, output io.Writer) (err er
 		_, _, err = u.encodeContent(output)
 	}
 	for index := 0; err == nil && index < len(u.pages); index++ {
-		_, err = output.Write(u.pages[index].Bytes())
+		if _, err = output.Write(u.pages[index].Bytes()); isLastUse {
+			u.releasePage(index)
+		}
 	}
 	return err
 }
@@ -134,9 +137,16 @@ func (u *ObjectUpload) Write(data []byte) (int, error) {
 }
 
 func (u *ObjectUpload) releasePages() {
-	for _, page := range u.pages {
-		page.Reset()
-		uploadPages.Put(page)
+	for index := range u.pages {
+		u.releasePage(index)
 	}
 	u.pages = nil
+}
+
+func (u *ObjectUpload) releasePage(index int) {
+	if page := u.pages[index]; page != nil {
+		page.Reset()
+		uploadPages.Put(page)
+		u.pages[index] = nil
+	}
 }

@@ -15,7 +15,11 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const frameBatchBytes = 256 << 10
+const (
+	frameBatchBytes = 256 << 10
+	// The rest of a sealed chunk is always stored as an increment if it is below minLeftoverBytes.
+	minLeftoverBytes = 8 << 20
+)
 
 // incrementWriter bounds the archive's lag: it uploads the records that no
 // archived chunk holds, through the newest checkpoint record.
@@ -58,7 +62,11 @@ func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, 
 func (w *incrementWriter) isLeftToUploader(next ledger.Version) bool {
 	name, isReady := w.findSignedChunk(next)
 	_, hasSuccessor := w.Chunks.FindSealedChunk(name.LastVersion + 1)
-	return isReady && (name.FirstVersion == next || hasSuccessor)
+	if !isReady || name.FirstVersion == next || hasSuccessor {
+		return isReady
+	}
+	// An increment is also read back, and shares the bandwidth with the chunk, so half of a chunk would appear no earlier.
+	return w.Chunks.CountBytesAfterBlock(next) >= max(w.options.Genesis.ChunkSizeBytes/2, minLeftoverBytes)
 }
 
 // measureChain returns the uncompressed size of chain, which a reader holds in memory.
@@ -122,9 +130,12 @@ func (w *incrementWriter) appendIncrement(ctx context.Context, end *archiveEnd, 
 
 func (w *incrementWriter) uploadIncrement(ctx context.Context, added archive.Increment) (storedBytes int64, err error) {
 	name := w.archive.GetIncrementName(added)
+	redundancy := redundancyCheck{session: w.session, lastVersion: added.LastVersion, getArchivedVersion: w.lag.getArchivedVersion, cause: errNotCurrent}
+	throttle, stopCheck := redundancy.wrapThrottle(ctx, w.throttle)
 	digest, err := w.archive.CreateContent(ctx, name, added.FirstVersion, func(output io.Writer) (objectstore.Digest, error) {
-		return w.copyIncrement(added, output)
-	}, w.throttle)
+		return w.copyIncrement(added, io.MultiWriter(throttle, output))
+	}, throttle)
+	stopCheck()
 	if errors.Is(err, objectstore.ErrExists) {
 		w.role.isActive.Store(false)
 	}
@@ -142,12 +153,12 @@ func (w *incrementWriter) uploadIncrement(ctx context.Context, added archive.Inc
 
 func (w *incrementWriter) copyIncrement(stored archive.Increment, output io.Writer) (objectstore.Digest, error) {
 	digest := objectstore.NewDigestWriter()
-	_, err := io.Copy(io.MultiWriter(digest, output, w.throttle), &incrementReader{chunks: w.Chunks, next: stored.FirstVersion, last: stored.LastVersion})
+	_, err := io.Copy(io.MultiWriter(digest, output), &incrementReader{chunks: w.Chunks, next: stored.FirstVersion, last: stored.LastVersion})
 	return digest.GetDigest(), err
 }
 
 func (w *incrementWriter) computeDigest(stored archive.Increment) (objectstore.Digest, error) {
-	return w.copyIncrement(stored, io.Discard)
+	return w.copyIncrement(stored, w.throttle)
 }
 
 // verifyIncrement deletes an object that differs, whose records are then uploaded

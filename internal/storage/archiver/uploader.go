@@ -141,7 +141,10 @@ func (u *uploader) startUpload(ctx context.Context, name ledger.ChunkName) {
 func (s *session) uploadLocalChunk(ctx context.Context, name ledger.ChunkName, waitForPredecessor archive.UploadBarrier) error {
 	s.uploadCount.Add(1)
 	defer s.uploadCount.Add(-1)
-	own, throttle := new(ledger.ChunkAttestation), s.options.NewThrottle(ctx, TransferChunk)
+	redundancy := redundancyCheck{session: s, lastVersion: name.LastVersion, getArchivedVersion: s.getSealedVersion, cause: objectstore.ErrExists}
+	throttle, stopCheck := redundancy.wrapThrottle(ctx, s.options.NewThrottle(ctx, TransferChunk))
+	defer stopCheck()
+	own := new(ledger.ChunkAttestation)
 	upload := s.archive.NewUpload(name.FirstVersion, s.newChunkSource(name, own, throttle))
 	upload.BeforeLastByte = waitForPredecessor
 	switch _, err := s.archive.UploadChunk(ctx, name, upload, throttle); {
