@@ -5,6 +5,7 @@
 package linkmeter
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -96,6 +97,8 @@ type Meter struct {
 	roundTrip            roundTripFilter
 	rate                 rateFilter
 	acknowledgementDelay time.Duration
+	// longQueueAt is the last time at which two round trips showed a long shared queue.
+	longQueueAt time.Time
 }
 
 // SetAcknowledgementsDelayed says whether the peer ignores requests, and acknowledges once per SampleInterval, as release 0.2.0 does.
@@ -205,6 +208,11 @@ func (m *Meter) addRoundTrip(answered request, now time.Time) {
 		// The earlier rate times this round trip may be far more than the link holds, so the window restarts from its smallest size.
 		m.rate.bytesPerSecond = minWindowBytes / m.getWindowDuration().Seconds()
 	}
+	if m.isLongQueueDelay(m.roundTrip.getCurrent()) {
+		// A sender of bursts never counts as saturated. With its earlier window it would refill the queue whenever that drains, and starve the other links.
+		smallestRate := minWindowBytes / m.getWindowDuration().Seconds()
+		m.longQueueAt, m.rate.bytesPerSecond = now, min(cmp.Or(m.rate.bytesPerSecond, smallestRate), smallestRate)
+	}
 }
 
 // isMinimumAmbiguous reports a minimum round trip that may be a standing queue of other nodes' data, or a path that has become longer.
@@ -216,7 +224,7 @@ func (m *Meter) isMinimumAmbiguous() bool {
 
 // isLimitedToRate reports whether the link must be assumed to carry no more than its measured rate.
 func (m *Meter) isLimitedToRate(now time.Time) bool {
-	return m.rate.wasRecentlySaturated(now) || m.isMinimumAmbiguous()
+	return m.rate.wasRecentlySaturated(now) || now.Sub(m.longQueueAt) < saturationMemory || m.isMinimumAmbiguous()
 }
 
 // DiscardPending forgets the bytes that are queued or unacknowledged. They count as sent, but not as delivered.
@@ -243,7 +251,11 @@ func (m *Meter) getControlDelay(now time.Time) time.Duration {
 
 // hasLongSharedQueue reports a delay of twice what a window can cause. The rate is then outdated, and its next sample is far away.
 func (m *Meter) hasLongSharedQueue(now time.Time) bool {
-	return m.getControlDelay(now) > 2*(2*m.roundTrip.getMinimum()+maxSharedQueueDelay)
+	return m.isLongQueueDelay(m.getControlDelay(now))
+}
+
+func (m *Meter) isLongQueueDelay(delay time.Duration) bool {
+	return delay > 2*(2*m.roundTrip.getMinimum()+maxSharedQueueDelay)
 }
 
 // GetWindowBytes returns how much data may be unacknowledged.
