@@ -185,7 +185,11 @@ func (m *Meter) RecordAcknowledgement(channel Channel, offset uint64, isPrompt b
 		answeredCount++
 	}
 	if channel == Data {
-		m.rate.advanceSample(f, m.roundTrip.getCurrent()+minQueueDelay, now)
+		previousRate := m.rate.bytesPerSecond
+		if m.rate.advanceSample(f, m.roundTrip.getCurrent()+minQueueDelay, now); m.isMinimumAmbiguous() && previousRate > 0 {
+			// The window allows no more. A higher sample counts bytes from before its restart, or those that waited behind a lost segment.
+			m.rate.bytesPerSecond = min(m.rate.bytesPerSecond, 2*previousRate)
+		}
 	} else if answeredCount > 0 && isPrompt {
 		answered := f.requests[answeredCount-1]
 		// A delayed acknowledgement shows only a lower bound, which must not lower the minimum of the handshake.

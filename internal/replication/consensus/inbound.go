@@ -32,9 +32,12 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 			n.outbox.sendEmptyResponse(peerID, term)
 		} else if len(message.Entries) > 0 && n.election.failedRoundCount > 1 {
 			// No election succeeds, so this leader may stay, and would send the entries again over links that may be slow.
+			n.stepDeferredAppends(message)
 			n.stepRaft(message)
 			_ = n.raft.ForgetLeader()
 			n.refreshState()
+		} else if len(message.Entries) > 0 {
+			n.deferAppend(envelope)
 		}
 		return nil
 	}
@@ -64,6 +67,8 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		if n.state.Role == cluster.RoleLeader && n.state.CommitIndex < n.leadership.firstIndex && !isReadQueryMessage(message) {
 			return nil
 		}
+	case raftpb.MsgApp:
+		n.stepDeferredAppends(message)
 	case raftpb.MsgSnap:
 		if mayStep, err := n.checkSnapshotNotice(message); !mayStep {
 			return err

@@ -134,6 +134,7 @@ type Node struct {
 	leadership leadership
 	reads      readQuorum
 	relay      relay
+	deferred   deferredAppends
 	sites      *sites.Map
 	// probedIndex was the end of the log at the last site report.
 	probedIndex cluster.LogIndex

@@ -10,6 +10,10 @@ func init() {
 			replaceText(checkPath, "s.measureRelayDelay(follower) > maxHopDelay+ownLink.ResponseDelay || ", "")),
 		newSimulationMutation("routes/roles-do-not-swap", routeTest, "the copies of the log",
 			replaceText("replication/fanout/route.go", "s.barredUntil.Compare(other.barredUntil)", "0")),
+		newElectionUnitMutation("routes/append-is-dropped-during-an-election", "./internal/replication/consensus", "TestAppendThatAsksForAnElectionLeavesNoGapInTheLog", "has_leader_rebooted=false",
+			replaceText("replication/consensus/inbound.go", "n.deferAppend(envelope)", "")),
+		newElectionUnitMutation("routes/deferred-append-skips-incarnations", "./internal/replication/consensus", "TestAppendThatAsksForAnElectionLeavesNoGapInTheLog", "has_leader_rebooted=true",
+			replaceText("replication/consensus/deferred_appends.go", "bytes.Equal(envelope.incarnations, n.disk.getIncarnationEncoding())", "bytes.Equal(nil, nil)")),
 		newElectionUnitMutation("routes/cached-fragment-has-other-content", "./internal/network/session", "TestCachedFragmentsExpandToTheirOwnContent", "another fragment",
 			replaceText("network/session/fragment_cache.go", "bytes.Equal(slot.content, content)", "bytes.HasPrefix(slot.content, content[:1])")),
 	)
