@@ -59,7 +59,7 @@ func (s *stream) isPreferredTo(other *stream) bool {
 	return cmp.Or(s.barredUntil.Compare(other.barredUntil), cmp.Compare(s.id, other.id)) < 0
 }
 
-// isReachable reports whether the leader reaches peer about as well as follower. The link of the present relay is judged by isRouteSlow.
+// isReachable reports whether the leader reaches peer about as well as follower. The link of the present relay is judged by checkDelay.
 func (s *Sender) isReachable(peer, follower *stream) bool {
 	return s.isAnswering(peer, follower) && (peer == follower.relay || !isLinkSlower(s.options.GetLinkEstimate(peer.id), s.options.GetLinkEstimate(follower.id)))
 }

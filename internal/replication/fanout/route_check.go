@@ -25,6 +25,8 @@ const (
 	slowRouteTimeout = 200 * time.Millisecond
 	// minPrivateQueueDelay is above the jitter of a round trip, and below the queue that the window of a saturated link forms.
 	minPrivateQueueDelay = 10 * time.Millisecond
+	// privateQueueTimeout lets the queue of a burst drain. Commits continue meanwhile.
+	privateQueueTimeout = 2 * time.Second
 
 	// A failed relay is not used for the same follower for a time, which doubles while its route is slow or stalls within minWorkingDuration.
 	minRelayBackoff    = time.Second
@@ -40,9 +42,9 @@ type relayCheck struct {
 	suspectedAt     time.Time
 	suspectingCount int
 	lostRunCount    int
-	// slowSince is the first of the consecutive answers at which the route was slow, or zero.
-	slowSince time.Time
-	sample    lagSample
+	// Each of these is the first of the consecutive answers at which its condition held, or zero.
+	slowSince, queuedSince time.Time
+	sample                 lagSample
 }
 
 // lagSample times one part at a time on its way from the relay to the follower.
@@ -74,11 +76,7 @@ func (s *Sender) recordContact(follower *stream, receivedIndex cluster.LogIndex)
 	switch {
 	case s.checkStall(follower, hasProgressed):
 		s.failRelay(follower, check.progressAt.Sub(check.startedAt) < minWorkingDuration+s.round.CommitLatency)
-	case !s.isRouteSlow(follower):
-		check.slowSince = time.Time{}
-	case check.slowSince.IsZero():
-		check.slowSince = now
-	case now.Sub(check.slowSince) >= slowRouteTimeout:
+	case s.checkDelay(follower):
 		s.failRelay(follower, true)
 	}
 }
@@ -104,16 +102,35 @@ func (s *Sender) checkStall(follower *stream, hasProgressed bool) bool {
 	return false
 }
 
-// isRouteSlow reports whether either link of the route is much slower than the follower's own link to the leader.
-func (s *Sender) isRouteSlow(follower *stream) bool {
-	ownLink := s.options.GetLinkEstimate(follower.id)
-	return s.measureRelayDelay(follower) > maxHopDelay+ownLink.ResponseDelay || isLinkSlower(s.options.GetLinkEstimate(follower.relay.id), ownLink)
+// checkDelay reports whether either link of the route has stayed much slower than the follower's own link to the leader.
+func (s *Sender) checkDelay(follower *stream) bool {
+	check, relayLink, ownLink := &follower.check, s.options.GetLinkEstimate(follower.relay.id), s.options.GetLinkEstimate(follower.id)
+	isSlow := s.measureRelayDelay(follower) > maxHopDelay+ownLink.ResponseDelay || isLinkSlower(relayLink, ownLink)
+	slowDuration := measureDuration(&check.slowSince, isSlow, s.round.Now)
+	queuedDuration := measureDuration(&check.queuedSince, hasPrivateQueue(relayLink, ownLink), s.round.Now)
+	return slowDuration >= slowRouteTimeout || queuedDuration >= privateQueueTimeout
 }
 
-// isLinkSlower compares the leader's links to two nodes of one site. A delay or a queue between the sites shows in both.
+// measureDuration returns for how long a condition has held, and keeps its start in since.
+func measureDuration(since *time.Time, holds bool, now time.Time) time.Duration {
+	if !holds {
+		*since = time.Time{}
+		return 0
+	}
+	if since.IsZero() {
+		*since = now
+	}
+	return now.Sub(*since)
+}
+
+// isLinkSlower compares the leader's links to two nodes of one site. A delay between the sites shows in both.
 func isLinkSlower(link, other linkmeter.Estimate) bool {
-	hasPrivateQueue := link.QueueDelay > maxHopDelay && link.RoundTrip > 2*other.RoundTrip+minPrivateQueueDelay
-	return hasPrivateQueue || link.ResponseDelay > 2*other.ResponseDelay+maxHopDelay
+	return link.ResponseDelay > 2*other.ResponseDelay+maxHopDelay
+}
+
+// hasPrivateQueue reports whether data waits for link, at a bottleneck that does not lengthen the round trip of other.
+func hasPrivateQueue(link, other linkmeter.Estimate) bool {
+	return link.QueueDelay > maxHopDelay && link.RoundTrip > 2*other.RoundTrip+minPrivateQueueDelay
 }
 
 // measureRelayDelay returns for how long the follower has lacked a part that its relay could pass on.
@@ -169,7 +186,10 @@ func (s *Sender) failRelay(follower *stream, isPersistent bool) {
 		// mayRelay excludes it for as long as it is silent.
 		backoff = 0
 	case isPersistent && now.Sub(previous.retryAt) < maxRelayBackoff:
-		backoff = min(max(2*previous.backoff, minRelayBackoff), maxRelayBackoff)
+		backoff = min(2*max(previous.backoff, minRelayBackoff), maxRelayBackoff)
+	case isPersistent:
+		// The follower needs this time to reach its relay's log, since only then can the roles swap.
+		backoff = 2 * minRelayBackoff
 	}
 	if follower.failures == nil {
 		follower.failures = map[ledger.NodeID]relayFailure{}

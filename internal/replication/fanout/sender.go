@@ -221,6 +221,10 @@ func (s *Sender) flushStream(follower *stream) {
 		if route.lastIndex <= follower.getSentIndex() {
 			break
 		}
+		if route.relay != nil && route.relay != follower.relay && follower.getNextPart().isOvertakenBy(route.relay) {
+			// The follower would reject the relayed entries, and the repeat of those in flight crosses no link between sites.
+			follower.markUnsent()
+		}
 		count, windowBytes := s.takeAllowance(follower, route)
 		if count == 0 {
 			break

@@ -70,6 +70,11 @@ type part struct {
 	isBacklog bool
 }
 
+// isOvertakenBy reports whether peer has already received the entries of this part, which is in flight to another follower.
+func (p part) isOvertakenBy(peer *stream) bool {
+	return p.lastIndex != 0 && p.lastIndex <= peer.receivedIndex
+}
+
 func (s *stream) getSentIndex() cluster.LogIndex {
 	return s.start.Index + cluster.LogIndex(s.sentCount)
 }

@@ -5,7 +5,7 @@ func init() {
 	const checkPath, routeTest = "replication/fanout/route_check.go", "TestRandomFaultsOfARoute"
 	registerMutations(
 		newSimulationMutation("routes/link-to-the-relay-is-not-judged", routeTest, "the longest time without a commit",
-			replaceText(checkPath, " || isLinkSlower(s.options.GetLinkEstimate(follower.relay.id), ownLink)", "")),
+			replaceText(checkPath, " || isLinkSlower(relayLink, ownLink)", "")),
 		newSimulationMutation("routes/link-from-the-relay-is-not-judged", routeTest, "the lag of the follower",
 			replaceText(checkPath, "s.measureRelayDelay(follower) > maxHopDelay+ownLink.ResponseDelay || ", "")),
 		newSimulationMutation("routes/roles-do-not-swap", routeTest, "the copies of the log",

@@ -74,7 +74,7 @@ func TestRandomFaultsOfARoute(t *testing.T) {
 				}
 				relay, recipient := load.findRelay()
 				injectFault(load, rand.New(rand.NewPCG(seed, 7)), relay, recipient)
-				require.Less(t, load.runLoad(3*time.Second).longestGap, time.Second, "the longest time without a commit; seed=%d", seed)
+				require.Less(t, load.runLoad(4*time.Second).longestGap, time.Second, "the longest time without a commit; seed=%d", seed)
 				sentBytes := load.getSentBytes(leader, relay)
 				load.runLoad(time.Second)
 				require.Less(t, int(leader.GetStatus().Committed.Version)-int(recipient.GetStatus().Committed.Version), int(5*siteRoundTrip/siteWriteInterval), "the lag of the follower; seed=%d", seed)
