@@ -112,15 +112,13 @@ func (l *agingLedger) writeUntilArchived(chunkCount int) {
 	}
 }
 
-// writePastSnapshot ends at about the same distance from a snapshot at each age, because the cost of a backward search follows that distance.
-func (l *agingLedger) writePastSnapshot() ledger.Version {
-	for {
-		result, err := l.writer.Put(l.ctx, "key/0", bytes.Repeat([]byte{'v'}, agedValueBytes))
+// writeMiddleKey returns a version at the same distance from that key's write at each age, because the cost of a backward search follows that distance.
+func (l *agingLedger) writeMiddleKey() ledger.Version {
+	for _, key := range append([]string{"middle"}, slices.Repeat([]string{"key/0"}, agedKeyCount)...) {
+		_, err := l.writer.Put(l.ctx, key, bytes.Repeat([]byte{'v'}, agedValueBytes))
 		require.NoError(l.t, err)
-		if distance := result.TransactionID.Version % agedSnapshotInterval; distance >= 10 && distance <= 12 {
-			return l.writeSignedKey("last").Version
-		}
 	}
+	return l.writeSignedKey("last").Version
 }
 
 // measureAtAge returns the traffic of each operation.
@@ -128,7 +126,7 @@ func (l *agingLedger) measureAtAge(chunkCount int) map[string]s3test.Traffic {
 	l.writeUntilArchived(chunkCount * 2 / 5)
 	l.replaceNode(l.Nodes[0])
 	l.writeUntilArchived(chunkCount / 2)
-	middle, middleTime := l.writePastSnapshot(), time.Now().Format(time.RFC3339Nano)
+	middle, middleTime := l.writeMiddleKey(), time.Now().Format(time.RFC3339Nano)
 	l.writeSignedKey("after the middle")
 	l.writeUntilArchived(chunkCount)
 	var last ledger.Version
@@ -158,7 +156,7 @@ func (l *agingLedger) measureCommands(middle, last ledger.Version, middleTime st
 		"extract":                   "audit extract " + filepath.Join(directory, "extracted") + formatRange(middle) + source,
 		"compare":                   "audit compare --allow-missing-attestations" + formatRange(middle) + source + trust,
 		"get of the first key":      "audit get first " + source + trust,
-		"get as of a version":       fmt.Sprintf("audit get first --as-of %d %s%s", middle, source, trust),
+		"get as of a version":       fmt.Sprintf("audit get middle --as-of %d %s%s", middle, source, trust),
 		"members":                   "audit members " + source + trust,
 		"replay from a snapshot":    fmt.Sprintf("audit replay --from %d --quiet %s%s", last, source, trust),
 		"restore":                   "restore --accept-unchecked-history " + l.location + restoreFlags,
