@@ -1,17 +1,16 @@
-# After brief pauses of its relay, a returning node falls further behind (open)
+# After brief pauses of its relay, a returning node fell further behind
 
-Case: `barred_relay_stops_catch_up_of_site_peer`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `barred_relay_stops_catch_up_of_site_peer`. Found by a model tester on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** A site of two returned under load, and its relay paused five times for 80 ms. The other node then gained 1,500 to 4,900 versions while the leader gained 16,000. On virtual machines, steal time sufficed, and half of the lag remained after 450 s.
 
-**Trigger:** several faults. A site of two returns under load, over a link of 1.5 times the log's rate. Its relay then pauses five times for 80 ms. On virtual machines, steal time apparently sufficed.
+**Cause.** The relay failed after 15 ms although no commit waited, and was barred for up to 30 s although it answered again. Its peer got only a second copy from the spare bandwidth.
 
-**Promise:** SITE-6 ("converges on any link that carries more than the live log") and SITE-2 (docs/guides/sites.md).
+**Fix.** A follower that is catching up waits 500 ms for its relay unless commits need it, and a silent relay is barred only while it is silent ([510](../decisions/510-judging-a-route.md)).
 
-**Observed:** 5 of 5 runs failed; 3 of 3 controls passed. Node 4 gained 1,800 to 4,900 versions while the leader gained about 15,800. Pauses of 200 ms with equal logs passed, because the roles swapped. On separate virtual machines at 30,000 handoffs/s, the relay was declared failed 18 times. After the documented 450 s, over half of the lag remained. Nothing was lost.
+**Test.** `TestPausesOfARelayDoNotStopTheCatchUpOfItsSitePeer` failed before. In the case both nodes gain 1.4 times the leader's versions.
 
-**Cause:** internal/replication/fanout/route.go:129 fails a relay after about 15 ms, and line 155 bars it for up to 30 s, although it answers again at once. Line 71 then marks the direct route as a second copy, which gets no credit (sender.go:274). That node receives only part of the spare bandwidth, and takes it from its site peer's catch-up. The roles cannot swap, because its log is shorter.
+**The setup error in CI.** The case once found no relay within 20 s. Before each pause it waits for a relay, and with 0.3.0 those waits were the backoff: 0.5, 0.7, 1.8, 3.6 and 7.6 s in a run with logs.
+Two more failures make the last wait 30 s, and a host that delays the relay by 15 ms causes them. That run kept no logs, so its two failures are inferred.
 
-**Elsewhere:** the same backoff causes brief_relay_pauses_double_site_traffic. Making the barred follower wait, as hinted there, would stop it entirely here.
-
-**Fix hint:** while no commit needs the follower, always use the lenient timeout, and end the backoff when the relay answers again.
+**Cost.** If a relay loses power during a catch-up, its peer resumes 500 ms later than before.

@@ -1,17 +1,15 @@
-# Brief pauses of a relay double the traffic into its site for up to 30 s (open)
+# Brief pauses of a relay doubled the traffic into its site for up to 30 s
 
-Case: `brief_relay_pauses_double_site_traffic`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `brief_relay_pauses_double_site_traffic`. Found by a model tester on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** After five pauses of 200 ms, a site of two got 2.0 copies of the log. On a link of the guide's size, that left a healthy node 67,000 versions behind.
 
-**Trigger:** one ordinary fault, repeated. In sites of 2+2+1 under load, the relay (node 3) pauses for 100 to 200 ms several times, under 30 s apart. A busy host also caused it.
+**Cause.** Each pause doubled the time for which the relay was barred. The barred node had the lower ID, so it kept its direct copy, and its peer took a second.
 
-**Promise:** SITE-2 and SITE-6 (docs/guides/sites.md); "The two followers then swap roles" (docs/internals/architecture.md:229).
+**Fix.** Among followers with equal logs, the one that failed last as a relay now waits for the other, so the roles swap. A relay that was silent is barred only while it is silent, and the backoff grows only for a route that is slow or never worked ([510](../decisions/510-judging-a-route.md)).
 
-**Observed:** 3 of 3 runs sent 2.0 copies; both controls passed. With kernel TCP at a fifth of the scale (6,000 handoffs/s; the guide's link size, 33 Mbit/s), six pauses of 100 ms filled the link. Healthy node 4 was not ready for 45 s, and fell 67,000 versions behind. With node 5 down too, the p99 wait was 2.6 s, against 0.25 s without pauses. Nothing was lost.
+**Test.** `TestRandomFaultsOfARoute/pauses` had 2.0 copies before. The case has 1.07 times the bytes of a site of one.
 
-**Cause:** internal/replication/fanout/route.go:158-164 bars node 3 as node 4's relay, for a backoff that doubles to 30 s. Node 3 keeps its direct copy: it is flushed first, and `isNextInLine` (line 67) lets only the higher ID wait. Node 4 then takes a second copy (line 71). Live entries bypass the window (sender.go:269).
+**Cost.** Each pause of a current follower's relay still repeats the entries in flight.
 
-**Elsewhere:** a relay with a capped disk caused two copies for 14 s.
-
-**Fix hint:** while a follower is barred as its site peer's relay, make it wait and take its entries from that peer.
+**Wrong guess.** The first test paused at fixed times and passed without the fix, because a pause during the backoff fails nothing.

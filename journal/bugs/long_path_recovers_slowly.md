@@ -1,18 +1,13 @@
-# A cluster with a round trip above 500 ms recovers slowly (open)
+# A cluster with a round trip above 500 ms recovered slowly
 
 Case: `long_path_recovers_slowly`. Found by a model tester ([360](../decisions/360-second-test-of-release-0.3.0.md)). No answer was wrong.
 
-**Trigger.** The leader fails, and the minimum round trip between the nodes is 500 ms or more.
+**How it showed.** At a round trip of 600 ms, a new leader needed 7.1 round trips for a stream of 200 KB, against 2.1 at 400 ms. The p99 wait with a leader kill was 11 to 17 s instead of 7 s.
 
-    ledgerkv bench --local --nodes 3 --sites 1+1+1 --link rtt=600ms --rate 500 --terminals 2000 --keys 5000 \
-      --attempt-timeout 10s --duration 30s --fault leader-kill --fault-interval 15s
+**Cause.** [Change A of 345](../decisions/345-commits-behind-a-shared-queue.md) took any minimum round trip of 500 ms for a queue, and started such a link with a window of 8 KiB.
 
-**Effect.** The p99 wait was 15.7, 17.3 and 11.5 s, against 6.9, 7.1 and 7.8 s with commit c0ba7793, and each run had a third election. The builds ran side by side on a busy host.
-Without a fault, both had 1.3 s in one run. In the simulation with 200 writes a second, the backlog of a leader kill ends after 4.5 s instead of 2 s. At a round trip of 450 ms, both builds give equal results.
+**Fix.** A queue forms and varies, so the minimum is now suspect only if an earlier round trip to that peer was a quarter shorter. The stream takes 2.1 round trips. The leader kill was not timed again.
 
-**Cause.** [Change A of 345](../decisions/345-commits-behind-a-shared-queue.md) takes such a minimum for a queue, and limits each link to its measured rate, from a window of 8 KiB. The links of a new leader have carried little, so they need several round trips to reach the load.
-With a higher `minAmbiguousRoundTrip`, the simulation gives the earlier result.
+**Test.** `TestPathThatWasAlwaysLongStartsWithTheDefaultWindow`. `TestLongPathIsLimitedOnceItIsSaturated` covers a node that starts behind a steady queue.
 
-**Possible fix,** not built: keep the default window for a link whose round trip has never been shorter.
-
-**Test.** In the case, a new leader needed 7.1 round trips of 600 ms for a stream of 200 KB, against 2.1 round trips of 400 ms.
+**Cost.** Such a node sends up to 128 KiB per link before it has measured the rate. A path that grows by a third to over 500 ms while both ends run still starts from 8 KiB.

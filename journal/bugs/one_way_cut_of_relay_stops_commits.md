@@ -1,17 +1,15 @@
-# A one-way cut from the relay to the leader stops all commits for 5 s (open)
+# A one-way cut from the relay to the leader stopped all commits for 5 s
 
-Case: `one_way_cut_of_relay_stops_commits`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `one_way_cut_of_relay_stops_commits`. Found by a model tester on release 0.3.0.
 
-**Class:** cluster stall
+**How it showed.** With sites of two and three nodes and the leader in the smaller, the relay's bytes to the leader were lost. Nothing committed until the healthy leader resigned after 5 s. A delay of 700 ms, or a stall of only the data connection, had a similar effect.
 
-**Trigger:** one ordinary fault. Sites have two and three nodes, and the leader is in the smaller. At 200 handoffs/s, the relay's bytes to the leader are lost. All other links work. Sites of 2+2+1 behave alike while node 5 is down (one run).
+**Cause.** Each relayed follower had the proposal budget of its relay's link, which is 0 after 500 ms without acknowledgements. Nothing was proposed, so no follower lacked an entry, and only a lacking entry could fail a relay.
 
-**Promise:** CORE-15; a link that is cut in either direction costs 11 to 20 ms (docs/internals/failure-detection.md).
+**Fix.** A route also fails if the leader's link to the relay answers 250 ms later than that to the follower, for 200 ms ([510](../decisions/510-judging-a-route.md)). That ends the route before the budget does. A silent follower no longer counts with its relay's budget. The saturation monitor and the commit offers use the same first hop.
 
-**Observed:** 4 of 4 runs had no commit for 5 s, until the healthy leader resigned for "requests wait and nothing commits". The control cuts a relayed follower, and had gaps of 0.1 s (2 of 2). Three cuts in turn gave gaps of 5, 5 and over 13 s (one run). Nothing was lost.
+**Test.** `TestRandomFaultsOfARoute` has the cut, the delay and the stall, and each failed before. The case's longest gap is 0.1 s.
 
-**Cause:** `GetProposalBudget` (internal/replication/consensus/proposal_budget.go:26) gives each relayed follower the budget of its relay's link, which is 0 after 500 ms without acknowledgements. So nothing is proposed. The relay has meanwhile passed everything on, so `recordContact` (internal/replication/fanout/route.go:124) never suspects it, and the route stays. At a high load the window should fill first, which fails the relay.
+**Cost.** Two more link estimates per answer of a relayed follower.
 
-**Elsewhere:** a delay of 700 ms, or a stall of only the data connections, has a similar effect (one run each). `SaturationMonitor` and `OfferCommit` also judge a follower by its first hop.
-
-**Fix hint:** abandon a relay that is silent while its followers answer, or whose link has no budget while theirs has.
+**Rejected.** The larger of the two links' budgets: a follower's own link is idle while it is relayed, so a full link between the sites would never have limited the proposals.

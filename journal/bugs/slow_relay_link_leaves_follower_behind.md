@@ -1,17 +1,15 @@
-# A slow link from its relay leaves a follower behind without bound (open)
+# A slow link from its relay left a follower behind without bound
 
-Case: `slow_relay_link_leaves_follower_behind`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+Case: `slow_relay_link_leaves_follower_behind`. Found by a model tester on release 0.3.0.
 
-**Class:** node or client stall
+**How it showed.** The link from a relay to its site peer carried 60% of the log. After 35 s the peer was 20,000 versions behind and its reads timed out, although its own link to the leader was idle.
 
-**Trigger:** one ordinary fault. In sites of 2+2+1 under load, the link from the relay to its site peer carries 60% of the log's rate. The peer's own link to the leader is fast and idle.
+**Cause.** Any progress cleared the suspicion of a relay. Nothing measured how late the entries were.
 
-**Promise:** SITE-6 and SITE-1 (docs/guides/sites.md); a slow relay "loses the role" (internal/replication/fanout/route.go:13).
+**Fix.** The leader times one append at a time from the moment that the relay has it. The route fails once that exceeds the follower's own round trip by 250 ms, for 200 ms. The roles then swap ([510](../decisions/510-judging-a-route.md)). A narrow link from the leader to the relay, which had the same effect, is judged too.
 
-**Observed:** 3 of 3 runs failed. After 35 s the peer was about 20,000 versions behind, its lag grew steadily, and all its default reads got 504. The leader still named the relay. Both controls had no lag. When commits needed that follower, in one run with two nodes killed, the leader fell back and it caught up within 3 s. Nothing was lost.
+**Test.** `TestRandomFaultsOfARoute`, with a narrow link on either hop. Both failed before.
 
-**Cause:** `recordContact` (internal/replication/fanout/route.go:124) clears the suspicion after any progress, and the lenient timeout needs 500 ms without any. `selectRoute` keeps the present relay. The relay itself is current, so it never "falls behind". No rule compares the follower's rate with the log's.
+**Cost.** If the link is slow in both directions, the site gets two copies, and each route is tried again after up to 30 s. Its follower then lags by about a second.
 
-**Elsewhere:** the relay passes entries on uncompressed within a site, so that link needs more bandwidth than the one between sites (690 against 580 kB/s here). A file copy also keeps a slow source (`rebuild_keeps_slow_source`).
-
-**Fix hint:** fail the relay once a relayed follower's lag behind that relay has grown for a second or so.
+**Failed attempt.** With a first backoff of 1 s, the follower had not yet reached its relay's log, so the roles could not swap and the slow route was tried again. It is now 2 s.
