@@ -28,15 +28,16 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 	if report.RequestsElection() && n.state.LeaderID == 0 && term == n.state.Term {
 		// To step the message would end the election that replaces its sender. If the
 		// link has recovered, the response restores the sender's quorum. It acknowledges nothing.
-		if message.GetType() == raftpb.MsgHeartbeat {
+		switch {
+		case message.GetType() == raftpb.MsgHeartbeat:
 			n.outbox.sendEmptyResponse(peerID, term)
-		} else if len(message.Entries) > 0 && n.election.failedRoundCount > 1 {
+		case len(message.Entries) > 0 && n.election.failedRoundCount > 1:
 			// No election succeeds, so this leader may stay, and would send the entries again over links that may be slow.
 			n.stepDeferredAppends(message)
 			n.stepRaft(message)
 			_ = n.raft.ForgetLeader()
 			n.refreshState()
-		} else if len(message.Entries) > 0 {
+		case len(message.Entries) > 0:
 			n.deferAppend(envelope)
 		}
 		return nil
