@@ -12,5 +12,6 @@ Case: `barred_relay_stops_catch_up_of_site_peer`. Found by a model tester on rel
 
 **The setup error in CI.** The case once found no relay within 20 s. Before each pause it waits for a relay, and with 0.3.0 those waits were the backoff: 0.5, 0.7, 1.8, 3.6 and 7.6 s in a run with logs.
 Two more failures make the last wait 30 s, and a host that delays the relay by 15 ms causes them. That run kept no logs, so its two failures are inferred.
+The setup also needs node 1 to stay the leader. On a host that starved all nodes at once, it lost the leadership in two of four runs with logs, and a run without logs found no relay because node 1 did not lead.
 
 **Cost.** If a relay loses power during a catch-up, its peer resumes 500 ms later than before.
