@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -119,34 +120,51 @@ func (filterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
 
 func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return &filterWriter{} }
 
+// keyHashesPerPage is a multiple of probeGroupSize.
+const keyHashesPerPage = 8 << 10
+
+// keyHashPages holds no more than the tables in progress have needed. One growing list per table
+// would keep several times that, and its copies cannot be preempted.
+var keyHashPages = sync.Pool{New: func() any { return new([keyHashesPerPage]uint64) }}
+
 // filterWriter implements pebble.FilterWriter.
 type filterWriter struct {
-	keyHashes       []uint64
+	// pages holds the hashes of keyCount keys.
+	pages           []*[keyHashesPerPage]uint64
+	keyCount        int
 	extraBitsPerKey int
 }
 
 func (w *filterWriter) AddKey(key []byte) {
-	if count := len(w.keyHashes); count == cap(w.keyHashes) {
-		w.keyHashes = slices.Grow(w.keyHashes, 3*count)
+	index := w.keyCount % keyHashesPerPage
+	if index == 0 {
+		w.pages = append(w.pages, keyHashPages.Get().(*[keyHashesPerPage]uint64))
 	}
-	w.keyHashes = append(w.keyHashes, xxhash.Sum64(key))
+	w.pages[len(w.pages)-1][index] = xxhash.Sum64(key)
+	w.keyCount++
 }
 
 func (w *filterWriter) Finish(buffer []byte) []byte {
-	start, blockCount := len(buffer), 1+len(w.keyHashes)*(filterBitsPerKey+w.extraBitsPerKey)/(8*filterBlockBytes)
+	start, blockCount := len(buffer), 1+w.keyCount*(filterBitsPerKey+w.extraBitsPerKey)/(8*filterBlockBytes)
 	buffer = append(buffer, make([]byte, blockCount*filterBlockBytes)...)
-	filter := bloomFilter(buffer[start:])
-	for keyHashes := range slices.Chunk(w.keyHashes, probeGroupSize) {
-		filter.loadBlocks(keyHashes)
-		for _, keyHash := range keyHashes {
+	for index, page := range w.pages {
+		bloomFilter(buffer[start:]).addKeyHashes(page[:min(w.keyCount-index*keyHashesPerPage, keyHashesPerPage)])
+		keyHashPages.Put(page)
+	}
+	w.pages, w.keyCount = nil, 0
+	return buffer
+}
+
+func (f bloomFilter) addKeyHashes(keyHashes []uint64) {
+	for group := range slices.Chunk(keyHashes, probeGroupSize) {
+		f.loadBlocks(group)
+		for _, keyHash := range group {
 			probe := newFilterProbe(keyHash)
-			block := filter.getBlock(&probe)
+			block := f.getBlock(&probe)
 			for index, mask := range probe.masks {
 				word := block[8*index:]
 				binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
 			}
 		}
 	}
-	w.keyHashes = w.keyHashes[:0]
-	return buffer
 }

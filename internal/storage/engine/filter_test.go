@@ -20,7 +20,7 @@ func buildFilter(keyCount int) []byte {
 
 func TestFilterHasNoFalseNegativesAndFewFalsePositives(t *testing.T) {
 	const probeCount = 100_000
-	for _, keyCount := range []int{0, 1, 15, 16, 17, 50_000} {
+	for _, keyCount := range []int{0, 1, 15, 16, 17, keyHashesPerPage, 50_000} {
 		filter := buildFilter(keyCount)
 		falsePositiveCount := 0
 		for index := range keyCount + probeCount {
@@ -49,7 +49,7 @@ func writeOrderedTable(t testing.TB, fs vfs.FS, rowCount, omittedIndex int) {
 		require.NoError(t, writer.AddRow(fmt.Appendf(nil, "key/%09d", index), []byte("value")))
 	}
 	if omittedIndex >= 0 {
-		writer.filter.keyHashes[omittedIndex] = 0
+		writer.filter.pages[0][omittedIndex] = 0
 	}
 	require.NoError(t, writer.Close())
 }
@@ -73,11 +73,13 @@ func BenchmarkLargeFilter(b *testing.B) {
 	reportRowTime := func(b *testing.B) { b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rowCount, "ns/row") }
 	b.Run("finish", func(b *testing.B) {
 		writer := filterWriter{extraBitsPerKey: ingestedExtraBitsPerKey}
-		for index := range rowCount {
-			writer.AddKey(formatFilterKey(index))
-		}
 		var filter []byte
-		for keyHashes := writer.keyHashes; b.Loop(); writer.keyHashes = keyHashes {
+		for b.Loop() {
+			b.StopTimer()
+			for index := range rowCount {
+				writer.AddKey(formatFilterKey(index))
+			}
+			b.StartTimer()
 			filter = writer.Finish(filter[:0])
 		}
 		reportRowTime(b)

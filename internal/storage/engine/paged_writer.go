@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,9 +63,6 @@ type unindexedBlock struct {
 	blockLocations
 }
 
-// keyHashBuffers saves each table from growing a list of megabytes, which cannot be preempted.
-var keyHashBuffers = sync.Pool{New: func() any { return new([]uint64) }}
-
 // CreateTable starts a paged table at path, for Ingest, with the bytes of a delta of cluster version 2.
 func CreateTable(fs vfs.FS, path string) (TableWriter, error) {
 	return createPagedTable(fs, path, &pagedWriter{id: deriveTableID(fs.PathBase(path)), storesFingerprints: true}, ingestedExtraBitsPerKey)
@@ -90,7 +86,7 @@ func createPagedTable(fs vfs.FS, path string, w *pagedWriter, extraBitsPerKey in
 	if w.file, err = createBufferedFile(fs, path, host.TableCategory); err != nil {
 		return nil, err
 	}
-	w.filter = filterWriter{*keyHashBuffers.Get().(*[]uint64), extraBitsPerKey}
+	w.filter = filterWriter{extraBitsPerKey: extraBitsPerKey}
 	return w, nil
 }
 
@@ -226,8 +222,6 @@ func (w *pagedWriter) Close() error {
 		top.addRow(block.lastKey, w.writePlainBlock(block.content).appendEncoding(nil))
 	}
 	w.footer.Filter = w.writePlainBlock(w.filter.Finish(nil))
-	keyHashBuffers.Put(new(w.filter.keyHashes))
-	w.filter.keyHashes = nil
 	w.footer.TopIndex = w.writePlainBlock(top.content)
 	tree, root := w.hashTree.encodeTree()
 	w.writeBytes(tree)
