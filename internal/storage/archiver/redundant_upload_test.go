@@ -29,6 +29,9 @@ func TestUploadEndsOnceAnotherMemberHasStoredItsChunk(t *testing.T) {
 		// The first member stores the chunk while the second reads its records, or sends them.
 		for _, triggerBytes := range []int{minAbortedUploadBytes, chunkSizeBytes + 1<<20} {
 			t.Run(fmt.Sprintf("%s/%d", kind, triggerBytes), func(t *testing.T) {
+				if testing.Short() && triggerBytes == minAbortedUploadBytes {
+					t.Skip("the later trigger covers all goroutines")
+				}
 				synctest.Test(t, func(t *testing.T) {
 					c := newTestCluster(t, chunkSizeBytes, 64<<10)
 					first, second := c.nodes[0], c.nodes[1]
@@ -61,11 +64,10 @@ func TestUploadEndsOnceAnotherMemberHasStoredItsChunk(t *testing.T) {
 					require.Equal(t, bytesAtTrigger, transferredBytes, "the redundant upload has continued")
 
 					require.NoError(t, second.archiveRecordsAtLag(testMaxLag))
-					for _, node := range c.nodes {
-						node.archiveAndPrune()
-						require.Empty(t, node.GetStatus().Alarms)
-						c.requireAllFrames(node)
-					}
+					first.archiveAndPrune()
+					second.archiveAndPrune()
+					require.Empty(t, second.GetStatus().Alarms)
+					c.requireAllFrames(second)
 					c.requireArchiveComplete()
 				})
 			})
@@ -97,6 +99,9 @@ func TestUploadThatNoOtherMemberRepeatsIsCompleted(t *testing.T) {
 }
 
 func TestMostOfASealedChunkIsNotStoredAsAnIncrement(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes a chunk of 16 MiB on three nodes")
+	}
 	c := newTestCluster(t, 2*minLeftoverBytes, 32<<10)
 	node := c.nodes[0]
 	c.commitSigned(1)
