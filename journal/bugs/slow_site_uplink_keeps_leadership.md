@@ -13,4 +13,4 @@ A new leader also inherits its predecessor's peak throughput. That covers the si
 
 **Cost.** Heartbeats under load carry about six more bytes. An excluded voter that alone has the longest log starts its campaign later.
 
-**What remains.** The detection reads the leader's outbound queues. If only the links towards a leader with a `leader_priority` are slow, it keeps the leadership; that was not run on processes.
+**Sibling.** [Slow links towards the leader](slow_inbound_links_keep_leadership.md) had the same effect.

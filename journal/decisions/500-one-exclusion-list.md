@@ -34,3 +34,8 @@ The machine was shared. The figures before are the testers'.
 The backoff after losses returned the leadership to it at 15 s, and it was excluded 6 s later.
 
 The test narrows only the outbound direction. With both directions narrowed, the simulator's control stream towards the leader built a queue of 20 s, apparently because its link meter does not delay acknowledgements behind that queue. The process case narrows both.
+
+## Not solved
+
+One of three benchmark runs had [a second election](365-figures-of-release-0.3.0.md) after the loss of the leader's site. Sixteen simulated losses under a light load had one election each, so its cause is still unknown.
+The false suspicions under steal time that a model tester saw on virtual machines were not reproduced, and no timeout was changed.

@@ -35,6 +35,7 @@ const (
 const (
 	exclusionsField protowire.Number = 1040 + iota
 	peakThroughputField
+	requestRateField
 )
 
 // Envelope is a Raft message and what travels with it.
@@ -61,6 +62,8 @@ type hints struct {
 	report       detector.Report
 	// receivedIndex is the end of a follower's log, synced or not. Only its response to a heartbeat has it.
 	receivedIndex cluster.LogIndex
+	// requestBytesPerSecond is a follower's detector.Detector.GetQueuedRequestRate. Only its response to a heartbeat has it.
+	requestBytesPerSecond uint64
 	// heartbeatTime is when the leader sent a heartbeat, since the start of its leadership. The response repeats it.
 	heartbeatTime time.Duration
 	// The remaining hints are meaningful from a leader.
@@ -107,6 +110,7 @@ func (e *Envelope) encode() (head, tail []byte) {
 		buffer = append(appendBytesHead(buffer, siteReportField, len(e.siteReport)), e.siteReport...)
 	}
 	buffer = appendExtension(buffer, peakThroughputField, e.hints.peakBytesPerSecond)
+	buffer = appendExtension(buffer, requestRateField, e.hints.requestBytesPerSecond)
 	if len(e.exclusions) > 0 {
 		buffer = append(appendBytesHead(buffer, exclusionsField, len(e.exclusions)), e.exclusions...)
 	}
@@ -173,6 +177,8 @@ func (e *Envelope) readExtensions(fields []byte) {
 				e.hints.isRequestedTransfer = value != 0
 			case heartbeatTimeField:
 				e.hints.heartbeatTime = time.Duration(value) * time.Microsecond
+			case requestRateField:
+				e.hints.requestBytesPerSecond = value
 			case peakThroughputField:
 				e.hints.peakBytesPerSecond = value
 			case receivedIndexField:

@@ -198,6 +198,7 @@ func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
 		envelope.hints.peakBytesPerSecond = n.leadership.succession.saturation.GetProvenThroughput()
 	case raftpb.MsgHeartbeatResp:
 		envelope.hints.receivedIndex, envelope.hints.heartbeatTime = n.disk.lastPosition.Index, o.heartbeatTime
+		envelope.hints.requestBytesPerSecond = n.detector.GetQueuedRequestRate()
 	case raftpb.MsgTimeoutNow:
 		envelope.hints.isRequestedTransfer = n.leadership.succession.lastTransferReason == reasonRequest
 	default:

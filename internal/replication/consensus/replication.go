@@ -87,6 +87,7 @@ func (l *leadership) recordResponse(followerID ledger.NodeID, envelope *Envelope
 		l.appendTimers.recordAcknowledgement(followerID, cluster.LogIndex(message.GetIndex()), n.now)
 		n.getSender().RecordAcknowledgement(followerID, cluster.LogIndex(message.GetIndex()))
 	case message.GetType() == raftpb.MsgHeartbeatResp:
+		n.detector.RecordQueuedRequestRate(followerID, envelope.hints.requestBytesPerSecond)
 		var sentAt time.Time
 		if elapsed := envelope.hints.heartbeatTime; elapsed > 0 && elapsed <= n.now.Sub(l.startedAt) {
 			sentAt = l.startedAt.Add(elapsed)

@@ -113,7 +113,9 @@ type peer struct {
 	flags Flags
 	// sampledBytes had been delivered at the last sample of the SaturationMonitor.
 	sampledBytes uint64
-	probe        pathProbe
+	// requestBytesPerSecond is the follower's last GetQueuedRequestRate.
+	requestBytesPerSecond uint64
+	probe                 pathProbe
 	// lastQueryAt outlives a probe.
 	lastQueryAt time.Time
 	estimate    linkmeter.Estimate
@@ -202,7 +204,7 @@ func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
 		d.pacer.restartSample(d.round.now)
 		for _, member := range d.peers {
 			member.link.forgetContact()
-			member.flags = 0
+			member.flags, member.requestBytesPerSecond = 0, 0
 		}
 		// A starved predecessor must go on refusing its clients.
 		if d.leader.report.Flags&FlagHealthyMajority != 0 {

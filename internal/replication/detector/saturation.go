@@ -88,10 +88,37 @@ func (m *SaturationMonitor) WasRecentlySaturated() bool {
 	return !m.mayShareCause && m.detector.round.now.Sub(m.lastSaturatedAt) < recentSampleCount*throughputPeriod
 }
 
-// HasLongQueue reports whether the data for a peer waits long enough to limit the commits.
+// GetQueuedRequestRate runs on a follower. It returns the bytes per second of its link to the leader while requests wait for that link, and otherwise 0.
+func (d *Detector) GetQueuedRequestRate() uint64 {
+	if leader := d.findPeer(d.leaderID); leader != nil && leader.estimate.IsSaturated && leader.estimate.QueueDelay >= minQueueDelay {
+		return max(uint64(leader.estimate.BytesPerSecond), 1)
+	}
+	return 0
+}
+
+// RecordQueuedRequestRate takes a follower's GetQueuedRequestRate.
+func (d *Detector) RecordQueuedRequestRate(peerID ledger.NodeID, bytesPerSecond uint64) {
+	if member := d.findPeer(peerID); member != nil {
+		member.requestBytesPerSecond = bytesPerSecond
+	}
+}
+
+// sumQueuedRequestRates also reports whether every majority has a follower whose requests wait for its link. Those links
+// starve the log without any queue on the leader. A minority's queues more likely result from its own uplink.
+func (d *Detector) sumQueuedRequestRates() (bytesPerSecond float64, areRequestsLimited bool) {
+	isQueued := func(member *peer) bool { return member.requestBytesPerSecond > 0 && d.IsResponsive(member.id) }
+	for _, member := range d.peers {
+		if isQueued(member) {
+			bytesPerSecond += float64(member.requestBytesPerSecond)
+		}
+	}
+	return bytesPerSecond, !d.isMajority(true, func(member *peer) bool { return !isQueued(member) })
+}
+
+// HasLongQueue reports whether the data for a follower, or its requests, wait long enough to limit the commits.
 func (d *Detector) HasLongQueue(peerID ledger.NodeID) bool {
 	member := d.findPeer(peerID)
-	return member != nil && member.estimate.QueueDelay >= minQueueDelay
+	return member != nil && (member.estimate.QueueDelay >= minQueueDelay || member.requestBytesPerSecond > 0)
 }
 
 // CheckProgress runs in each round of the leader. After SaturatedLinks, the leader's messages ask its followers for an election.
@@ -118,6 +145,10 @@ func (m *SaturationMonitor) CheckProgress(progress Progress, getFirstHopID func(
 	isLimited := progress.CommitIndex < progress.LastIndex && !d.isMajority(true, func(member *peer) bool {
 		return isResponsive(member) && cmp.Or(d.findPeer(getFirstHopID(member.id)), member).estimate.QueueDelay < minQueueDelay
 	})
+	if requestRate, areRequestsLimited := d.sumQueuedRequestRates(); areRequestsLimited && !isLimited {
+		// The leader's own clients may still be served well, which the rate of its log shows.
+		isLimited, queuedRate = true, max(requestRate, highestRate)
+	}
 	if !isLimited {
 		m.peakBytesPerSecond *= math.Exp2(-float64(elapsed) / float64(throughputHalfLife))
 		m.mayShareCause = m.mayShareCause && highestRate < minLinkBytesPerSecond

@@ -22,8 +22,8 @@ func TestRepeatedExclusionsLastLongerUntilTheyAreForgotten(t *testing.T) {
 		require.False(t, exclusions.IsExcluded(2, now.Add(-time.Millisecond)))
 		require.False(t, exclusions.IsExcluded(1, now))
 	}
-	for _, minutes := range []time.Duration{2, 4, 8, 16, 32, 32} {
-		requireDuration(minutes * time.Minute)
+	for _, minutes := range []int{2, 4, 8, 16, 32, 32} {
+		requireDuration(time.Duration(minutes) * time.Minute)
 	}
 	now = now.Add(exclusionMemory + time.Second)
 	requireDuration(2 * time.Minute)

@@ -11,6 +11,8 @@ func init() {
 			replaceText(exclusions, "n.ExcludeVoter(targetID, sites.FailedTransfer)", "")),
 		newSimulationMutation("exclusions/target-needs-no-majority", "TestPlacementOmitsAPreferredVoterWithoutAMajority", "the transfers",
 			replaceText("replication/sites/map.go", "reachedCount < min(majority, len(voters))", "reachedCount < 0")),
+		newElectionUnitMutation("exclusions/request-queues-are-ignored", "./internal/replication/detector", "TestOnlySlowRequestLinksOfEveryMajorityReplaceTheLeader", "the requests for an election",
+			replaceText("replication/detector/saturation.go", "areRequestsLimited && !isLimited", "areRequestsLimited && false")),
 		newElectionUnitMutation("exclusions/delays-sustain-them", "./internal/replication/sites", "TestExclusionReachesEveryNodeAndExpiresDespiteDelays", "has not expired",
 			replaceText("replication/sites/exclusions.go", "(isLeader || entry.isOwn)", "true")),
 	)
