@@ -11,6 +11,6 @@ A new leader also inherits its predecessor's peak throughput. That covers the si
 
 **Test.** The seeded `TestFastMajorityLeadsAndServesTheFullRate`.
 
-**Cost.** Heartbeats under load carry about six more bytes. An excluded voter that alone has the longest log starts its campaign later.
+**Cost.** One heartbeat a second carries about six more bytes. An excluded voter that alone has the longest log starts its campaign later.
 
 **Sibling.** [Slow links towards the leader](slow_inbound_links_keep_leadership.md) had the same effect.

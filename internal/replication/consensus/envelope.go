@@ -72,7 +72,7 @@ type hints struct {
 	successorID       ledger.NodeID
 	// isRequestedTransfer is set in a MsgTimeoutNow that follows TransferLeadership.
 	isRequestedTransfer bool
-	// peakBytesPerSecond is the result of detector.SaturationMonitor.GetProvenThroughput. Only a heartbeat has it.
+	// peakBytesPerSecond is detector.SaturationMonitor.GetProvenThroughput plus 1, or 0 if absent. Only a heartbeat has it.
 	peakBytesPerSecond uint64
 }
 

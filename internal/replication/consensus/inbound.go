@@ -96,7 +96,9 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.election.recordLeaderContact(peerID, envelope.hints.successorID)
 		if message.GetType() == raftpb.MsgHeartbeat {
 			n.outbox.heartbeatTime = envelope.hints.heartbeatTime
-			n.detector.RecordLeaderThroughput(envelope.hints.peakBytesPerSecond)
+		}
+		if peak := envelope.hints.peakBytesPerSecond; peak > 0 {
+			n.detector.RecordLeaderThroughput(peak - 1)
 		}
 		n.replicatedIndex = envelope.hints.replicatedIndex
 		n.applied.recordLeaderIndex(term, envelope.hints.appliedIndex)

@@ -23,6 +23,8 @@ type pacedFollower struct {
 	id                            ledger.NodeID
 	appendSentAt, heartbeatSentAt time.Time
 	heartbeatFlags                detector.Flags
+	// sentPeakBytesPerSecond is the last hints.peakBytesPerSecond that was not 0.
+	sentPeakBytesPerSecond uint64
 	// notice is nil unless a commit notice is deferred until noticeDueAt.
 	notice      *raftpb.Message
 	noticeDueAt time.Time
@@ -42,6 +44,16 @@ func (l *leadership) getPacedFollower(id ledger.NodeID) *pacedFollower {
 	}
 	l.pacedFollowers = append(l.pacedFollowers, &pacedFollower{id: id})
 	return l.pacedFollowers[len(l.pacedFollowers)-1]
+}
+
+// takePeakThroughput returns hints.peakBytesPerSecond for a heartbeat. The value changes once per sample, so most heartbeats omit it.
+func (l *leadership) takePeakThroughput(followerID ledger.NodeID) uint64 {
+	follower, peak := l.getPacedFollower(followerID), l.succession.saturation.GetProvenThroughput()+1
+	if peak == follower.sentPeakBytesPerSecond {
+		return 0
+	}
+	follower.sentPeakBytesPerSecond = peak
+	return peak
 }
 
 // withholdMessage reports whether it has dropped or deferred message.

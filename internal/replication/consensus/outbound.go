@@ -195,7 +195,7 @@ func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		envelope.hints.heartbeatTime = n.now.Sub(n.leadership.startedAt)
-		envelope.hints.peakBytesPerSecond = n.leadership.succession.saturation.GetProvenThroughput()
+		envelope.hints.peakBytesPerSecond = n.leadership.takePeakThroughput(ledger.NodeID(message.GetTo()))
 	case raftpb.MsgHeartbeatResp:
 		envelope.hints.receivedIndex, envelope.hints.heartbeatTime = n.disk.lastPosition.Index, o.heartbeatTime
 		envelope.hints.requestBytesPerSecond = n.detector.GetQueuedRequestRate()
