@@ -10,9 +10,9 @@ import (
 // A leader that does not run delays the writes of all nodes alike, so its peers are no reference. It is compared with the earlier samples of its
 // own leadership instead. An overload raises its CPU usage, and a successor has no such samples, so no cause moves the leadership twice.
 const (
-	// A leader's sample is slow if its loop was late for minLeaderStallShare of it, and the mean has risen by leaderLatencyFactor
-	// without a rise of the CPU usage by maxLeaderUsageFactor.
-	minLeaderStallShare  = 0.25
+	// A sample is stalled if the loop was late for minSampleStallShare of it.
+	minSampleStallShare = 0.25
+	// A leader's stalled sample is slow if the mean has risen by leaderLatencyFactor, without a rise of the CPU usage by maxLeaderUsageFactor.
 	leaderLatencyFactor  = 2
 	maxLeaderUsageFactor = 1.1
 	// baselineSampleCount is the inverse of the weight of one sample in a leaderBaseline.
@@ -33,6 +33,10 @@ func (s *sampleStalls) recordRound(current round) {
 		s.totalDuration, s.squareSum = s.totalDuration+current.delay, s.squareSum+current.delay.Seconds()*current.delay.Seconds()
 	}
 	s.lastRoundAt = current.now
+}
+
+func (s *sampleStalls) isStalled(elapsed time.Duration) bool {
+	return float64(s.totalDuration) >= minSampleStallShare*float64(elapsed)
 }
 
 // getArrivalWait estimates the mean time for which a request waits in a socket, or outside a virtual machine, where no timer of the node sees it.
@@ -65,7 +69,7 @@ func (d *Detector) checkLeaderSample(sample WriteSample, elapsed time.Duration) 
 	if baseline.sampleStartCPUTime = cpuTime; sample.Count < minReferenceWriteCount {
 		return false
 	}
-	if float64(d.writes.stalls.totalDuration) < minLeaderStallShare*float64(elapsed) {
+	if !d.writes.stalls.isStalled(elapsed) {
 		baseline.latency, baseline.cores = cmp.Or(baseline.latency, sample.getMean()), cmp.Or(baseline.cores, cores)
 		baseline.latency += (sample.getMean() - baseline.latency) / baselineSampleCount
 		baseline.cores += (cores - baseline.cores) / baselineSampleCount
@@ -76,5 +80,5 @@ func (d *Detector) checkLeaderSample(sample WriteSample, elapsed time.Duration) 
 		return d.pacer.needsKeepAlives() && member.flags&FlagDelayed == 0 && d.IsConnected(member.id)
 	}
 	return baseline.latency > 0 && cores <= maxLeaderUsageFactor*baseline.cores && d.isMajority(false, isUndelayed) &&
-		sample.exceedsReference(baseline.latency, leaderLatencyFactor, 0)
+		sample.getMean() > leaderLatencyFactor*baseline.latency
 }

@@ -89,6 +89,8 @@ type peerWrites struct {
 	// latency is 0 if the peer serves too few writes.
 	latency                time.Duration
 	answeredAt, slowSeenAt time.Time
+	// distance is the round trip to the peer without queues. It does not rise in a stalled sample, whose round trips include this node's own stalls.
+	distance time.Duration
 }
 
 // RecordWrites adds the small writes that this node has answered, or that have timed out, since the last call.
@@ -107,6 +109,11 @@ func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 	}
 	ended, judged := m.samples[0], m.samples[1]
 	ended.TotalDuration += time.Duration(ended.Count) * m.stalls.getArrivalWait(elapsed)
+	for _, member := range d.peers {
+		if roundTrip := member.estimate.MinRoundTrip; roundTrip > 0 && (roundTrip < member.writes.distance || !m.stalls.isStalled(elapsed)) {
+			member.writes.distance = roundTrip
+		}
+	}
 	isStalledLeader := d.checkLeaderSample(ended, elapsed)
 	m.samples, m.sampleStartAt, m.stalls = [3]WriteSample{{}, ended, judged}, now, sampleStalls{lastRoundAt: now}
 	d.judgeWriteSample(judged, isStalledLeader)
@@ -133,7 +140,7 @@ func (d *Detector) judgeWriteSample(sample WriteSample, isStalledLeader bool) {
 	isSlowSample := isStalledLeader || hasReference && sample.exceedsReference(reference, factor, d.getLeaderDistance())
 	if isSlowSample {
 		m.score = min(m.score+slowSampleScore, minSlowScore)
-	} else {
+	} else if sample.Count > 0 || !d.holdsWrites { // A write that outlasts a sample is no sign of health.
 		m.score = max(m.score-1, 0)
 	}
 	if !d.HasSlowWrites() && m.score == minSlowScore {
@@ -184,7 +191,7 @@ func (d *Detector) getReferenceLatency() (reference time.Duration, hasReference 
 func (d *Detector) getLeaderDistance() (distance time.Duration) {
 	for _, member := range d.peers {
 		if member.id == d.leaderID || member.id == d.router.route.RelayID {
-			distance += member.estimate.MinRoundTrip
+			distance += member.writes.distance
 		}
 	}
 	return distance

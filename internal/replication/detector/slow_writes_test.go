@@ -218,6 +218,9 @@ func TestStallsOfAFollowerCountTowardsItsWrites(t *testing.T) {
 	m := newWriteModel(t, 5, 1)
 	stalled := m.nodes[2]
 	stalled.roundDelay = writeModelStep / 2
+	m.runFor(writeSampleDuration)
+	// The stalls also raise the node's estimate of its round trips, which its writes do not show.
+	stalled.distance, stalled.latency = time.Second, stalled.latency-time.Second
 	m.runFor(5 * time.Second)
 	require.True(t, stalled.IsSheddingWriters(), "whether the stalled follower sheds")
 

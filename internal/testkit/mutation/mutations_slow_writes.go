@@ -14,7 +14,7 @@ func init() {
 		return mutation{name: "slow-writes/" + name, edits: []overlay.Replacement{edit}, packagePath: "./internal/" + packagePath, test: test, expectedFailure: expectedFailure}
 	}
 	registerMutations(
-		newMutation("distance-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "distance += member.estimate.MinRoundTrip", "")),
+		newMutation("distance-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "distance += member.writes.distance", "")),
 		newMutation("one-stall-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "minSlowScore = 2, 6", "minSlowScore = 2, 4")),
 		newMutation("majority-sheds", "replication/detector", "TestAtMostAMinorityStaysSlow", "the highest number of slow nodes",
 			replaceText(monitor, "latency = slowPeerLatency\n\t} else", "latency = 0\n\t} else")),
@@ -24,6 +24,8 @@ func init() {
 			replaceText("replication/detector/detector.go", " || d.HasSlowWrites()", "")),
 		newMutation("socket-wait-ignored", "replication/detector", "TestStallsOfAFollowerCountTowardsItsWrites", "whether the stalled follower sheds",
 			replaceText(monitor, "m.stalls.getArrivalWait(elapsed)", "0")),
+		newMutation("stalls-count-as-distance", "replication/detector", "TestStallsOfAFollowerCountTowardsItsWrites", "whether the stalled follower sheds",
+			replaceText(monitor, "!m.stalls.isStalled(elapsed)", "true")),
 		newMutation("overload-moves-leadership", "replication/detector", "TestStalledLeaderIsComparedWithItsEarlierSamples", "overload: whether the leader",
 			replaceText("replication/detector/sample_stalls.go", "maxLeaderUsageFactor = 1.1", "maxLeaderUsageFactor = 100")),
 		newMutation("only-node-refuses", "server/admission", "TestClientWithoutAnotherNodeIsServedDuringShedding", "two refusals in a row",
