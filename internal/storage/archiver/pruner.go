@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -122,9 +123,13 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		// name is a run of missing files.
 		return nil, errors.Join(fmt.Errorf("this node attested chunk %s, and lists %s", own.Name, name), p.Chunks.VerifyChunk(name.FirstVersion, nil))
 	}
-	// This node's key may have signed own for another history. The read of the archived object paces the local read.
+	// This node's key may have signed own for another history.
 	local := p.Chunks.FindAttestation(name)
 	if local == nil {
+		if err := p.compareWithoutLocalRead(ctx, own); err == nil || ctx.Err() != nil || objectstore.IsRequestFailure(err) {
+			return own, err
+		}
+		// The local file shows which of the two copies differs.
 		local = new(ledger.ChunkAttestation)
 		if _, err := p.newChunkSource(name, local, nil)(io.Discard); err != nil {
 			// Without an authentic local chunk, only the Merkle tree identifies the history of the object.
@@ -136,6 +141,35 @@ func (p *pruner) verifyArchivedCopy(ctx context.Context, name ledger.ChunkName) 
 		return nil, fmt.Errorf("%w: this node's attestation of chunk %s does not match its local chunk", archive.ErrDamaged, name)
 	}
 	return own, p.archive.VerifyChunk(objectstore.WithDurableReads(ctx), own, p.throttle)
+}
+
+// compareWithoutLocalRead succeeds only if the object has the bytes of the intact local chunk, whose hashes a restart has discarded.
+// The header and the records determine those bytes, and the Merkle tree in memory covers the records.
+func (p *pruner) compareWithoutLocalRead(ctx context.Context, own *ledger.ChunkAttestation) error {
+	header, err := p.Chunks.ReadChunkHeader(own.Name.FirstVersion)
+	if err != nil {
+		return err
+	}
+	expected := p.Chunks.EncodeChunkHeader(&header)
+	actual := prefixWriter{prefix: make([]byte, 0, len(expected))}
+	reader, durableContext := &scrubber{session: p.session, throttle: p.throttle}, objectstore.WithDurableReads(ctx)
+	if err := reader.copyAuthenticChunk(durableContext, own, &actual); err != nil {
+		return err
+	}
+	if !bytes.Equal(actual.prefix, expected) {
+		return fmt.Errorf("%w: the header of chunk %s differs from the local one", archive.ErrDamaged, own.Name)
+	}
+	return nil
+}
+
+// prefixWriter keeps as many bytes as prefix has capacity, and discards the rest.
+type prefixWriter struct {
+	prefix []byte
+}
+
+func (w *prefixWriter) Write(data []byte) (int, error) {
+	w.prefix = append(w.prefix, data[:min(len(data), cap(w.prefix)-len(w.prefix))]...)
+	return len(data), nil
 }
 
 // removeDetachedChunks deletes each detached file that is a prefix of its archived chunk.

@@ -200,12 +200,17 @@ func (s *scrubber) verifyArchivedChunk(ctx context.Context, version ledger.Versi
 
 // authenticateChunk compares the object with its attestation and, because that is one member's word, with this node's Merkle tree.
 func (s *scrubber) authenticateChunk(ctx context.Context, attestation *ledger.ChunkAttestation) error {
+	return s.copyAuthenticChunk(ctx, attestation, io.Discard)
+}
+
+// copyAuthenticChunk is authenticateChunk, and also writes the content to destination, which is authentic only after a success.
+func (s *scrubber) copyAuthenticChunk(ctx context.Context, attestation *ledger.ChunkAttestation, destination io.Writer) error {
 	content, output := io.Pipe()
 	var comparison errgroup.Group
 	comparison.Go(func() error {
 		defer func() { _ = output.Close() }() // It returns nil.
 		return s.archive.UseChunkObject(attestation.Name, func(objectName string) error {
-			return s.archive.CopyVerifiedContent(ctx, objectName, archive.GetAttestedDigest(attestation), output, s.throttle)
+			return s.archive.CopyVerifiedContent(ctx, objectName, archive.GetAttestedDigest(attestation), io.MultiWriter(destination, output), s.throttle)
 		})
 	})
 	err := s.Chunks.AuthenticateCopy(attestation.Name, content)

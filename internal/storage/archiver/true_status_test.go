@@ -325,6 +325,8 @@ func (b *durabilityBucket) ReadObject(ctx context.Context, name string, offset, 
 
 func TestChunkIsPrunedOnlyAfterADurableRead(t *testing.T) {
 	c := newTestCluster(t, 4096, 600)
+	// The first chunk was begun earlier, so the node lacks its hashes as after a restart.
+	c.nodes[0].Chunks.EnableAttestations()
 	c.commitSnapshots(4)
 	node, sealed := c.nodes[0], c.nodes[0].Chunks.ListSealedChunks()
 	require.NoError(t, node.runUntilIdle(node.archiveChunks))
