@@ -49,3 +49,23 @@ func TestChangeToARelayRepeatsTheEntriesThatItWouldOvertake(t *testing.T) {
 	require.Equal(t, ledger.NodeID(3), last.relayID)
 	require.Zero(t, last.GetIndex(), "the predecessor of the first relayed append")
 }
+
+// The link delivers 1 MB/s, and nothing within this test.
+func TestUrgentBacklogFormsABoundedQueue(t *testing.T) {
+	const entryCount, entryBytes = 400, 10_000
+	l := newTestLeader(entryCount, entryBytes)
+	l.round.AppliedIndex, l.round.IsBacklogUrgent = entryCount, true
+	l.options.GetLinkEstimate = func(ledger.NodeID) (link linkmeter.Estimate) {
+		for _, message := range l.sent {
+			link.PendingBytes += len(message.Entries) * entryBytes
+		}
+		link.QueueDelay = time.Duration(link.PendingBytes) * time.Microsecond
+		return link
+	}
+	l.RecordHeartbeatResponse(2, 0, l.round.Now)
+	l.RecordAcknowledgement(2, 0)
+	l.enqueueEntries(2, 0, 0)
+	l.RecordAcknowledgement(2, 0)
+	l.enqueueEntries(2, 0, entryCount)
+	require.InDelta(t, maxUrgentQueueDelay.Microseconds(), l.flushBytes(), entryBytes, "the queued bytes")
+}

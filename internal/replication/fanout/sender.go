@@ -35,6 +35,9 @@ const (
 	// Below minQueueBytes, that delay may only show a long round trip or a link that was idle.
 	minQueueBytes = 64 << 10
 	maxQueueDelay = 50 * time.Millisecond
+	// While commits wait, the queue to another site may reach maxUrgentQueueDelay, which keeps the link full. A longer one would outlast
+	// a brief stall by seconds, and the orders for the relay's site peers wait in it.
+	maxUrgentQueueDelay = 200 * time.Millisecond
 	// Under load, old entries cross a link once per backlogInterval. Larger appends compress better, and need fewer headers and relay orders.
 	backlogInterval = 2 * time.Millisecond
 )
@@ -264,14 +267,18 @@ func (s *Sender) takeAllowance(follower *stream, route route) (count, windowByte
 	if link.MaxPendingBytes > 0 {
 		maxBytes = min(maxBytes, link.MaxPendingBytes)
 	}
+	hasQueue := func(maxDelay time.Duration) bool {
+		return route.relay == nil && link.PendingBytes >= minQueueBytes && link.QueueDelay > maxDelay+link.MinRoundTrip
+	}
 	for _, entry := range follower.entries[follower.sentCount:] {
 		index, sizeBytes := cluster.LogIndex(entry.GetIndex()), len(entry.Data)
 		if totalBytes += sizeBytes; index > route.lastIndex || count > 0 && totalBytes > maxBytes {
 			break
 		}
 		switch {
-		case index > s.round.AppliedIndex || s.round.IsBacklogUrgent:
-		case route.relay == nil && link.PendingBytes >= minQueueBytes && link.QueueDelay > maxQueueDelay+link.MinRoundTrip:
+		case index > s.round.AppliedIndex:
+		case s.round.IsBacklogUrgent && (!follower.isRemote || !hasQueue(maxUrgentQueueDelay)):
+		case hasQueue(maxQueueDelay):
 			// A restart forgets the appends in flight, but the transport still has them.
 			follower.isPaced = true
 			return count, windowBytes
