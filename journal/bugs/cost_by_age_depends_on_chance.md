@@ -9,7 +9,8 @@
 | Verification of a range | A bug of the product, described below. Runs took 12 to 28 listings without it, and 56 to 80 with it. A young ledger with 12 allows the old one 64 | `Verify` no longer searches |
 | Get as of a version | The search followed the distance to the key's last write, which the order of 16 goroutines decided. Runs took 28 to 70 listings | The key's write precedes the version by 17 writes at both ages |
 
-Only the first was seen to fail. In the run that logged the requests, the second came within 10 listings of its limit.
+After the fixes the test passed 6 of 6 runs under the same load, with 19 and 20 listings for the verifications that were examined.
+Only the first cause was seen to fail. In the run that logged the requests, the second came within 10 listings of its limit.
 
 A first attempt read the ledger's first key as of that version, and failed every run: that search read the whole ledger before the version, presumably because the archive no longer had a snapshot so old.
 

@@ -15,7 +15,7 @@ The three cases still fail with release 0.3.0.
 ## Seen only under overload, and unchanged
 
 At a load average of 150 to 200 on 32 cores, `TestDrillOfALostSite` reached its timeout of 3 minutes in 1 of 3 runs. Six further runs passed in 55 to 77 s, and pruned within seconds.
-In one run of the 175 required cases in the directories 12 to 24, `closed_java_clients_keep_threads` and `delete_prefix_skips_keys_after_promotion` reached their timeouts. The others passed.
+In one run of the 175 required cases in the directories 12 to 24, `closed_java_clients_keep_threads` and `delete_prefix_skips_keys_after_promotion` reached their timeouts. The others passed, and so did those two at a load average of 90, in under 40 s.
 
 ## Little margin
 
