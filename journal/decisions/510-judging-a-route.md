@@ -28,12 +28,17 @@ A silent relay is not barred, since silence already excludes it. Followers with 
 - A first backoff of 1 s for a slow route ended before the follower had reached its relay's log. It is 2 s.
 - A change to a relay could overtake the entries on the old route, which makes the follower reject them. Those are now repeated through the relay.
 
+## The queue of an urgent backlog
+
+The control of the barred relay's case failed once on a starved host. In traces of further runs, a brief stall of the commits had lifted the pacing, and 15 MB entered the relay's queue at once. The orders for its site peer waited behind them for 5 s.
+An urgent backlog now forms a queue of at most 200 ms to another site (`TestUrgentBacklogFormsABoundedQueue`).
+
 ## A site's return
 
     ledgerkv bench --local --tls --rate 3000 --terminals 400 --keys 10000 --warmup 3s --sites 2+2+1 --link rtt=10ms,jitter=1ms,mbit=18 --outage b --outage-start 3s --outage-duration 20s --duration 100s
 
 This is a tenth of the load, on the link that the guide gives it. The guide states 2.5 times the outage, so 50 s. In place of steal time, a script stopped one of the two returning nodes for 80 ms every 1 to 3 s.
-All six runs ran side by side, on a host with a load average above 100, and passed their checks. The new build lacked the three changes of the section above.
+All six runs ran side by side, on a host with a load average above 100, and passed their checks. The new build lacked the changes of the two sections above.
 
 | Seconds until current | Before | After |
 |---|---|---|
@@ -41,4 +46,5 @@ All six runs ran side by side, on a host with a load average above 100, and pass
 | With pauses | Not within 77, with 77% of the lag left | 37.0 |
 | With other pauses | 46.8 | 40.2 |
 
-FULLRATE
+**The full rate is not established.** One pair at 30,000 handoffs a second on 150 Mbit/s, with an outage of 12 s, overloaded the host and is invalid. Both builds committed 22,000 a second, and cleared at most 14% of the lag in 40 s although the link was 60% full.
+The likely reason is that the window takes a starved host's delays for a queue, and then allows only as many old bytes as the log gains. An outage of three minutes was not run.
