@@ -12,3 +12,5 @@ the leader asks for an election and is [excluded](../decisions/500-one-exclusion
 **Tests.** `detector/TestOnlySlowRequestLinksOfEveryMajorityReplaceTheLeader` and the mutation `exclusions/request-queues-are-ignored`. Only the case covers the path from the follower to the leader.
 
 **Cost.** The leader cannot tell its slow downlink from slow uplinks of most followers. No fast majority exists then, and the election is needless; the next leader waits five minutes before another.
+
+**Failed attempt.** The first version reported the link's present queue and its highest recent rate, and the case failed in 1 of 16 runs. The queue drains in bursts, and each dip restarted the leader's timeout. A follower now reports the mean of a second.

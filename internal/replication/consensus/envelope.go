@@ -62,7 +62,7 @@ type hints struct {
 	report       detector.Report
 	// receivedIndex is the end of a follower's log, synced or not. Only its response to a heartbeat has it.
 	receivedIndex cluster.LogIndex
-	// requestBytesPerSecond is a follower's detector.Detector.GetQueuedRequestRate. Only its response to a heartbeat has it.
+	// requestBytesPerSecond is a follower's detector.Detector.SampleQueuedRequestRate. Only its response to a heartbeat has it.
 	requestBytesPerSecond uint64
 	// heartbeatTime is when the leader sent a heartbeat, since the start of its leadership. The response repeats it.
 	heartbeatTime time.Duration

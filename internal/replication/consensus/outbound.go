@@ -198,7 +198,7 @@ func (o *outbox) newEnvelope(message *raftpb.Message) Envelope {
 		envelope.hints.peakBytesPerSecond = n.leadership.takePeakThroughput(ledger.NodeID(message.GetTo()))
 	case raftpb.MsgHeartbeatResp:
 		envelope.hints.receivedIndex, envelope.hints.heartbeatTime = n.disk.lastPosition.Index, o.heartbeatTime
-		envelope.hints.requestBytesPerSecond = n.detector.GetQueuedRequestRate()
+		envelope.hints.requestBytesPerSecond = n.detector.SampleQueuedRequestRate()
 	case raftpb.MsgTimeoutNow:
 		envelope.hints.isRequestedTransfer = n.leadership.succession.lastTransferReason == reasonRequest
 	default:

@@ -102,6 +102,7 @@ type Detector struct {
 	links           linkSummary
 	writes          writeMonitor
 	throughput      leaderThroughput
+	requestLink     requestLinkSample
 }
 
 type peer struct {
@@ -113,7 +114,7 @@ type peer struct {
 	flags Flags
 	// sampledBytes had been delivered at the last sample of the SaturationMonitor.
 	sampledBytes uint64
-	// requestBytesPerSecond is the follower's last GetQueuedRequestRate.
+	// requestBytesPerSecond is the follower's last SampleQueuedRequestRate.
 	requestBytesPerSecond uint64
 	probe                 pathProbe
 	// lastQueryAt outlives a probe.
@@ -194,6 +195,9 @@ func (d *Detector) StartRound(now time.Time, delay time.Duration) {
 func (d *Detector) SetLeader(term ledger.Term, leaderID ledger.NodeID) {
 	if term == d.term && leaderID == d.leaderID {
 		return
+	}
+	if term != d.term {
+		d.requestLink = requestLinkSample{}
 	}
 	if term != d.term && d.term != 0 {
 		d.startTerm()

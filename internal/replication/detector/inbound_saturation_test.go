@@ -50,3 +50,21 @@ func TestOnlySlowRequestLinksOfEveryMajorityReplaceTheLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerReportsTheMeanRateWhileItsRequestsMostlyWait(t *testing.T) {
+	for queuedStepCount, expectedRate := range map[int]uint64{8: 30_000, 3: 0} {
+		const stepsPerSecond = 10
+		d := newThreeNodeDetector(2)
+		estimate := linkmeter.Estimate{IsSaturated: true, BytesPerSecond: 90_000}
+		d.options.GetLinkEstimate = func(ledger.NodeID, time.Time) linkmeter.Estimate { return estimate }
+		for step := range 5 * stepsPerSecond {
+			if estimate.DeliveredBytes, estimate.QueueDelay = estimate.DeliveredBytes+3000, 0; step%stepsPerSecond < queuedStepCount {
+				estimate.QueueDelay = time.Second
+			}
+			d.StartRound(startTime.Add(time.Duration(step)*time.Second/stepsPerSecond), 0)
+			if rate := d.SampleQueuedRequestRate(); step >= stepsPerSecond {
+				require.Equal(t, expectedRate, rate, "step=%d queued_step_count=%d", step, queuedStepCount)
+			}
+		}
+	}
+}

@@ -88,15 +88,37 @@ func (m *SaturationMonitor) WasRecentlySaturated() bool {
 	return !m.mayShareCause && m.detector.round.now.Sub(m.lastSaturatedAt) < recentSampleCount*throughputPeriod
 }
 
-// GetQueuedRequestRate runs on a follower. It returns the bytes per second of its link to the leader while requests wait for that link, and otherwise 0.
-func (d *Detector) GetQueuedRequestRate() uint64 {
-	if leader := d.findPeer(d.leaderID); leader != nil && leader.estimate.IsSaturated && leader.estimate.QueueDelay >= minQueueDelay {
-		return max(uint64(leader.estimate.BytesPerSecond), 1)
-	}
-	return 0
+// requestLinkSample measures a follower's link to its leader for one throughputPeriod.
+type requestLinkSample struct {
+	startAt                       time.Time
+	startBytes                    uint64
+	observationCount, queuedCount int
+	// previousRate is the result of the previous sample.
+	previousRate uint64
 }
 
-// RecordQueuedRequestRate takes a follower's GetQueuedRequestRate.
+// SampleQueuedRequestRate runs for each response of a follower to a heartbeat. It returns the bytes per second of the link to the leader
+// in the last sample if requests waited for that link in most of it, and otherwise 0. The queue drains in bursts, so one instant shows neither.
+func (d *Detector) SampleQueuedRequestRate() uint64 {
+	sample, leader, now := &d.requestLink, d.findPeer(d.leaderID), d.round.now
+	if leader == nil {
+		return 0
+	}
+	link := leader.estimate
+	if sample.observationCount++; link.IsSaturated && link.QueueDelay >= minQueueDelay {
+		sample.queuedCount++
+	}
+	if elapsed := now.Sub(sample.startAt); elapsed >= throughputPeriod {
+		var rate uint64
+		if 2*sample.queuedCount > sample.observationCount && !sample.startAt.IsZero() {
+			rate = max(uint64(float64(link.DeliveredBytes-min(sample.startBytes, link.DeliveredBytes))/elapsed.Seconds()), 1)
+		}
+		*sample = requestLinkSample{startAt: now, startBytes: link.DeliveredBytes, previousRate: rate}
+	}
+	return sample.previousRate
+}
+
+// RecordQueuedRequestRate takes a follower's SampleQueuedRequestRate.
 func (d *Detector) RecordQueuedRequestRate(peerID ledger.NodeID, bytesPerSecond uint64) {
 	if member := d.findPeer(peerID); member != nil {
 		member.requestBytesPerSecond = bytesPerSecond
