@@ -113,7 +113,7 @@ func TestExcludedVoterIsElectedIfNoOtherCanBe(t *testing.T) {
 	load.LimitLinkRate(40_000, excluded)
 	load.runLoad(15 * time.Second)
 	load.LimitLinkRate(0)
-	load.RunFor(10 * time.Second)
+	load.RunFor(time.Minute) // The queued messages arrive.
 	leader := load.WaitUntilReady()
 	require.NotSame(t, excluded, leader)
 	lagging := load.GetOtherNodes(excluded, leader)[0]
