@@ -1,17 +1,17 @@
-# Paged scans take a node above its memory budget (open)
+# Paged scans took a node above its memory budget
 
-Case: `paged_scans_exceed_memory_budget`. Found by a model tester on release 0.3.0, whose line numbers this report uses.
+The case is `tests/cases/20-memory/paged_scans_exceed_memory_budget.py`. A model tester found it on release 0.3.0.
 
-**Class:** other broken promise
+**How it showed.** Four unfinished scans of ten small keys each, beside a bulk load, took a node with a budget of 768 MiB to 937 MiB. The control peaked at 617.
 
-**Trigger:** plain use. One node has `memory_budget = "768 MiB"`. A client loads rows of about 300 bytes, 1,000 per transaction. Meanwhile four paged scans with `as_of` start, two flushes apart, over ten small keys. Each asks for its next page every few seconds.
+**Cause.** The snapshot of a scan retained every memtable of its version, of about 100 MiB each, whatever its prefix. Only the number of snapshots had a limit.
 
-**Promise:** OPS-1 (docs/reference/configuration.md#configtoml): resident memory stays within `memory_budget`.
+**Fix.** A snapshot keeps only the tables of its range, and a copy of the recent writes in that range. It copies them at once if they are at most an eighth of a memtable, and otherwise after 10 s, so that a short scan of many keys pays for no copy.
+No further snapshot opens while the existing ones retain over twice the memory of the indexes, which follows the budget.
 
-**Observed:** the peak (VmHWM) was 937 or 938 MiB in 3 of 3 runs, and grew by about 185 MiB with the last scan. The control, which reads each scan in one page, peaked at 617 MiB. With keys of 28 bytes the peak was 802 and 808 MiB. Larger budgets were not tried.
+**Tests.** `liverows/TestSnapshotKeepsItsRowsAndFreesTheLogEntries` and `history/TestSnapshotsRetainOnlyTheirRangeAndABoundedMemory`, with the mutation `scan-release/snapshot-memory-is-unbounded`. The case peaks as its control does.
 
-**Cause:** internal/storage/liverows/snapshot.go:33-35 keeps the active and every frozen memtable, and indexes all their keys, whatever the scan's prefix. They stay after their flush, until the session ends. internal/server/history/scanner.go:63 allows four snapshots at any budget, and the replica's 384 MiB (docs/internals/admission.md) do not include their eight or more memtables of about 100 MiB.
+**Cost.** A long scan has one slower page per memtable. Beside heavy writes, fewer than four scans of all keys may have a snapshot, and the others also index the writes that commit while they run.
+The limit can be exceeded by the last snapshot that opens, and by the growth of the active memtable within those 10 s.
 
-**Elsewhere:** the prefix index (64 MiB) and the undo indexes (96 to 192 MiB) have fixed limits too. A merging iterator keeps one block per run, up to 2 MiB with large values (internal/storage/engine/paged_reader.go:223).
-
-**Fix hint:** copy only the writes in the scan's range, or charge the retained memtables to the budget and refuse or end the snapshot.
+**A first version** copied all writes after 10 s, for [the full-size profile](../decisions/550-why-the-ten-minute-run-was-invalid.md). It passed the case on a busy machine, but bounded nothing.

@@ -113,6 +113,11 @@ func (r *redoState) NarrowRange(remaining transaction.ScanRange) {
 	r.earlier.NarrowRange(remaining)
 }
 
+// EstimateMemoryBytes implements Snapshot. The budget counts the writes of r.
+func (r *redoState) EstimateMemoryBytes() int64 {
+	return 0
+}
+
 // Close implements Snapshot.
 func (r *redoState) Close() {
 	r.budget.memoryBytes.Add(-r.sizeBytes)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
@@ -31,6 +32,8 @@ type Snapshot interface {
 	State
 	// NarrowRange frees what only the keys outside of remaining need. Every later scan is within remaining.
 	NarrowRange(remaining transaction.ScanRange)
+	// EstimateMemoryBytes counts the recent writes that the snapshot retains.
+	EstimateMemoryBytes() int64
 	Close()
 }
 
@@ -80,6 +83,8 @@ type ScannerOptions struct {
 // cache: a page is the same without it. No work is done between requests.
 type Scanner struct {
 	budget indexBudget
+	// openMutex serializes openSnapshot.
+	openMutex sync.Mutex
 
 	mutex         sync.Mutex
 	sessions      map[sessionKey]*session // nil after Close
@@ -108,6 +113,8 @@ type session struct {
 	// startAfter is that of the newest page. If isNarrowed, snapshot may lack the keys that index does not cover.
 	startAfter []byte
 	isNarrowed bool
+	// snapshotBytes is the memory of snapshot after the newest page.
+	snapshotBytes atomic.Int64
 
 	// Guarded by Scanner.mutex.
 	userCount         int
@@ -169,11 +176,10 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 	if err := builder.fillPage(); err != nil {
 		return page, err
 	}
-	if builder.page.HasMore && current.snapshot == nil && s.adjustSnapshotCount(1) {
-		if current.snapshot, err = replica.OpenSnapshot(); err != nil {
-			current.snapshot = nil
-			s.adjustSnapshotCount(-1)
-		}
+	if current.snapshot != nil {
+		current.snapshotBytes.Store(current.snapshot.EstimateMemoryBytes())
+	} else if builder.page.HasMore {
+		err = s.openSnapshot(current, replica)
 	}
 	return builder.page, err
 }

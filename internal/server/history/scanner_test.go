@@ -52,6 +52,10 @@ func (s *modelState) NarrowRange(remaining transaction.ScanRange) {
 	maps.DeleteFunc(s.entries, func(key string, _ transaction.Entry) bool { return !isKeyInRange(key, remaining) })
 }
 
+func (s *modelState) EstimateMemoryBytes() int64 {
+	return int64(len(s.entries))
+}
+
 func (s *modelState) Close() {
 	s.onClose()
 }
@@ -333,6 +337,8 @@ func TestLongestIdleScanIsEvictedWhileSnapshotsAreScarce(t *testing.T) {
 type emptySnapshot struct{ State }
 
 func (emptySnapshot) NarrowRange(transaction.ScanRange) {}
+
+func (emptySnapshot) EstimateMemoryBytes() int64 { return 0 }
 
 func (emptySnapshot) Close() {}
 

@@ -53,12 +53,46 @@ func (s *Scanner) applyPendingReleaseLocked(current *session) {
 	}
 }
 
+// openSnapshot does nothing while the other snapshots retain over twice IndexMemoryBytes. The session then indexes the writes that commit meanwhile.
+func (s *Scanner) openSnapshot(current *session, replica Replica) (err error) {
+	// Concurrent calls would each see the memory of none of the others.
+	if !s.openMutex.TryLock() {
+		return nil
+	}
+	defer s.openMutex.Unlock()
+	if !s.hasMemoryForSnapshot() || !s.adjustSnapshotCount(1) {
+		return nil
+	}
+	if current.snapshot, err = replica.OpenSnapshot(); err != nil {
+		current.snapshot = nil
+		s.adjustSnapshotCount(-1)
+		return err
+	}
+	keys := current.index.keys
+	keys.StartAfter = nil
+	current.snapshot.NarrowRange(keys)
+	current.snapshotBytes.Store(current.snapshot.EstimateMemoryBytes())
+	return nil
+}
+
+func (s *Scanner) hasMemoryForSnapshot() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	freeBytes := 2 * s.budget.options.Limits.IndexMemoryBytes
+	for _, other := range s.sessions {
+		freeBytes -= other.snapshotBytes.Load()
+	}
+	s.lacksSnapshot = s.lacksSnapshot || freeBytes < 0
+	return freeBytes >= 0
+}
+
 // closeSnapshot returns 0 if the session has none, and otherwise 1.
 func (current *session) closeSnapshot() (closedCount int) {
 	if current.snapshot == nil {
 		return 0
 	}
 	current.snapshot.Close()
+	current.snapshotBytes.Store(0)
 	current.snapshot, current.isNarrowed = nil, false
 	return 1
 }

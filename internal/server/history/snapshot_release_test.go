@@ -79,3 +79,19 @@ func TestLowDiskFirstNarrowsASnapshotAndNeverRepeatsTheIndex(t *testing.T) {
 	require.Zero(t, r.snapshotCount)
 	require.EqualValues(t, 5*otherWriteCount, countIndexedRecords(), "an almost full disk gets the file of the index too")
 }
+
+func TestSnapshotsRetainOnlyTheirRangeAndABoundedMemory(t *testing.T) {
+	r, limits := newModelReplica(), DefaultScanLimits
+	r.commitKeys("gate-%d", 5, []byte("open"))
+	r.commitKeys("key-%03d", 100, []byte("old"))
+	// The model counts one byte per key, so the second scan of all keys is the last with a snapshot.
+	limits.IndexMemoryBytes = 75
+	scanner := r.newScanner(t, limits)
+	for index, prefix := range []string{"gate-", "", "", ""} {
+		r.commitKeys("key-%03d", 1, []byte("new"))
+		page, err := r.readPage(t.Context(), scanner, transaction.ScanRange{Prefix: []byte(prefix), Limit: 1, MaxBytes: 1 << 20}, r.id, time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, r.listItems(prefix)[:1], page.Items)
+		require.Equal(t, min(index+1, 3), r.snapshotCount)
+	}
+}

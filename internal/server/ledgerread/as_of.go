@@ -159,6 +159,15 @@ func (g *guardedSnapshot) NarrowRange(remaining transaction.ScanRange) {
 	}
 }
 
+// EstimateMemoryBytes returns 0 during a scan.
+func (g *guardedSnapshot) EstimateMemoryBytes() int64 {
+	if !g.mutex.TryLock() {
+		return 0
+	}
+	defer g.mutex.Unlock()
+	return g.opened.EstimateMemoryBytes()
+}
+
 // Close does not wait for a scan.
 func (g *guardedSnapshot) Close() {
 	closeAndUnlock := func() {

@@ -17,7 +17,13 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-func TestOldSnapshotKeepsItsRowsAndFreesTheLogEntries(t *testing.T) {
+func TestSnapshotKeepsItsRowsAndFreesTheLogEntries(t *testing.T) {
+	checkSnapshotMemory(t, "", []bool{false, true, true})
+	checkSnapshotMemory(t, "queue/0001", []bool{true, true})
+}
+
+// checkSnapshotMemory reads one page for each element of areFreed, memtableRetention apart.
+func checkSnapshotMemory(t *testing.T, prefix string, areFreed []bool) {
 	synctest.Test(t, func(t *testing.T) {
 		database, err := engine.Open(engine.Options{FS: vfs.NewMem(), Deterministic: true}, "store")
 		require.NoError(t, err)
@@ -29,12 +35,12 @@ func TestOldSnapshotKeepsItsRowsAndFreesTheLogEntries(t *testing.T) {
 				version := len(logEntries) + 1
 				logEntry := bytes.Repeat([]byte{byte(version)}, 100)
 				entry := transaction.Entry{ID: ledger.TransactionID{Term: 1, Version: ledger.Version(version)}, Value: logEntry[:50], Deleted: version%5 == 0}
-				source.active.AddWrites(logEntry, memtable.Write{Key: formatQueueKey(version * 7 % 301), Entry: entry})
+				source.active.AddWrites(logEntry, memtable.Write{Key: formatQueueKey(version * 7 % 307), Entry: entry})
 				logEntries = append(logEntries, weak.Make(&logEntry[0]))
 			}
 		}
 		addWrites()
-		scanner, scan := NewScanner(source), transaction.ScanRange{Limit: 1000, MaxBytes: 1 << 20}
+		scanner, scan := NewScanner(source), transaction.ScanRange{Prefix: []byte(prefix), Limit: 1000, MaxBytes: 1 << 20}
 		expected, err := scanner.ScanItems(scan)
 		require.NoError(t, err)
 		require.NotEmpty(t, expected.Items)
@@ -43,15 +49,18 @@ func TestOldSnapshotKeepsItsRowsAndFreesTheLogEntries(t *testing.T) {
 		}
 		snapshot := scanner.OpenSnapshot()
 		defer snapshot.Close()
+		wholeBytes := snapshot.EstimateMemoryBytes()
+		snapshot.NarrowRange(scan)
 		addWrites()
 		source.active = memtable.NewTable(0, 0)
 
-		for _, isOld := range []bool{false, true, true} {
+		for _, isFreed := range areFreed {
 			actual, err := snapshot.ScanItems(scan)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 			runtime.GC()
-			require.Equal(t, isOld, logEntries[0].Value() == nil, "the first log entry is freed")
+			require.Equal(t, isFreed, logEntries[0].Value() == nil, "the first log entry is freed")
+			require.Equal(t, isFreed, snapshot.EstimateMemoryBytes() < wholeBytes)
 			time.Sleep(memtableRetention)
 		}
 	})

@@ -1,6 +1,8 @@
 package memtable
 
 import (
+	"unsafe"
+
 	"hubbard.example/ledgerkv/internal/base/cacheline"
 	"hubbard.example/ledgerkv/internal/model/transaction"
 	"hubbard.example/ledgerkv/ledger"
@@ -67,6 +69,17 @@ func (l *WriteList) AppendCopy(added Write) {
 
 func (l *WriteList) getStoredWrite(index uint32) *storedWrite {
 	return &l.blocks[index/writeBlockSize][index%writeBlockSize]
+}
+
+// EstimateBytes returns the memory that l retains.
+func (l *WriteList) EstimateBytes() int64 {
+	sizeBytes := len(l.blocks) * int(unsafe.Sizeof(*l.blocks[0]))
+	for _, buffers := range [][][]byte{l.keys.buffers, l.values.buffers} {
+		for _, buffer := range buffers {
+			sizeBytes += len(buffer)
+		}
+	}
+	return int64(sizeBytes)
 }
 
 // GetCount returns the number of writes, whose indexes start at 0.

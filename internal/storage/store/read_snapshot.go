@@ -34,6 +34,11 @@ func (r *ReadSnapshot) NarrowRange(remaining transaction.ScanRange) {
 	r.rows.NarrowRange(remaining)
 }
 
+// EstimateMemoryBytes counts the recent writes that the snapshot retains.
+func (r *ReadSnapshot) EstimateMemoryBytes() int64 {
+	return r.rows.EstimateMemoryBytes()
+}
+
 // Close releases the snapshot.
 func (r *ReadSnapshot) Close() {
 	r.store.scanStateBytes.Add(-r.scanStateBytes)

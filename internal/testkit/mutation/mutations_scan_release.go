@@ -12,6 +12,7 @@ func init() {
 	const modelTest = "TestPagesAtAnyStartAreRightWhileSnapshotsAreReleased"
 	registerMutations(
 		newMutation("narrowed-snapshot-serves-earlier-keys", modelTest, "snapshot_release.go", "current.isNarrowed = true", ""),
+		newMutation("snapshot-memory-is-unbounded", "TestSnapshotsRetainOnlyTheirRangeAndABoundedMemory", "snapshot_release.go", "return freeBytes >= 0", "return true"),
 		newMutation("index-is-discarded", "TestLowDiskFirstNarrowsASnapshotAndNeverRepeatsTheIndex", "snapshot_release.go",
 			"current.closeSnapshot(); s.budget.options.IsDiskLow() {", "current.closeSnapshot(); true {"),
 	)
