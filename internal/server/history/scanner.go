@@ -139,7 +139,7 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 	if err != nil {
 		return page, err
 	}
-	defer func() { s.releaseSession(key, current, err == nil && !page.HasMore) }()
+	defer func() { s.releaseSession(current, err == nil && !page.HasMore) }()
 	select {
 	case current.lock <- struct{}{}:
 		defer func() { <-current.lock }()
@@ -219,7 +219,7 @@ func (s *Scanner) acquireSession(key sessionKey, startAfter []byte, principal st
 	return current, nil
 }
 
-func (s *Scanner) releaseSession(key sessionKey, current *session, isFinished bool) {
+func (s *Scanner) releaseSession(current *session, isFinished bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current.userCount--

@@ -289,7 +289,7 @@ func TestFinishedScansAreEvictedBeforeRunningScans(t *testing.T) {
 		key := sessionKey{prefix: prefix}
 		current, err := scanner.acquireSession(key, nil, principal)
 		require.NoError(t, err)
-		scanner.releaseSession(key, current, isFinished)
+		scanner.releaseSession(current, isFinished)
 	}
 	useSession("reports", "a", false)
 	useSession("reports", "b", false)
@@ -311,7 +311,7 @@ func TestAbandonedScansAreEvictedBeforeRunningScans(t *testing.T) {
 			key := sessionKey{prefix: prefix}
 			current, err := scanner.acquireSession(key, nil, principal)
 			require.NoError(t, err)
-			scanner.releaseSession(key, current, false)
+			scanner.releaseSession(current, false)
 			return current
 		}
 		first, second := useSession("reports", "a"), useSession("reports", "b")
@@ -457,7 +457,7 @@ func TestScanContinuesAfterItsSnapshotWasEnded(t *testing.T) {
 			require.NoError(t, err)
 			closeSnapshots(scanner)
 			require.Equal(t, 1, scanner.snapshotCount)
-			scanner.releaseSession(key, current, false)
+			scanner.releaseSession(current, false)
 		} else {
 			closeSnapshots(scanner)
 		}

@@ -27,7 +27,7 @@ func checkSnapshotMemory(t *testing.T, prefix string, areFreed []bool) {
 	synctest.Test(t, func(t *testing.T) {
 		database, err := engine.Open(engine.Options{FS: vfs.NewMem(), Deterministic: true}, "store")
 		require.NoError(t, err)
-		defer database.Close()
+		defer func() { require.NoError(t, database.Close()) }()
 		source := &testSource{active: memtable.NewTable(0, 0), database: database}
 		var logEntries []weak.Pointer[byte]
 		addWrites := func() {
