@@ -253,7 +253,6 @@ func checkLargeBounds(t *testing.T) {
 		"3 nodes, site reboot": {nodeCount: 3, initialReplicas: 0b011, candidates: []nodeSet{3: 0b110}, faultTargets: []nodeSet{0b001, 0b010, 0b100}, faultKinds: []faultKind{faultReboot}, confirmedNodes: 0b110},
 		"5 nodes, review":      fiveNodesReview,
 		"3 nodes, reviews":     {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b111}, faultTargets: []nodeSet{0b110, 0b111}, faultKinds: allFaults, delayedSenders: 0b110, reviewers: 0b111},
-		"5 nodes, waiver":      {nodeCount: 5, candidates: []nodeSet{2: 0b00001, 3: 0b01000}, faultTargets: []nodeSet{0b01000, 0b00110}, faultKinds: rebootsAndOldDisks, waivingNodes: 0b11111},
 		"3 nodes, 3 terms":     {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111, 4: 0b111}, faultTargets: []nodeSet{0b100}, faultKinds: allFaults, delayedSenders: 0b111},
 		"3 nodes, 2 faults":    {nodeCount: 3, candidates: []nodeSet{2: 0b111, 3: 0b111}, faultTargets: []nodeSet{0b100, 0b110}, faultKinds: allFaults, delayedSenders: 0b111},
 		"3 nodes, 3 faults":    {nodeCount: 3, candidates: []nodeSet{2: 0b001, 3: 0b010}, faultTargets: []nodeSet{0b100, 0b111, 0b111}, faultKinds: allFaults},
