@@ -60,9 +60,10 @@ def print_phase(name: str, intervals: list[dict], start_seconds: float, end_seco
 
 
 def run_measurement(generator: str, binary: str, role: str, stopped_milliseconds: str, *flags: str) -> None:
+    driver_flags = [] if "--driver=client" in flags else ["--attempt-timeout=3s"]
     with tempfile.TemporaryDirectory() as directory:
         bench = subprocess.Popen(
-            [generator, "bench", "--local", "--tls", "--json", "--keep", "--rate=30000", "--keys=100000", "--distribution=uniform", "--attempt-timeout=3s", f"--binary={binary}",
+            [generator, "bench", "--local", "--tls", "--json", "--keep", "--rate=30000", "--keys=100000", "--distribution=uniform", *driver_flags, f"--binary={binary}",
              f"--data-dir={directory}", f"--warmup={WARMUP_SECONDS}s", f"--duration={FAULT_END_SECONDS + AFTER_SECONDS}s", "--drain-timeout=3s", *flags],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         assert bench.stderr is not None
