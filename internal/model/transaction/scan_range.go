@@ -24,6 +24,8 @@ type ScanRange struct {
 	// Each 256 bytes of a superseded value that the scan had to read count as one more row.
 	MaxSkippedRows int
 	Deadline       time.Time
+	// PageEnd, unless zero, is the time after which a scan that skips rows ends its page at one of them, which is then Page.NextStartAfter.
+	PageEnd time.Time
 	// Cuts, unless nil, replace the store's for a scan as of another version. Page.DroppedAfter tells whether the store still had their keys.
 	Cuts *ledger.Cuts
 }

@@ -23,6 +23,12 @@ type pageBuilder struct {
 }
 
 func (b *pageBuilder) fillPage() error {
+	// A scan of the state can take all the time of a page, and would then leave the index one block per page.
+	if b.index.indexedVersion < b.index.targetVersion {
+		if err := b.extendIndex(b.index.targetVersion); err != nil || b.index.indexedVersion < b.index.targetVersion {
+			return err
+		}
+	}
 	// One key beyond the limit decides HasMore.
 	for keyCount := b.scan.Limit + 1; ; keyCount = max(b.scan.Limit+1-len(b.page.Items), skipKeyCount) {
 		later, err := b.scanState(keyCount)
@@ -33,6 +39,7 @@ func (b *pageBuilder) fillPage() error {
 			b.index.startVersion = later.DroppedAfter
 			b.index.resetIndex(b.scan.StartAfter)
 		}
+		b.index.targetVersion = later.ReadAt.Version
 		if err := b.extendIndex(later.ReadAt.Version); err != nil || b.index.indexedVersion < later.ReadAt.Version {
 			return err
 		}
@@ -41,8 +48,8 @@ func (b *pageBuilder) fillPage() error {
 			b.index.resetIndex(b.scan.StartAfter) // A retry builds it again.
 			return err
 		}
-		var lastKey []byte
-		if later.HasMore {
+		lastKey := later.NextStartAfter
+		if later.HasMore && lastKey == nil {
 			lastKey = later.Items[len(later.Items)-1].Key
 		}
 		if isComplete, err := b.addItems(b.mergeItems(later, replaced)); err != nil || !isComplete {
@@ -102,10 +109,15 @@ func (b *pageBuilder) mergeItems(later transaction.Page, replaced []transaction.
 			merged = append(merged, item)
 		}
 	}
-	if !later.HasMore {
-		merged = append(merged, replaced...)
+	for ; len(replaced) > 0 && coversTrailingKey(later, &b.scan, replaced[0].Key); replaced = replaced[1:] {
+		merged = append(merged, replaced[0])
 	}
 	return merged
+}
+
+// coversTrailingKey reports whether the range of a State's page includes key, which follows its items.
+func coversTrailingKey(page transaction.Page, scan *transaction.ScanRange, key []byte) bool {
+	return !page.HasMore || page.NextStartAfter != nil && scan.CompareKeys(key, page.NextStartAfter) <= 0
 }
 
 // addItems takes ownership of items, appends as many as the limits allow, and reports whether that was all of them.

@@ -76,11 +76,11 @@ func (r *redoState) ScanItems(scan transaction.ScanRange) (transaction.Page, err
 		if err != nil {
 			return page, err
 		}
-		page.Items, page.HasMore = r.applyWrites(earlier, scan), earlier.HasMore
+		page.Items, page.HasMore, page.NextStartAfter = r.applyWrites(earlier, scan), earlier.HasMore, earlier.NextStartAfter
 		if len(page.Items) > scan.Limit {
-			page.Items, page.HasMore = page.Items[:scan.Limit], true
+			page.Items, page.HasMore, page.NextStartAfter = page.Items[:scan.Limit], true, nil
 		}
-		if len(page.Items) > 0 || !page.HasMore {
+		if len(page.Items) > 0 || !page.HasMore || page.NextStartAfter != nil {
 			return page, nil
 		}
 		scan.StartAfter = earlier.Items[len(earlier.Items)-1].Key
@@ -94,7 +94,7 @@ func (r *redoState) applyWrites(earlier transaction.Page, scan transaction.ScanR
 		for ; len(remaining) > 0 && scan.CompareKeys(remaining[0].Key, []byte(key)) < 0; remaining = remaining[1:] {
 			merged = append(merged, remaining[0])
 		}
-		if len(remaining) == 0 && earlier.HasMore || len(merged) > scan.Limit {
+		if len(remaining) == 0 && !coversTrailingKey(earlier, &scan, []byte(key)) || len(merged) > scan.Limit {
 			return false
 		}
 		if len(remaining) > 0 && string(remaining[0].Key) == key {

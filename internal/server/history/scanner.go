@@ -154,7 +154,7 @@ func (s *Scanner) ScanItems(ctx context.Context, replica Replica, scan transacti
 			return page, err
 		}
 	}
-	current.hasCuts, scan.Cuts = true, new(current.index.cuts)
+	current.hasCuts, scan.Cuts, scan.PageEnd = true, new(current.index.cuts), pageEnd
 	if current.startAfter = bytes.Clone(scan.StartAfter); !current.index.coversStart(scan.StartAfter) {
 		if current.index.resetIndex(scan.StartAfter); current.isNarrowed {
 			s.adjustSnapshotCount(-current.closeSnapshot())

@@ -36,6 +36,10 @@ func (s *modelState) ScanItems(scan transaction.ScanRange) (transaction.Page, er
 	}
 	for _, key := range keys {
 		entry := s.entries[key]
+		if entry.Deleted && isKeyInRange(key, scan) && !scan.PageEnd.IsZero() && !time.Now().Before(scan.PageEnd) && entry.ID.Version%2 == 0 {
+			page.HasMore, page.NextStartAfter = true, []byte(key)
+			break
+		}
 		if !entry.HasValue() || !isKeyInRange(key, scan) {
 			continue
 		}

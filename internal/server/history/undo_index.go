@@ -27,6 +27,8 @@ type undoIndex struct {
 	asOf ledger.Version
 	// The index reflects the records after startVersion, which is at most asOf, through indexedVersion.
 	startVersion, indexedVersion ledger.Version
+	// targetVersion is that of the last scanned state.
+	targetVersion ledger.Version
 	// cuts are those of asOf. laterCuts are those of the last indexed write of ledger.CutsKey after it.
 	cuts, laterCuts ledger.Cuts
 

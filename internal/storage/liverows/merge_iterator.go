@@ -29,6 +29,9 @@ const (
 // errWindowExhausted reports that deletes left too few keys in a memtable.ScanWindow to fill the page.
 var errWindowExhausted = errors.New("scan window is exhausted")
 
+// errPageEnded comes with the last key that the scan has passed.
+var errPageEnded = errors.New("the scan has reached its PageEnd")
+
 type memtableCursor struct {
 	btree.MapIter[string, uint32]
 	writes  *memtable.WriteList
@@ -193,6 +196,9 @@ func (m *mergeIterator) findKey(scan *transaction.ScanRange) (string, error) {
 	if rangeCost*m.costDivisor >= MinEmptyRangeCost {
 		m.foundRanges = append(m.foundRanges, passed.extendTo(newKeyRange(memtable.AliasString(deletedKey))))
 	}
+	if errors.Is(err, errPageEnded) {
+		return memtable.AliasString(deletedKey), err
+	}
 	return key, err
 }
 
@@ -205,7 +211,10 @@ func (m *mergeIterator) checkSkipLimits(scan *transaction.ScanRange, cost int) e
 	switch {
 	case scan.MaxSkippedRows > 0 && m.skippedCost > scan.MaxSkippedRows:
 		return transaction.ErrTooManySkippedRows
-	case crossesMultiple(m.skippedCost-cost, cost, costPerClockRead) && !scan.Deadline.IsZero() && time.Now().After(scan.Deadline):
+	case !crossesMultiple(m.skippedCost-cost, cost, costPerClockRead):
+	case !scan.PageEnd.IsZero() && !time.Now().Before(scan.PageEnd):
+		return errPageEnded
+	case !scan.Deadline.IsZero() && time.Now().After(scan.Deadline):
 		return cluster.ErrTimeout
 	}
 	return nil
@@ -246,6 +255,10 @@ func (m *mergeIterator) closeIterator(err error) error {
 func (m *mergeIterator) fillPage(page *transaction.Page, scan transaction.ScanRange) error {
 	for pageBytes := 0; ; {
 		key, err := m.findKey(&scan)
+		if errors.Is(err, errPageEnded) {
+			page.HasMore, page.NextStartAfter = true, []byte(key)
+			return nil
+		}
 		if err != nil || key == "" {
 			return err
 		}

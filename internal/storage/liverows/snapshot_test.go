@@ -65,3 +65,33 @@ func checkSnapshotMemory(t *testing.T, prefix string, areFreed []bool) {
 		}
 	})
 }
+
+func TestPageEndsAmongDeletedRowsAndTheNextContinuesThere(t *testing.T) {
+	const keyCount, liveKeyInterval = 6 * costPerClockRead, 2500
+	database, err := engine.Open(engine.Options{FS: vfs.NewMem(), Deterministic: true}, "store")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	source := &testSource{active: memtable.NewTable(0, 0), database: database}
+	for index := range keyCount {
+		source.active.AddWrites(nil, memtable.Write{Key: formatQueueKey(index), Entry: transaction.Entry{ID: ledger.GenesisID, Deleted: index%liveKeyInterval != 0}})
+	}
+	snapshot := NewScanner(source).OpenSnapshot()
+	defer snapshot.Close()
+	for _, isReverse := range []bool{false, true} {
+		scan := transaction.ScanRange{IsReverse: isReverse, Limit: 10, MaxBytes: 1 << 20}
+		expected, err := snapshot.ScanItems(scan)
+		require.NoError(t, err)
+		require.Len(t, expected.Items, 3)
+		var actual []transaction.Item
+		pageCount := 0
+		scan.PageEnd, scan.Deadline = time.Unix(1, 0), time.Unix(2, 0)
+		for hasMore := true; hasMore; pageCount++ {
+			require.Less(t, pageCount, 10)
+			page, err := snapshot.ScanItems(scan)
+			require.NoError(t, err)
+			actual, hasMore, scan.StartAfter = append(actual, page.Items...), page.HasMore, page.NextStartAfter
+		}
+		require.Equal(t, expected.Items, actual)
+		require.Equal(t, keyCount/costPerClockRead, pageCount)
+	}
+}

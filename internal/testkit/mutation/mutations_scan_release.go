@@ -13,6 +13,7 @@ func init() {
 	registerMutations(
 		newMutation("narrowed-snapshot-serves-earlier-keys", modelTest, "snapshot_release.go", "current.isNarrowed = true", ""),
 		newMutation("snapshot-memory-is-unbounded", "TestSnapshotsRetainOnlyTheirRangeAndABoundedMemory", "snapshot_release.go", "return freeBytes >= 0", "return true"),
+		newMutation("early-page-end-skips-replaced-keys", "TestScansAndMultiGetsMatchTheEarlierState", "page_builder.go", "scan.CompareKeys(key, page.NextStartAfter) <= 0", "scan.CompareKeys(key, page.NextStartAfter) < 0"),
 		newMutation("index-is-discarded", "TestLowDiskFirstNarrowsASnapshotAndNeverRepeatsTheIndex", "snapshot_release.go",
 			"current.closeSnapshot(); s.budget.options.IsDiskLow() {", "current.closeSnapshot(); true {"),
 	)
