@@ -9,7 +9,7 @@ The case is `tests/cases/20-memory/as_of_scan_never_passes_removed_rows.py`. A m
 **Fix.** A page with `as_of` passes its end time to the store, which then ends the page at the last removed key that it has passed. That key becomes `next_start_after`, after the replaced values up to it.
 So the progress is in the client's request, and depends on no range in memory. An unfinished index is also extended before the state is scanned, since that scan can take all the time of a page.
 
-**Tests.** `liverows/TestPageEndsAmongDeletedRowsAndTheNextContinuesThere`. The model of `history/TestScansAndMultiGetsMatchTheEarlierState` now ends pages at deleted keys, with the mutation `scan-release/early-page-end-skips-replaced-keys`. The case needs about 15 requests.
+**Tests.** `liverows/TestPageEndsAmongDeletedRowsAndTheNextContinuesThere`. The model of `history/TestScansAndMultiGetsMatchTheEarlierState` now ends pages at deleted keys, with the mutation `scan-release/early-page-end-skips-replaced-keys`. The case needs 11 to 21 requests.
 
 **Cost.** `next_start_after` can name a removed key within the scanned range.
 
