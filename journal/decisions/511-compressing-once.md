@@ -31,6 +31,7 @@ These ran side by side on a busy host, with `ledgerkv bench --local --tls --site
 |---|---|---|
 | 10 ms, 150 Mbit/s, 30,000/s | 388 bytes | 391 bytes |
 | 2 ms, 12.5 Mbit/s, 3,000/s | 389, 390, 388 bytes; p99 of 86, 82, 258 ms | 433, 441, 434 bytes; p99 of 88, 88, 78 ms |
+| 2 ms, 10.5 Mbit/s, which needs the compression | 411, 384, 384 bytes; p99 of 178, 202, 305 ms | 403, 384, 395 bytes; p99 of 194, 126, 133 ms |
 
 ## Cost
 
