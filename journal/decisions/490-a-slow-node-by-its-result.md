@@ -36,8 +36,10 @@ Each detector looked for one cause. The target is the full rate and at most twic
 | Before | Follower, 50 ms | 10.7 | 60.0 | None |
 | Without the wait in the socket | Follower, 50 ms | 9.7 | 55.2 | None |
 | After | Follower, 50 ms | 6.2 | 7.7 | 800 terminals left between 3 and 6 s, with one retry each. They returned about 6 s after the fault had ended |
+| After | Follower, 50 ms | 5.6 | 8.9 | They left in the same time |
 | After | Follower, 20 ms | 5.6 | 5.9 | The detector of starvation was first |
 | Without the wait in the socket | Follower, 5 ms | 6.5 | 11.3 | None |
+| Before | Leader, 5 ms | 4.1 | 21.7 | None |
 | Without the leader's comparison | Leader, 5 ms | 3.9 | 17.9 | None |
 | With the margin for noise | Leader, 5 ms | 5.3 | 17.7 | None |
 | After | Leader, 5 ms | 6.9 | 10.4 | One transfer after about 3 s |

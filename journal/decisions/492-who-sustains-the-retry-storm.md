@@ -14,6 +14,8 @@ On separate machines with one generator and an attempt timeout of 300 ms, three 
 | Three | All | 29,581/s, p99 5.9 ms | **15,123/s, without recovery** | 54,792 |
 | 17, or three | Three each, shared with the other jobs | **2,400 to 2,800/s** | 5,200 to 8,100/s | 27,641 and 46,213 |
 
+With `--driver client` and all cores, the Go client needed no retry after the same stop. Its worst interval had a p99 of 1.5 s, and the median interval of the next 10 s had 5.1 ms. The other shipped clients were not run.
+
 ## Conclusion
 
 A generator that suffices for the calm load reproduces the storm and its rate, and the same nodes recover when only the generator has more cores. So the generator sustained it on the separate machines, as far as one machine can show. Nothing was changed.
