@@ -13,4 +13,7 @@ That is a burst of 64 MiB for each chunk that the node had at its start. With a 
 
 **Gain,** by calculation: one read of 555 bytes per handoff, two passes of SHA-256 and the burst, for each chunk from before a restart. It was not timed.
 
+One later run with leader kills, on the production profile with 4 million keys and a busy machine, passed its checks and was invalid as a timing. The pruner read 330 bytes of the archive per handoff and replica, and no whole local chunk.
+The ledger still gave 1,126, of which 207 were the attester's paced reads of the chunks that span a restart. The profiles differ, so that is no comparison with the 1,596.
+
 **Cost.** A differing object is read twice.
