@@ -123,6 +123,10 @@ A new entry takes the next free number, and gets a row here.
 | [185](decisions/185-typed-repair-state.md) | How is the repair state stored and judged? | Typed faults, pure decisions and a versioned marker | Not measured; 409 decisions are unchanged |
 | [300](decisions/300-lost-chunks.md) | Why did one lost chunk stop copies? | Files are ranked, and a ledger may have a gap | Six stalls closed |
 | [59](decisions/59-scrubs-and-schedules.md) | How do scrubs finish on a growing ledger? | A fixed end, and a rate that follows the size | Not measured |
+| [501](decisions/501-dropping-a-minimum-vote-position.md) | When may a node drop a minimum vote position that no reachable log holds? | After a confirmation, if its disk has shown no loss | Four survivors resume without `recover` |
+| [520](decisions/520-a-daily-scrub.md) | How fast should a large store be scrubbed? | In a day, with pauses until the pass is overdue | Computed: 8 to 17 MB/s instead of 55 at 200 GB |
+| [521](decisions/521-a-deadline-for-a-rebuild.md) | What bounds a rebuild under load? | A minimum rate that follows the store's size, and deltas copied during the hashes | 25 s instead of 88 at a fortieth of the size, with the governor at its minimum |
+| [522](decisions/522-keeping-and-leaving-a-source.md) | When does a copy change its source? | After a probe of a faster peer, and not after a reset | Two copies that never ended take 22 and 9 s |
 
 ## Failure detection and overload
 
@@ -148,6 +152,10 @@ A new entry takes the next free number, and gets a row here.
 | [228](decisions/228-usage-and-rate-limits.md) | Who causes the load, and how is it limited? | Counters per principal, frequent keys and a limit per node | Costs about 0.7 µs per handoff |
 | [75](decisions/75-access-stalls-and-readiness.md) | Which faults of access, stalls and readiness remained? | A CA for clients, a queued log and one readiness value | Not measured |
 | [77](decisions/77-the-node-that-never-listened.md) | Why did a node hang for 60 s at its start? | A race in the Go runtime; a blocking poll is gone | 0 of 1,000 starts stall instead of 50, with the race widened |
+| [490](decisions/490-a-slow-node-by-its-result.md) | How does a slow node lose its terminals and the leadership? | It compares the mean time of its small writes with its peers', and refuses one write per writer | p99 of 7.7 instead of 60 ms beside a follower with half of its time; single runs |
+| [491](decisions/491-each-key-is-read-once.md) | When does an entry node abandon a lookup? | Only if the leader answers requests without findings sooner | 1.04 instead of 1.12 reads per write while all disks are slow |
+| [492](decisions/492-who-sustains-the-retry-storm.md) | Who sustains the retry storm? | The generator, where the nodes have enough cores; no change | None |
+| [500](decisions/500-one-exclusion-list.md) | How does evidence against a voter outlast a leadership? | One list with reasons and expiry times, carried by heartbeats | 291 instead of 36 writes/s beside a slow site; 595 instead of 48 handoffs/s beside a slow preferred node |
 
 ## Latency and CPU time
 
@@ -171,6 +179,9 @@ A new entry takes the next free number, and gets a row here.
 | [251](decisions/251-the-http-server.md) | What does a request cost outside the replica? | A strict HTTP/1.1 package and a JSON tokenizer replace fasthttp and jx | About 9 µs less per handoff for HTTP, and 1.5 for JSON |
 | [71](decisions/71-service-layer.md) | Where do the API's policies live? | A service layer with a pooled context | No further allocation per request |
 | [52](decisions/52-other-workloads.md) | How fast are other workloads? | Empty ranges for queues, and growing pages | A queue's head takes 3 ms instead of 28 after 100,000 deletes |
+| [550](decisions/550-why-the-ten-minute-run-was-invalid.md) | Why was the ten-minute run invalid? | Pack the request table, copy a scan's recent writes, and keep its index on a low disk | At most 20 bytes per outcome instead of 40; no ten-minute run yet |
+| [551](decisions/551-rule-and-retention-at-full-size.md) | What do a rule and retention cost at full size? | Delete the backlog in about one pass, with as few requests in flight as keep up | p99 during the backlog 13 to 16 ms instead of 17 to 20, in single runs |
+| [552](decisions/552-where-a-leader-kill-costs-time.md) | Where does a leader kill cost time? | No change: yielding after an election gained nothing beyond the noise | None; the p99 is 44 to 79 ms |
 
 ## Sites and standbys
 
@@ -202,6 +213,9 @@ A new entry takes the next free number, and gets a row here.
 | [422](decisions/422-index-of-refusals.md) | How are refusals exported under the fence? | An index in memory, built before the fence | `prepare` takes 0.27 s with 8,640,000 keys |
 | [449](decisions/449-a-standby-node-that-moves.md) | What does a sync marker prove once a standby node has moved? | The promotion names one marker for each node, and a restarted node excludes no earlier promotion | No old disk votes, and no second history starts |
 | [450](decisions/450-damage-around-a-promotion.md) | What does a node do about damage around a promotion? | It repairs after the decision, and reports a truncation before it | A damaged successor serves, and a failover waits for the node with the records |
+| [510](decisions/510-judging-a-route.md) | When has a relay failed? | When a hop of its route is slower than the follower's own link. A silent relay is not barred, and the roles swap | A site with pauses returns in 37 and 40 s, instead of 47 and over 77 |
+| [511](decisions/511-compressing-once.md) | When does a leader compress? | Once per entry, and on a short link with spare bandwidth only for a large saving | An entry for four peers takes 16 µs instead of 44 at 2 ms, and 21 instead of 39 at 10 ms |
+| [512](decisions/512-appends-behind-a-shared-queue.md) | Why did commits still pause behind a shared queue? | Followers defer the appends of a leader that asks for an election, and a long queue limits every link | No gap above 13 s in 100 runs |
 
 ## Archive
 
@@ -389,6 +403,7 @@ A new entry takes the next free number, and gets a row here.
 | [321](decisions/321-where-the-full-size-breaks.md) | Where the full size breaks | At 42,000/s on shared machines, with no headroom during a rebuild, and under a leader with slow reads. Nothing was lost |
 | [322](decisions/322-where-the-time-goes-in-release-0.3.0.md) | Where the time goes in release 0.3.0 | Calm, the median is 1.6 times the limit and the p99 3.5 to 7. With a rebuild and one slow machine, the rate was not kept. A wiped node served after 15 minutes |
 | [480](decisions/480-the-cost-of-the-fixes-for-the-main-job.md) | The main job before and after the fixes since 0.3.0, with a small state | No difference beyond the spread of three pairs |
+| [481](decisions/481-where-the-time-goes-before-the-headroom-work.md) | Where the time goes before the headroom work | No cause has over a fifth of a node's CPU time; all runs were invalid |
 
 ## Reviews and independent checks
 
