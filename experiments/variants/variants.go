@@ -40,12 +40,12 @@ var variants = []variant{
 	newLockVariant("lock-per-entry", "a fence mutex, held for each request",
 		insertAfter("internal/replication/sequencer/evaluate.go", "evaluateNextRequest(builder *batchBuilder) {", lockFence)),
 	newLockVariant("lock-per-batch", "a fence mutex, held for each batch",
-		insertAfter(sequencerPath, "proposeBatch(now time.Time, wallTime ledger.Timestamp) error {", lockFence)),
+		insertAfter(sequencerPath, "proposeBatch(now time.Time, wallTime ledger.Timestamp) (isSplit bool, _ error) {", lockFence)),
 	newEditVariant("no-fingerprints", "tables have no fingerprints in memory", "internal/storage/engine/resident_fingerprints.go", "s.budgetBytes.Load() <= 0", "s.budgetBytes.Load() >= 0"),
 	newEditVariant("no-verified-blocks", "every read of a block uses the hash tree", "internal/storage/engine/block_digest.go", "if tail == nil {", "if tail == nil || offset >= 0 {"),
 	newEditVariant("no-direct-reads", "lookups request their blocks into the page cache, and threads wait for them (Linux)", "internal/base/diskread/file_linux.go", "if getQueue() == nil {", "if f != nil {"),
-	newEditVariant("starved-drops-entries", "a follower without enough CPU time stops replicating", "internal/replication/consensus/inbound.go", "case raftpb.MsgTimeoutNow:",
-		"case raftpb.MsgApp: if n.detector.IsStarved() { n.detector.RecordMessage(peerID, term, report); return nil }\ncase raftpb.MsgTimeoutNow:"),
+	newEditVariant("starved-drops-entries", "a follower without enough CPU time stops replicating", "internal/replication/consensus/inbound.go", "if report.RequestsElection() && n.state.LeaderID == 0",
+		"if message.GetType() == raftpb.MsgApp && n.detector.IsStarved() { n.detector.RecordMessage(peerID, term, report); return nil }\nif report.RequestsElection() && n.state.LeaderID == 0"),
 	{
 		name: "yield-after-election", description: "background work yields for 200 ms after each change of the term",
 		replacements: []overlay.Replacement{
