@@ -146,6 +146,14 @@ var variants = []variant{
 			insertAfter(reactorPath, "r.runQueueLocked(w, Background)", "r.pollClosedGateLocked(w)"),
 		},
 	},
+	{
+		name: "collection-wait", description: "waiting workers keep their processors during a collection (Linux)",
+		addedPath: "internal/base/reactor/collection_wait_linux.go",
+		replacements: []overlay.Replacement{
+			{Path: reactorPath, Old: "r.poller.waitForEvents(&w.events, stallTimeout)", New: "if writeBarrier.enabled { r.waitWithProcessor(w) } else { r.poller.waitForEvents(&w.events, stallTimeout) }"},
+			{Path: reactorPath, Old: "hasTimedOut = w.events.isEmpty()", New: "hasTimedOut = w.events.isEmpty() && !writeBarrier.enabled"},
+		},
+	},
 	newEditVariant("small-pages", "no huge pages for the heap", processPath, "adviseHugePages(heapBudgetBytes)", ""),
 	{
 		name: "timer-slack", description: "24 threads set a timer slack of 1 µs (Linux)",

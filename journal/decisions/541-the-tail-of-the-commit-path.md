@@ -33,7 +33,7 @@ They took 460 to 471 µs per handoff. "Typical p99" is the median of those of th
 |---|---|---|---|---|---|---|
 | A switch that changes nothing | 3.88, 3.94 | 12.0, 11.9 | 9.7, 9.6 | 460, 459 | | |
 | The ready small requests get their own batch, directly before a request of 256 KiB | 3.98, 3.83 | 12.1, 11.7 | 9.9, 9.4 | 462, 458 | Beside a document, which is 2.1% either way: p50 6.99, 6.12; p90 11.2, 9.8 | Kept |
-| During a collection, workers wait in a raw system call, so that the collector cannot take their processors | 3.92, 3.89 | 12.2, 11.6 | 9.7, 9.6 | 459, 460 | Beside the leader's collection: p50 8.9, 7.7; p90 18, 14. Beside the entry node's: p50 7.4, 7.4 | Not kept |
+| During a collection, workers wait in a raw system call, so that the collector cannot take their processors | 3.92, 3.89 | 12.2, 11.6 | 9.7, 9.6 | 459, 460 | Beside the leader's collection: p50 8.9, 7.7; p90 18, 14. Beside the entry node's: p50 7.4, 7.4 | The variant `collection-wait` |
 | The ledger is written every 20 ms in place of 5 | 3.87, 3.95 | 11.6, 12.2 | 9.6, 9.7 | 458, 462 | | Rejected |
 
 The first change's gain beside a document was 0.9 to 1.0 after two, four and six runs. Its effect on the overall p99 is within the noise. It costs one more batch for each such request that meets small ones.
