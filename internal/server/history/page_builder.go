@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/model/cluster"
 	"hubbard.example/ledgerkv/internal/model/transaction"
@@ -75,6 +76,10 @@ func (b *pageBuilder) scanState(keyCount int) (transaction.Page, error) {
 	}
 	remaining := b.scan
 	remaining.StartAfter, remaining.Limit = b.page.NextStartAfter, keyCount
+	// The result is discarded unless the index reaches its version within the page, so the index keeps half of the time.
+	if remainingTime := time.Until(remaining.PageEnd); remainingTime > 0 {
+		remaining.PageEnd = remaining.PageEnd.Add(-remainingTime / 2)
+	}
 	return scanState(b.replica.State, remaining)
 }
 
