@@ -182,6 +182,8 @@ A new entry takes the next free number, and gets a row here.
 | [550](decisions/550-why-the-ten-minute-run-was-invalid.md) | Why was the ten-minute run invalid? | Pack the request table, copy a scan's recent writes, and keep its index on a low disk | At most 20 bytes per outcome instead of 40; no ten-minute run yet |
 | [551](decisions/551-rule-and-retention-at-full-size.md) | What do a rule and retention cost at full size? | Delete the backlog in about one pass, with as few requests in flight as keep up | p99 during the backlog 13 to 16 ms instead of 17 to 20, in single runs |
 | [552](decisions/552-where-a-leader-kill-costs-time.md) | Where does a leader kill cost time? | No change: yielding after an election gained nothing beyond the noise | None; the p99 is 44 to 79 ms |
+| [540](decisions/540-lock-convoys-on-the-commit-path.md) | Lock convoys on the commit path | An unfair mutex, counting keys outside the lock, and no surplus workers | 9 workers in place of 170 and a quarter less time in a saturated benchmark; no measurable change of the cluster's waits |
+| [541](decisions/541-the-tail-of-the-commit-path.md) | The CPU time and the tail of the commit path | Small requests get their own batch before a large one | 0.9 ms beside a document; the CPU time is unchanged, and the targets are missed |
 
 ## Sites and standbys
 
@@ -232,6 +234,9 @@ A new entry takes the next free number, and gets a row here.
 | [386](decisions/386-reads-before-a-removal.md) | What must a removal read? | The whole ledger for a silent member, and no read from before its first attempt counts | Two ways to lose a last copy are closed |
 | [387](decisions/387-what-an-audit-covers.md) | What does an audit's verdict cover? | The whole selected range; a later attestation implies the earlier records | No "ok" across a gap, and no failure after a rebuild |
 | [388](decisions/388-checking-shared-chunks.md) | How are shared chunks checked? | Each checked chunk is read, and the rest are listed | A missing chunk of any age fails the restore |
+| [530](decisions/530-every-byte-of-a-handoff.md) | Who reads each byte of a handoff, and which passes can go? | Keep every check; cache pruned indexes and proof hashes, and pass readahead between steps | Compaction reads 1.55 bytes per written byte instead of 1.81; a pruned receipt takes 104 KB instead of 161 in a model. One disk is still overloaded |
+| [531](decisions/531-takeovers-in-an-overload.md) | How do takeovers of uploads stop feeding an overload? | An upload ends once its records are archived | 237 bytes of chunk uploads per handoff and replica instead of 323, in one overloaded run each |
+| [532](decisions/532-pruning-after-a-restart.md) | How does a restarted node know that the archived chunk equals its own? | It authenticates the object against its Merkle tree, and compares the header | No unpaced read of 64 MiB per chunk; by calculation, not timed |
 
 ## Backup, restore and recovery
 
