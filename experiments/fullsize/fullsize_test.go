@@ -99,7 +99,7 @@ func TestProcedureSurvivesALeaderKillAndARebuild(t *testing.T) {
 	defer cancel()
 	directory := t.TempDir()
 	getPath := func(name string, id int) string { return filepath.Join(directory, fmt.Sprint(name, id)) }
-	binary, cluster, result := getPath("ledgerkv", 0), getPath("cluster", 0), getPath("result", 0)
+	binary, cluster := getPath("ledgerkv", 0), getPath("cluster", 0)
 	output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "../../cmd/ledgerkv").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	requireSuccess := func(arguments ...string) {
@@ -134,13 +134,23 @@ func TestProcedureSurvivesALeaderKillAndARebuild(t *testing.T) {
 			return err
 		})
 	}
-	requireSuccess(append([]string{"load", cluster, result, "--rate", "500", "--terminals", "40", "--read-rate", "50", "--heap-gib", "0"}, windowFlags...)...)
+	var generators errgroup.Group
+	results := []string{getPath("result", 0), getPath("result", 1)}
+	for index, result := range results {
+		generators.Go(func() error {
+			_, err := runCommand(ctx, append([]string{
+				"load", cluster, result, "--rate", "250", "--terminals", "20", "--read-rate", "25", "--heap-gib", "0", "--partitions", "2", "--partition", fmt.Sprint(index),
+			}, windowFlags...)...)
+			return err
+		})
+	}
+	require.NoError(t, generators.Wait())
 	stopNodes()
 	require.NoError(t, supervisors.Wait())
 	require.Contains(t, strings.Join(events, ""), `"event":"kill"`)
 	require.Contains(t, events[nodeCount-1], `"event":"wipe"`)
 
-	arguments = []string{"compare", result}
+	arguments = []string{"compare", strings.Join(results, ",")}
 	for id := 1; id <= nodeCount; id++ {
 		requireSuccess("verify", cluster, fmt.Sprint(id), getPath("data", id), getPath("report", id))
 		arguments = append(arguments, getPath("report", id))

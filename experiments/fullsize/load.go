@@ -49,6 +49,9 @@ func newLoadCommand() *cobra.Command {
 	readRate := flags.Int("read-rate", 2000, "linearizable gets per second, from a twentieth as many connections")
 	attemptTimeout := flags.Duration("attempt-timeout", bench.DefaultAttemptTimeout, "wait for one node; raise it if the reconnects after a stall overload the generator")
 	heapGiB := flags.Int64("heap-gib", 12, "fixed size of the heap, mapped in advance, since a virtual machine stalls on new pages; 0 lets it grow")
+	var partition bench.Partition
+	flags.IntVar(&partition.Count, "partitions", 1, "number of disjoint sets of keys; all loads on one cluster need the same number")
+	flags.IntVar(&partition.Index, "partition", 0, "index of the set of keys, which no other load on this cluster may use")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := readStatePlan(arguments[0])
 		if err != nil {
@@ -64,8 +67,8 @@ func newLoadCommand() *cobra.Command {
 		}
 		options := plan.getOptions()
 		options.Rate, options.TerminalCount, options.ReadRate, options.ReadTerminalCount = *rate, *terminalCount, *readRate, *terminalCount/20+1
-		options.FinalRate, options.HasBursts = *finalRate, *hasBursts
-		options.Duration, options.DrainTimeout, options.Seed = measured.duration, time.Minute, uint64(measured.startSeconds)
+		options.FinalRate, options.HasBursts, options.Partition = *finalRate, *hasBursts, partition
+		options.Duration, options.DrainTimeout, options.Seed = measured.duration, time.Minute, uint64(measured.startSeconds)+uint64(partition.Index)<<32
 		host.GrowDescriptorTable()
 		if *heapGiB > 0 {
 			debug.SetGCPercent(-1)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -145,9 +146,9 @@ func (r *replicaReport) hashFiles(pattern string) error {
 }
 
 func newCompareCommand() *cobra.Command {
-	command := &cobra.Command{Use: "compare RESULT_FILE REPORT_FILE...", Short: "Compare the reports of all nodes with one another and with the answers", Args: cobra.MinimumNArgs(2)}
+	command := &cobra.Command{Use: "compare RESULT_FILE[,RESULT_FILE...] REPORT_FILE...", Short: "Compare the reports of all nodes with one another and with the answers", Args: cobra.MinimumNArgs(2)}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		result, err := readJSONFile[struct{ Acknowledged bench.TransactionSum }](arguments[0])
+		acknowledged, err := sumResults(strings.Split(arguments[0], ","))
 		if err != nil {
 			return err
 		}
@@ -157,13 +158,25 @@ func newCompareCommand() *cobra.Command {
 				return err
 			}
 		}
-		if err := compareReports(result.Acknowledged, reports); err != nil {
+		if err := compareReports(acknowledged, reports); err != nil {
 			return err
 		}
-		command.Printf("%d replicas hold exactly the %d acknowledged transactions, equal files, and %s\n", len(reports), result.Acknowledged.Count, reports[0].Statement)
+		command.Printf("%d replicas hold exactly the %d acknowledged transactions, equal files, and %s\n", len(reports), acknowledged.Count, reports[0].Statement)
 		return nil
 	}
 	return command
+}
+
+// sumResults adds the acknowledged transactions of the loads whose result files are paths.
+func sumResults(paths []string) (sum bench.TransactionSum, err error) {
+	for _, path := range paths {
+		result, err := readJSONFile[struct{ Acknowledged bench.TransactionSum }](path)
+		if err != nil {
+			return sum, err
+		}
+		sum = bench.TransactionSum{Count: sum.Count + result.Acknowledged.Count, Checksum: sum.Checksum + result.Acknowledged.Checksum}
+	}
+	return sum, nil
 }
 
 func compareReports(acknowledged bench.TransactionSum, reports []replicaReport) error {

@@ -155,6 +155,9 @@ func (g *generator) preloadKeys(ctx context.Context, progress io.Writer) error {
 func (g *generator) connectLoadTerminals(ctx context.Context) error {
 	options := g.options
 	chooseContainer := newKeyChooser(g.history.keys.containers, options.Distribution)
+	if options.Partition.Count > 1 {
+		chooseContainer = options.Partition.newKeyChooser(g.history.keys.containers)
+	}
 	terminals, err := g.addTerminals(options.TerminalCount, newWorkload(options, g.history, chooseContainer), options.getPipelineDepth())
 	if err != nil {
 		return err

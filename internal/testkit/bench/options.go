@@ -106,6 +106,8 @@ type Options struct {
 	// UsesDataset keeps the containers under KeyPrefix for later runs, and reuses
 	// those of an earlier one. Only the keys that the run writes are checked.
 	UsesDataset bool `json:"dataset"`
+	// Partition lets several calls of RunPrebuilt use one cluster. Its containers are drawn uniformly.
+	Partition Partition `json:"partition,omitzero"`
 	// Seed determines the arrivals, the key choices and the values.
 	Seed uint64 `json:"seed"`
 }
@@ -136,6 +138,7 @@ func (o Options) Validate() error {
 		CheckRange("drain-timeout", o.DrainTimeout, time.Millisecond, maxDuration),
 		CheckRange("keys", o.KeyCount, 1, maxKeyCount),
 		CheckRange("value-size", o.ValueBytes, minValueBytes, maxValueBytes),
+		CheckRange("partition", o.Partition.Index, 0, max(o.Partition.Count, 1)-1),
 		CheckRange("event-keys", o.EventKeyCount, 0, maxKeyCount),
 	)
 	if err != nil {
@@ -155,6 +158,7 @@ func (o Options) Validate() error {
 	if o.DeletesEvents {
 		minKeyCount *= 2
 	}
+	minKeyCount *= max(o.Partition.Count, 1)
 	if o.isHandoff() && o.KeyCount < minKeyCount {
 		return fmt.Errorf("keys is %d, expected at least %d: each of %d handoffs in flight needs its own container",
 			o.KeyCount, minKeyCount, inFlightCount)

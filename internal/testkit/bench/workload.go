@@ -38,7 +38,7 @@ func newWorkload(options Options, recorded *history, chooseContainer keyChooser)
 		return newPutWorkload(chooseContainer)
 	default:
 		handoffs := newHandoffWorkload(recorded, chooseContainer)
-		handoffs.keepsEvents = options.EventRetention > 0
+		handoffs.keepsEvents, handoffs.partition = options.EventRetention > 0, options.Partition
 		return handoffs
 	}
 }
@@ -111,6 +111,7 @@ type handoffWorkload struct {
 	replacedEventCount atomic.Uint32
 	// keepsEvents leaves those deletes to a retention policy.
 	keepsEvents bool
+	partition   Partition
 }
 
 func newHandoffWorkload(recorded *history, chooseContainer keyChooser) *handoffWorkload {
@@ -179,9 +180,10 @@ func (w *handoffWorkload) replaceOldestEvent(next *request) {
 	if next.expectation == expectCommit {
 		offset = w.replacedEventCount.Add(1) - 1
 	}
-	next.addWrite(keyIndex(w.keys.initialCount)+keyIndex(offset), 0)
+	classOffset := w.partition.getClassOffset(int(offset))
+	next.addWrite(keyIndex(w.keys.initialCount)+classOffset, 0)
 	if !w.keepsEvents {
-		next.addWrite(w.keys.events.first+keyIndex(offset), deletedAmount)
+		next.addWrite(w.keys.events.first+classOffset, deletedAmount)
 	}
 }
 
