@@ -7,7 +7,7 @@ None of these was seen to fail. A model developer found them in the tests, mutat
 | Mutation `standby-health/switch-ignores-damage` | The promoted node's scrub starts after 1 s, and could repair the chunk before the process test read it | `TestPlannedSwitchIsRefusedUntilTheFilesAreIntact` kills it without a process. The process test remains |
 | `TestStreamWaitsForTheRateLimitBeyondItsTimeout` | After a stall of 1 s at its start, the mock's limit ended before the client's timeout, and the mutation survived | The limit starts with the first request |
 | `restarted_member_serves_before_asking_standby` | A member rightly serves after waiting 1 s for its standby, so a stall of 0.4 s failed the case | A first confirmation more than 1 s after the node's start gives no verdict |
-| `repeated_promotion_drops_unsigned_revocation` | It failed if the standby had not received the revocation within 0.3 s | An attempt in which the standby has not saved the revocation is repeated. The sixth continues in any case |
+| `repeated_promotion_drops_unsigned_revocation` | It failed if the standby had not received the revocation within 0.3 s | None. A retry of such an attempt was undone, because a second reader showed that it would hide a save that fails only at times |
 | `replaying_standby_accepts_replaced_succession_key` | A chunk that was sealed between a listing and a read raised an exception, which is never repeated | It lists again |
 
 The three cases still fail with release 0.3.0.
