@@ -249,7 +249,9 @@ func (l *expiringLedger) checkEarlierScan(read *store.Store, scan transaction.Sc
 		if pageCount++; earlier != nil || asOf.Version%2 == 0 || pageCount%3 != 0 {
 			releasedAt = releasedAt.Add(narrowingInterval)
 		}
-		scanner.ReleaseSnapshots(releasedAt)
+		if asOf.Version%3 != 0 { // A third of the scans keep their whole snapshot.
+			scanner.ReleaseSnapshots(releasedAt)
+		}
 		for range l.random.IntN(8) {
 			l.commitNextRecord()
 		}
