@@ -451,3 +451,8 @@ A new entry takes the next free number, and gets a row here.
 | [466](decisions/466-test-of-access-and-client-fixes.md) | The fixes of access and of the clients' state | Four regressions |
 | [467](decisions/467-test-of-promotion-and-standby-fixes.md) | The fixes of promotions and of a running standby | Six older bugs, two of them losses |
 | [468](decisions/468-test-of-client-stalls-and-moved-keys.md) | The fixes of the clients' stalls, and of keys whose credential moves | Six bugs, four of them regressions |
+| [482](decisions/482-test-of-rejoins-and-slow-nodes.md) | Confirmed rejoins, exclusions and slow nodes | Three regressions |
+| [483](decisions/483-test-of-rebuild-changes.md) | The changes of a rebuild, and range verification | Four regressions |
+| [484](decisions/484-test-of-outcomes-scans-and-backlog.md) | Packed outcomes, paged scans and the retention backlog | One incomplete fix |
+| [485](decisions/485-test-of-relays-and-commit-path.md) | Relays and the commit path | One incomplete fix |
+| [486](decisions/486-test-of-archive-traffic-changes.md) | Pruning, uploads, pruned reads and compaction | One older bug |
