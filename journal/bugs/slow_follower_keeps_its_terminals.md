@@ -7,7 +7,7 @@ Requests through that follower took about 150 ms, in which a terminal has more t
 
 **Cause.** Slowness was detected per cause. Starvation needs a usage below 1.1 cores, and a load of over 800 writes a second. A node that answered within its clients' timeout had no other reason to refuse a write.
 
-**Fix.** Each node compares the mean time of its small writes with its peers'. A slow one refuses one write of a third of its writers each second, is not ready, and carries the flag that bars it from succession and placement ([490](../decisions/490-a-slow-node-by-its-result.md)).
+**Fix.** Each node compares the wait that its stalls cause with the mean time of its peers' small writes ([493](../decisions/493-only-a-local-delay-is-evidence.md)). A slow one refuses one write of a third of its writers each second, is not ready, and carries the flag that bars it from succession and placement ([490](../decisions/490-a-slow-node-by-its-result.md)).
 
 **Test.** The case stops a follower for 700 ms after every 10 ms. Its terminal committed 64 of 400 arrivals before, and now moves. `TestFollowerWithSlowWritesIsNotReadyUntilItHasRecovered` runs the replicas,
 `TestSlowNodeShedsItsWritersAndRecovers` the detectors, and `TestOverloadDistanceAndBriefStallsMakeNoNodeSlow` is the seeded test against false verdicts.

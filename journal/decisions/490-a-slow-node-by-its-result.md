@@ -1,5 +1,7 @@
 # 490. A slow node is judged by its result
 
+[493](493-only-a-local-delay-is-evidence.md) has replaced the measure and its thresholds.
+
 ## Problem
 
 A follower with half of its CPU time, and a leader with slow reads, answered within their clients' timeout and kept their terminals, whose waits reached 165 s and 17 s.

@@ -28,6 +28,8 @@ type Options struct {
 	GetLinkEstimate func(peerID ledger.NodeID, now time.Time) linkmeter.Estimate
 	// GetCPUTime returns the CPU time that this process has used.
 	GetCPUTime func() time.Duration
+	// ProcessorCount is the number of cores that this process may use.
+	ProcessorCount int
 	// MaxContactInterval, unless 0, replaces the contact interval of an idle cluster. The simulator
 	// uses it to get the timing of a busy cluster without its load.
 	MaxContactInterval time.Duration

@@ -17,6 +17,11 @@ const (
 	maxLeaderUsageFactor = 1.1
 	// baselineSampleCount is the inverse of the weight of one sample in a leaderBaseline.
 	baselineSampleCount = 4
+
+	// The stalls of a process that uses more than maxStalledUsageShare of its processors result from its own load.
+	maxStalledUsageShare = 0.6
+	// stallProbeInterval is the longest time between two rounds of a node whose writes take long.
+	stallProbeInterval = 20 * time.Millisecond
 )
 
 // sampleStalls sums the delays of the loop within one WriteSample.
@@ -45,28 +50,32 @@ func (s *sampleStalls) getArrivalWait(elapsed time.Duration) time.Duration {
 	return time.Duration(min(s.squareSum/elapsed.Seconds(), elapsed.Seconds()) * float64(time.Second))
 }
 
+// GetStallProbeTime returns when the next round is due at the latest, or the zero time. The other timers of a lightly loaded node are too sparse to show its stalls.
+func (d *Detector) GetStallProbeTime() time.Time {
+	if !d.writes.probesStalls {
+		return time.Time{}
+	}
+	return d.round.now.Add(stallProbeInterval)
+}
+
 // leaderBaseline describes the samples of the leadership in term in which the loop was punctual. latency is 0 before the first.
 type leaderBaseline struct {
 	term    ledger.Term
 	latency time.Duration
 	cores   float64
-	// sampleStartCPUTime is that of the process at the start of the open sample.
-	sampleStartCPUTime time.Duration
 }
 
 // checkLeaderSample reports whether this node leads, and its stalls have slowed the sample that ends now while a majority has had none.
-func (d *Detector) checkLeaderSample(sample WriteSample, elapsed time.Duration) bool {
+func (d *Detector) checkLeaderSample(sample WriteSample, elapsed time.Duration, cores float64) bool {
 	baseline := &d.writes.leaderBaseline
 	if !d.isLeading() {
 		return false
 	}
-	cpuTime := d.options.GetCPUTime()
 	if baseline.term != d.term {
-		*baseline = leaderBaseline{term: d.term, sampleStartCPUTime: cpuTime}
+		*baseline = leaderBaseline{term: d.term}
 		return false
 	}
-	cores := float64(cpuTime-baseline.sampleStartCPUTime) / float64(elapsed)
-	if baseline.sampleStartCPUTime = cpuTime; sample.Count < minReferenceWriteCount {
+	if sample.Count < minReferenceWriteCount {
 		return false
 	}
 	if !d.writes.stalls.isStalled(elapsed) {

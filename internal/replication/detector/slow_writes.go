@@ -9,14 +9,16 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// A node is slow if the small writes of its clients keep taking much longer than those of its peers' clients, whatever the cause.
-// It then sheds its writers, is not chosen as leader, and transfers if it leads. journal/decisions/490-a-slow-node-by-its-result.md has the figures.
+// A node is slow if it keeps delaying the small writes of its clients by much more than the whole latency of its peers' clients.
+// It is then not chosen as leader, and transfers if it leads. journal/decisions/490-a-slow-node-by-its-result.md has the figures.
 //
 // Invariants:
+//   - Only a localDelay is evidence against a node. The wait for a link, for the leader or for a costly request would follow a writer to any node.
+//   - A node sheds its writers only for its stalls. The entry node's timeout for lookups, and a leader's transfer, avoid a slow disk.
 //   - A node is compared with the upper median of its peers, in which a slow peer counts as infinitely slow. So at most a minority
 //     stays slow, and neither an overload nor a stall of all nodes makes one slow.
 //   - A follower is slow only while some peer that is not slow serves writes. sample_stalls.go has a second comparison for a leader.
-//   - A node whose writes take at most minExcessLatency, plus its distance to the leader, sends no message.
+//   - A node whose localDelay is at most minExcessLatency, plus its distance to the leader, sends no message.
 const (
 	// writeSampleDuration is the shortest duration of a sample. A sample is judged when the next one ends, by when the peers have answered.
 	writeSampleDuration = time.Second
@@ -25,13 +27,13 @@ const (
 	// A peer answers with a latency only if its recent samples have minReferenceWriteCount writes.
 	minReferenceWriteCount = 5
 
-	// A sample is slow if its mean exceeds slowLatencyFactor times the reference, or sheddingLatencyFactor times while the node is slow.
+	// A sample is slow if its localDelay exceeds slowLatencyFactor times the reference, or sheddingLatencyFactor times while the node is slow.
 	slowLatencyFactor, sheddingLatencyFactor = 3, 2
 	// Its excess over the reference must also reach minExcessLatency plus the standard error of writes that deviate by latencyDeviation.
-	minExcessLatency, latencyDeviation = 3 * time.Millisecond, 250 * time.Millisecond
+	minExcessLatency, latencyDeviation = 10 * time.Millisecond, 250 * time.Millisecond
 
-	// A slow sample adds slowSampleScore, and any other subtracts 1. One stall spans at most two samples, and so stays below minSlowScore.
-	slowSampleScore, minSlowScore = 2, 6
+	// A slow sample adds 1 to the score, and any other subtracts 1. So a node is slow only if most of its samples are.
+	minSlowScore = 5
 
 	// A node without writers has no samples, so it stays slow for a hold time after its last slow one. That time grows by
 	// holdGrowthFactor if the node is slow again within maxSlowHold.
@@ -65,12 +67,23 @@ func (s WriteSample) exceedsReference(reference time.Duration, factor int, dista
 	return s.getMean() > max(time.Duration(factor)*reference, reference+margin)+2*distance
 }
 
+// localDelay holds the parts of a sample's latency that the node itself has caused.
+type localDelay struct {
+	// stalls is the wait for a process that did not run. withReads adds the wait for one read of a leader's store.
+	stalls, withReads WriteSample
+}
+
 // writeMonitor compares this node's small writes with those of its peers.
 type writeMonitor struct {
 	// samples holds the open sample, which began at sampleStartAt, and then the two before it.
-	samples        [3]WriteSample
-	sampleStartAt  time.Time
+	samples            [3]WriteSample
+	sampleStartAt      time.Time
+	sampleStartCPUTime time.Duration
+	// stalls and reads belong to the open sample, and lastDelay to the one before it.
 	stalls         sampleStalls
+	reads          WriteSample
+	lastDelay      localDelay
+	probesStalls   bool
 	leaderBaseline leaderBaseline
 	score          int
 
@@ -99,6 +112,25 @@ func (d *Detector) RecordWrites(writes WriteSample) {
 	open.Count, open.TotalDuration = open.Count+writes.Count, open.TotalDuration+writes.TotalDuration
 }
 
+// RecordRead adds the duration of one read that this leader has made for small writes.
+func (d *Detector) RecordRead(duration time.Duration) {
+	d.writes.reads.Count++
+	d.writes.reads.TotalDuration += duration
+}
+
+// computeLocalDelay takes the open sample, with its arrival wait, and the CPU usage during it.
+func (d *Detector) computeLocalDelay(sample WriteSample, elapsed time.Duration, cores float64) localDelay {
+	m := &d.writes
+	var stallWait time.Duration
+	if m.stalls.isStalled(elapsed) && cores <= maxStalledUsageShare*float64(d.options.ProcessorCount) {
+		stallWait = m.stalls.getArrivalWait(elapsed)
+	}
+	return localDelay{
+		stalls:    WriteSample{sample.Count, time.Duration(sample.Count) * stallWait},
+		withReads: WriteSample{sample.Count, min(time.Duration(sample.Count)*(stallWait+m.reads.getMean()), sample.TotalDuration)},
+	}
+}
+
 // AdvanceWriteSamples runs in each round, and reports whether a sample has ended. It needs no timer, since a round follows each heartbeat.
 func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 	m, now := &d.writes, d.round.now
@@ -114,10 +146,14 @@ func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 			member.writes.distance = roundTrip
 		}
 	}
-	isStalledLeader := d.checkLeaderSample(ended, elapsed)
+	cpuTime := d.options.GetCPUTime()
+	cores := float64(cpuTime-m.sampleStartCPUTime) / float64(elapsed)
+	isStalledLeader, judgedDelay := d.checkLeaderSample(ended, elapsed, cores), m.lastDelay
+	m.lastDelay, m.reads, m.sampleStartCPUTime = d.computeLocalDelay(ended, elapsed, cores), WriteSample{}, cpuTime
+	m.probesStalls = ended.exceedsReference(0, 1, d.getLeaderDistance()) || judged.exceedsReference(0, 1, d.getLeaderDistance())
 	m.samples, m.sampleStartAt, m.stalls = [3]WriteSample{{}, ended, judged}, now, sampleStalls{lastRoundAt: now}
-	d.judgeWriteSample(judged, isStalledLeader)
-	if d.HasSlowWrites() || ended.exceedsReference(0, 1, d.getLeaderDistance()) {
+	d.judgeWriteSample(judgedDelay, isStalledLeader)
+	if d.HasSlowWrites() || m.lastDelay.withReads.exceedsReference(0, 1, d.getLeaderDistance()) {
 		query := Message{Type: LatencyQuery}
 		if d.HasSlowWrites() {
 			query.Type = SlowLatencyQuery
@@ -130,16 +166,16 @@ func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 	return true
 }
 
-func (d *Detector) judgeWriteSample(sample WriteSample, isStalledLeader bool) {
-	m, now := &d.writes, d.round.now
+func (d *Detector) judgeWriteSample(delay localDelay, isStalledLeader bool) {
+	m, now, sample := &d.writes, d.round.now, delay.stalls
 	reference, hasReference := d.getReferenceLatency()
 	factor := slowLatencyFactor
 	if d.HasSlowWrites() {
 		factor = sheddingLatencyFactor
 	}
-	isSlowSample := isStalledLeader || hasReference && sample.exceedsReference(reference, factor, d.getLeaderDistance())
+	isSlowSample := isStalledLeader || hasReference && delay.withReads.exceedsReference(reference, factor, d.getLeaderDistance())
 	if isSlowSample {
-		m.score = min(m.score+slowSampleScore, minSlowScore)
+		m.score = min(m.score+1, minSlowScore)
 	} else if sample.Count > 0 || !d.holdsWrites { // A write that outlasts a sample is no sign of health.
 		m.score = max(m.score-1, 0)
 	}
@@ -157,7 +193,7 @@ func (d *Detector) judgeWriteSample(sample WriteSample, isStalledLeader bool) {
 	case !d.HasSlowWrites():
 	case isSlowSample:
 		m.lastSlowAt, m.holdUntil = now, now.Add(m.holdDuration)
-		m.isShedding = !now.Before(m.sheddingAllowedAt)
+		m.isShedding = hasReference && sample.exceedsReference(reference, factor, d.getLeaderDistance()) && !now.Before(m.sheddingAllowedAt)
 		m.hasShed = m.hasShed || m.isShedding
 	case !hasReference || !now.Before(m.holdUntil) && !d.expectsSlowWrites(sample):
 		m.slowSince, m.recoveredAt, m.isShedding, m.hasShed = time.Time{}, now, false, false
@@ -174,6 +210,7 @@ func (d *Detector) expectsSlowWrites(sample WriteSample) bool {
 }
 
 // getReferenceLatency returns the upper median of the peers that serve writes, unless that is a slow one.
+// It is at least the commit latency, since a peer may answer only repeated requests, which need no commit.
 func (d *Detector) getReferenceLatency() (reference time.Duration, hasReference bool) {
 	latencies := make([]time.Duration, 0, typicalPeerCount)
 	for _, member := range d.peers {
@@ -184,7 +221,7 @@ func (d *Detector) getReferenceLatency() (reference time.Duration, hasReference 
 	if slices.Sort(latencies); len(latencies) == 0 || latencies[len(latencies)/2] == slowPeerLatency {
 		return 0, false
 	}
-	return latencies[len(latencies)/2], true
+	return max(latencies[len(latencies)/2], d.commitLatency), true
 }
 
 // getLeaderDistance returns the round trip to the leader without queues, plus that to a relay.

@@ -30,6 +30,8 @@ type writeModelNode struct {
 	// The node answers writeCount writes in each step, after latency plus distance.
 	writeCount        int
 	latency, distance time.Duration
+	// readDuration, unless 0, is the part of latency that the node's store takes.
+	readDuration time.Duration
 	// Each round is late by roundDelay, and the process uses that many cores.
 	roundDelay, cpuTime time.Duration
 	cores               float64
@@ -47,7 +49,7 @@ func newWriteModel(t *testing.T, nodeCount int, seed uint64) *writeModel {
 	for _, member := range genesis.Members {
 		node := &writeModelNode{writeCount: 600, latency: 3 * time.Millisecond, cores: 3}
 		node.Detector = New(Options{
-			NodeID: member.ID, GetCPUTime: func() time.Duration { return node.cpuTime }, MaxContactInterval: minInterval,
+			NodeID: member.ID, GetCPUTime: func() time.Duration { return node.cpuTime }, ProcessorCount: 8, MaxContactInterval: minInterval,
 			GetPeerBuild: func(ledger.NodeID) cluster.Build { return cluster.OwnBuild },
 			GetLinkEstimate: func(ledger.NodeID, time.Time) linkmeter.Estimate {
 				return linkmeter.Estimate{MinRoundTrip: node.distance}
@@ -84,6 +86,9 @@ func (m *writeModel) runFor(duration time.Duration) {
 		for _, node := range m.nodes {
 			if !node.ignoresMessages {
 				node.RecordWrites(WriteSample{node.writeCount, time.Duration(node.writeCount) * (node.latency + node.distance)})
+				if node.readDuration > 0 {
+					node.RecordRead(node.readDuration)
+				}
 				node.AdvanceWriteSamples()
 			}
 			node.hasBeenSlow = node.hasBeenSlow || node.HasSlowWrites()
@@ -123,12 +128,12 @@ func TestSlowNodeShedsItsWritersAndRecovers(t *testing.T) {
 	slow := m.nodes[2]
 	m.nodes[3].ignoresMessages = true
 	for _, expectedHold := range []time.Duration{10 * time.Second, 40 * time.Second, 160 * time.Second, maxSlowHold, maxSlowHold} {
-		slow.latency, slow.writeCount = 30*time.Millisecond, 600
-		require.LessOrEqual(t, m.measureTimeUntil(slow.IsSheddingWriters), 5*time.Second)
+		slow.roundDelay, slow.writeCount = writeModelStep/2, 600
+		require.InDelta(t, 6*time.Second, m.measureTimeUntil(slow.IsSheddingWriters), float64(time.Second), "the time until the verdict")
 		m.runFor(writeModelStep)
 		require.NotZero(t, slow.GetReport().Flags&FlagDelayed, "the flag that bars a successor")
 		require.Equal(t, []ledger.NodeID{3}, m.nodes[0].GetSlowPeerIDs())
-		slow.writeCount = 0
+		slow.roundDelay, slow.writeCount = 0, 0
 		hold := m.measureTimeUntil(func() bool { return !slow.HasShedWriters() })
 		require.InDelta(t, expectedHold+time.Second, hold, float64(2*time.Second), "the hold time")
 		m.runFor(latencyAnswerLifetime + writeSampleDuration)
@@ -140,12 +145,12 @@ func TestSlowNodeShedsItsWritersAndRecovers(t *testing.T) {
 
 func TestSheddingEndsWithItsReason(t *testing.T) {
 	for name, endReason := range map[string]func(*writeModel){
-		"the remaining writers are served well": func(m *writeModel) { m.nodes[2].latency = 4 * time.Millisecond },
+		"the remaining writers are served well": func(m *writeModel) { m.nodes[2].roundDelay = 0 },
 		"no peer serves writes":                 func(m *writeModel) { m.nodes[0].writeCount, m.nodes[1].writeCount = 0, 0 },
 		"no peer answers":                       func(m *writeModel) { m.nodes[0].ignoresMessages, m.nodes[1].ignoresMessages = true, true },
 	} {
 		m := newWriteModel(t, 3, 1)
-		m.nodes[2].latency = time.Second
+		m.nodes[2].roundDelay = writeModelStep
 		m.runFor(time.Minute)
 		require.True(t, m.nodes[2].IsSheddingWriters(), name)
 		endReason(m)
@@ -154,15 +159,16 @@ func TestSheddingEndsWithItsReason(t *testing.T) {
 }
 
 func TestSlowLeaderTransfersUnlessItWasSlowFromItsStart(t *testing.T) {
-	for fastDuration, expectedTime := range map[time.Duration]time.Duration{10 * time.Second: 14 * time.Second, 0: slowLeaderRetryInterval} {
+	for fastDuration, expectedTime := range map[time.Duration]time.Duration{10 * time.Second: 16 * time.Second, 0: slowLeaderRetryInterval} {
 		m := newWriteModel(t, 3, 1)
 		leader := m.nodes[0]
 		monitor := leader.NewSlownessMonitor()
 		m.runFor(fastDuration)
-		leader.latency = 400 * time.Millisecond
+		leader.latency, leader.readDuration = 400*time.Millisecond, 400*time.Millisecond
 		m.measureTimeUntil(func() bool { return monitor.CheckProgress(Progress{}) == SlowWrites })
 		require.InDelta(t, expectedTime, m.now.Sub(startTime), float64(time.Second), "the time of the transfer")
-		require.Equal(t, fastDuration == 0, leader.IsSheddingWriters(), "whether the leader sheds before its transfer")
+		require.NotZero(t, leader.GetReport().Flags&FlagDelayed, "the flag that bars a successor")
+		require.False(t, leader.HasShedWriters(), "whether slow reads make the leader shed")
 	}
 }
 
@@ -181,8 +187,8 @@ func TestOverloadDistanceAndBriefStallsMakeNoNodeSlow(t *testing.T) {
 			}
 			for index, node := range m.nodes {
 				node.latency = time.Duration(float64(commonLatency) * (1 + m.random.Float64()))
-				if step/60%len(m.nodes) == index && step%60 < 9 {
-					node.latency += time.Second
+				if node.roundDelay = 0; step/60%len(m.nodes) == index && step%60 < 9 {
+					node.roundDelay = time.Second
 				}
 			}
 			m.runFor(writeModelStep)
@@ -191,19 +197,71 @@ func TestOverloadDistanceAndBriefStallsMakeNoNodeSlow(t *testing.T) {
 	}
 }
 
-// Each node is ten times as slow as the one before it, and a node that sheds loses its writers.
+// Each seed gives some nodes lasting latencies that would follow their writers to any node, or stalls that all nodes share.
+func TestOnlyItsOwnDelayMakesANodeSlow(t *testing.T) {
+	for name, addCause := range map[string]func(m *writeModel, node *writeModelNode){
+		"costly requests, a longer route or a saturated link": func(m *writeModel, node *writeModelNode) {
+			node.latency = time.Duration(m.random.Int64N(int64(3 * time.Second)))
+		},
+		"stalls from its share of the load": func(_ *writeModel, node *writeModelNode) {
+			node.latency, node.roundDelay, node.cores = time.Second, writeModelStep, 7
+		},
+		"slow reads for the writes of other nodes": func(_ *writeModel, node *writeModelNode) { node.readDuration = time.Second },
+		"costly requests and rare stalls": func(_ *writeModel, node *writeModelNode) {
+			node.latency, node.roundDelay = time.Second, writeModelStep/4
+		},
+		"stalls that its distance exceeds": func(m *writeModel, node *writeModelNode) {
+			if !node.isLeading() {
+				node.distance = 100 * time.Millisecond
+				m.runFor(2 * writeSampleDuration)
+				node.roundDelay = writeModelStep / 2
+			}
+		},
+		"stalls that the commit latency exceeds": func(_ *writeModel, node *writeModelNode) {
+			node.roundDelay, node.commitLatency = writeModelStep/2, 80*time.Millisecond
+		},
+		"contention on all nodes": func(m *writeModel, node *writeModelNode) {
+			for _, other := range m.nodes {
+				other.roundDelay = writeModelStep/2 + time.Duration(m.random.Int64N(int64(writeModelStep/3)))
+			}
+			node.latency = time.Second
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(20) {
+				m := newWriteModel(t, 3+2*int(seed%2), seed)
+				for _, index := range m.random.Perm(len(m.nodes))[:len(m.nodes)/2] {
+					addCause(m, m.nodes[index])
+				}
+				m.runFor(30 * time.Second)
+				m.requireNoNodeWasSlow(seed)
+			}
+		})
+	}
+}
+
+func TestOnlyANodeWithLongWritesProbesItsStalls(t *testing.T) {
+	m := newWriteModel(t, 3, 1)
+	m.nodes[2].latency = time.Second
+	m.runFor(3 * writeSampleDuration)
+	require.Zero(t, m.nodes[1].GetStallProbeTime())
+	require.Equal(t, m.now.Add(stallProbeInterval), m.nodes[2].GetStallProbeTime())
+}
+
+// Each node is four times as slow as the one before it, and a slow node loses its writers.
 func TestAtMostAMinorityStaysSlow(t *testing.T) {
 	for seed := range uint64(50) {
 		m := newWriteModel(t, 3+2*int(seed%2), seed)
-		latency := time.Millisecond
+		latency := 4 * time.Millisecond
 		for _, index := range m.random.Perm(len(m.nodes)) {
-			m.nodes[index].latency, latency = latency, 10*latency
+			node := m.nodes[index]
+			node.latency, node.readDuration, latency = latency, latency, 4*latency
 		}
 		peakSlowCount := 0
 		for range 600 {
 			m.runFor(writeModelStep)
 			for _, node := range m.nodes {
-				if node.writeCount = 600; node.HasShedWriters() {
+				if node.writeCount = 600; node.HasSlowWrites() {
 					node.writeCount = 0
 				}
 			}
@@ -221,7 +279,7 @@ func TestStallsOfAFollowerCountTowardsItsWrites(t *testing.T) {
 	m.runFor(writeSampleDuration)
 	// The stalls also raise the node's estimate of its round trips, which its writes do not show.
 	stalled.distance, stalled.latency = time.Second, stalled.latency-time.Second
-	m.runFor(5 * time.Second)
+	m.runFor(7 * time.Second)
 	require.True(t, stalled.IsSheddingWriters(), "whether the stalled follower sheds")
 
 	stalled.writeCount = 0
@@ -255,7 +313,8 @@ func TestStalledLeaderIsComparedWithItsEarlierSamples(t *testing.T) {
 			node.latency = 30 * time.Millisecond
 			leader.RecordMessage(node.options.NodeID, 1, Report{Interval: minInterval, Flags: test.peerFlags})
 		}
-		m.runFor(5 * time.Second)
+		m.runFor(12 * time.Second)
 		require.Equal(t, test.expectsSlow, leader.hasBeenSlow, "%s: whether the leader counts as slow", test.name)
+		require.False(t, leader.HasShedWriters(), "%s: whether the leader sheds writers that no peer would serve sooner", test.name)
 	}
 }

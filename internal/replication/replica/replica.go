@@ -54,8 +54,9 @@ type Options struct {
 	OnStarved func()
 	// OnWriteSample, unless nil, runs on the loop about once a second, and says whether some writers should move to faster nodes.
 	OnWriteSample func(isShedding bool)
-	// GetCPUTime and MaxContactInterval are those of detector.Options.
+	// GetCPUTime, ProcessorCount and MaxContactInterval are those of detector.Options.
 	GetCPUTime         func() time.Duration
+	ProcessorCount     int
 	MaxContactInterval time.Duration
 	// GetHostContention is host.GetContention.
 	GetHostContention func() float64
@@ -194,7 +195,7 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 	r.walTruncation = walTruncationState{appliedAt: now, flushIndex: r.applied.Log.Index, flushAt: now}
 	r.detector = detector.New(detector.Options{
 		NodeID: r.nodeID, Send: options.Network.Send, GetPeerBuild: options.GetPeerBuild, GetLinkEstimate: options.Network.GetLinkEstimate,
-		GetCPUTime: options.GetCPUTime, MaxContactInterval: options.MaxContactInterval,
+		GetCPUTime: options.GetCPUTime, ProcessorCount: options.ProcessorCount, MaxContactInterval: options.MaxContactInterval,
 	}, now)
 	consensusOptions := options.getConsensusOptions(r.log, recovery)
 	consensusOptions.Detector, consensusOptions.Clock = r.detector, options.Clock
@@ -229,6 +230,8 @@ func Open(options Options, now time.Time) (_ *Replica, err error) {
 		ProposeHandover: r.proposeHandover,
 		Reply:           r.queueReply,
 		IsSuspended:     options.IsSuspended,
+		RecordRead:      r.detector.RecordRead,
+		GetLoopTime:     func() time.Time { return r.now },
 	})
 	return r, nil
 }

@@ -47,6 +47,8 @@ type prefetch struct {
 	pinned *pinnedKeys
 	// startedAt and readyAt are times of Options.Timer.
 	startedAt, readyAt time.Time
+	// readsStartedAt is a time of the loop, and zero unless Options.RecordRead receives this prefetch.
+	readsStartedAt time.Time
 }
 
 // preparedRequest is a request with everything that evaluation needs from the
@@ -110,6 +112,9 @@ func (s *Sequencer) startPrefetch(job *job) {
 	state.running = append(state.running, attempt)
 	systemVersion := state.lastSystemWrite.version
 	attempt.startedAt = s.options.Timer.StartStep()
+	if s.options.RecordRead != nil && job.priority == prioritySmall && len(job.requests[0].Findings) == 0 {
+		attempt.readsStartedAt = s.options.GetLoopTime()
+	}
 	state.started = append(state.started, attempt)
 	taskRequests := max(minTaskRequests, (len(job.requests)+maxJobTasks-1)/maxJobTasks)
 	if job.isDemoted {
@@ -161,6 +166,22 @@ func (s *Sequencer) completePrefetchTask(attempt *prefetch) {
 	s.speculation.addReadyPrefetch(attempt)
 	s.options.Timer.FinishStep(stage.StepPrefetch, attempt.startedAt)
 	attempt.readyAt = s.options.Timer.StartStep()
+	s.recordReadDuration(attempt)
+}
+
+// recordReadDuration reports a time that depends on the disk, and not on the number of keys or the size of their values.
+func (s *Sequencer) recordReadDuration(attempt *prefetch) {
+	if attempt.readsStartedAt.IsZero() {
+		return
+	}
+	for index := range attempt.requests {
+		if attempt.requests[index].needsBulkJob {
+			return
+		}
+	}
+	// Each request also counts the lookup of its outcome, which is usually in memory.
+	keyReadCount := int(attempt.job.readCount.Load()) - len(attempt.requests)
+	s.options.RecordRead(s.options.GetLoopTime().Sub(attempt.readsStartedAt) / time.Duration(max(keyReadCount/len(attempt.buffers.tasks), 1)))
 }
 
 func (s *speculation) addReadyPrefetch(attempt *prefetch) {

@@ -136,6 +136,9 @@ type Options struct {
 	Reply func(origin ledger.NodeID, reply forward.Reply)
 	// IsSuspended, unless nil, acts as a fence while the ledger may have a successor. It must not block.
 	IsSuspended func() bool
+	// RecordRead, unless nil, receives the time per sequential read of each small prefetch that has no findings. It needs GetLoopTime.
+	RecordRead  func(duration time.Duration)
+	GetLoopTime func() time.Time
 }
 
 // Base is the committed state that speculation starts from.

@@ -91,7 +91,7 @@ func (i *Instance) WaitUntilTailIsSigned() {
 	ctx, cancel := context.WithTimeout(context.Background(), finalCheckpointTimeout)
 	defer cancel()
 	// A follower may not have applied the last acknowledged transaction yet.
-	if i.GetStatus().Detail != "" || i.WaitUntilReadable(ctx, service.Consistency{}) != nil {
+	if !i.GetStatus().IsServing() || i.WaitUntilReadable(ctx, service.Consistency{}) != nil {
 		return
 	}
 	var lastTransaction ledger.Version

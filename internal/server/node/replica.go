@@ -60,6 +60,7 @@ func (n *Node) getReplicaOptions() replica.Options {
 		OnStarved:            n.admission.ShedWriters,
 		OnWriteSample:        n.admission.SetShedding,
 		GetCPUTime:           host.GetCPUTime,
+		ProcessorCount:       host.GetBusyProcessorCount(),
 		GetHostContention:    host.GetContention,
 		SyncMarker:           n.directory.SyncMarker,
 		HasJoined:            n.directory.HasJoined,

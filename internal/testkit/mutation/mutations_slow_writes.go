@@ -9,21 +9,25 @@ func init() {
 		shedder  = "server/admission/gradual_shedding.go"
 		preparer = "replication/lookup/preparer.go"
 		healthy  = "TestOverloadDistanceAndBriefStallsMakeNoNodeSlow"
+		ownDelay = "TestOnlyItsOwnDelayMakesANodeSlow"
 	)
 	newMutation := func(name, packagePath, test, expectedFailure string, edit overlay.Replacement) mutation {
 		return mutation{name: "slow-writes/" + name, edits: []overlay.Replacement{edit}, packagePath: "./internal/" + packagePath, test: test, expectedFailure: expectedFailure}
 	}
 	registerMutations(
-		newMutation("distance-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "distance += member.writes.distance", "")),
-		newMutation("one-stall-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "minSlowScore = 2, 6", "minSlowScore = 2, 4")),
+		newMutation("distance-counts", "replication/detector", ownDelay, "counts as slow", replaceText(monitor, "distance += member.writes.distance", "")),
+		newMutation("one-stall-counts", "replication/detector", healthy, "counts as slow", replaceText(monitor, "minSlowScore = 5", "minSlowScore = 1")),
+		newMutation("whole-latency-counts", "replication/detector", ownDelay, "counts as slow", replaceText(monitor, "stallWait+m.reads.getMean()", "time.Hour")),
+		newMutation("own-load-counts", "replication/detector", ownDelay, "counts as slow",
+			replaceText("replication/detector/sample_stalls.go", "maxStalledUsageShare = 0.6", "maxStalledUsageShare = 1.0")),
 		newMutation("majority-sheds", "replication/detector", "TestAtMostAMinorityStaysSlow", "the highest number of slow nodes",
 			replaceText(monitor, "latency = slowPeerLatency\n\t} else", "latency = 0\n\t} else")),
 		newMutation("hold-does-not-grow", "replication/detector", "TestSlowNodeShedsItsWritersAndRecovers", "the hold time",
 			replaceText(monitor, "holdGrowthFactor*m.holdDuration", "m.holdDuration")),
-		newMutation("slow-node-may-lead", "replication/detector", "TestSlowNodeShedsItsWritersAndRecovers", "the flag that bars a successor",
+		newMutation("slow-node-may-lead", "replication/detector", "TestSlowLeaderTransfersUnlessItWasSlowFromItsStart", "the flag that bars a successor",
 			replaceText("replication/detector/detector.go", " || d.HasSlowWrites()", "")),
 		newMutation("socket-wait-ignored", "replication/detector", "TestStallsOfAFollowerCountTowardsItsWrites", "whether the stalled follower sheds",
-			replaceText(monitor, "m.stalls.getArrivalWait(elapsed)", "0")),
+			replaceText(monitor, "stallWait = m.stalls.getArrivalWait(elapsed)", "stallWait = 0")),
 		newMutation("stalls-count-as-distance", "replication/detector", "TestStallsOfAFollowerCountTowardsItsWrites", "whether the stalled follower sheds",
 			replaceText(monitor, "!m.stalls.isStalled(elapsed)", "true")),
 		newMutation("overload-moves-leadership", "replication/detector", "TestStalledLeaderIsComparedWithItsEarlierSamples", "overload: whether the leader",

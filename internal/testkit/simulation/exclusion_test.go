@@ -109,7 +109,7 @@ func TestSlowPreferredLeaderReturnsOnlyAfterItsExclusion(t *testing.T) {
 func TestExcludedVoterIsElectedIfNoOtherCanBe(t *testing.T) {
 	t.Parallel()
 	load := startSteadyLoad(t, Config{NodeCount: 3})
-	excluded := load.Nodes[0]
+	excluded, faultStartAt := load.Nodes[0], load.GetTime()
 	load.LimitLinkRate(40_000, excluded)
 	load.runLoad(15 * time.Second)
 	load.LimitLinkRate(0)
@@ -119,9 +119,11 @@ func TestExcludedVoterIsElectedIfNoOtherCanBe(t *testing.T) {
 	lagging := load.GetOtherNodes(excluded, leader)[0]
 	isolation := load.DropMessages(To(lagging), WithEntries())
 	id := commitWrites(leader, 3)
+	load.RunFor(10 * time.Millisecond) // An append that arrived after the closed connection would restart the leader timeout.
 	leader.KillProcess()
 	isolation.Remove()
 	require.True(t, load.RunUntilOrTimeout(time.Second, excluded.IsLeader), "the only voter with the committed writes leads")
+	require.Less(t, load.GetTime().Sub(faultStartAt), 2*time.Minute, "the time since the fault, which must be within the first exclusion")
 	requireWriteSurvives(t, load.Cluster, id)
 }
 

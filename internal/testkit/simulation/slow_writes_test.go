@@ -29,13 +29,34 @@ func TestFollowerWithSlowWritesIsNotReadyUntilItHasRecovered(t *testing.T) {
 	t.Parallel()
 	s := startLeaderScript(t, Config{})
 	slow := s.successor
-	delay := s.HoldMessages(From(slow), OfKind(cluster.RequestsMessage, cluster.RelayMessage))
-	s.runWritesOnEveryNode(6*time.Second, delay.ReleaseMessages)
+	for range 14 {
+		s.runWritesOnEveryNode(100*time.Millisecond, func() {})
+		slow.SubmitRequests(NewRequest("", 0, Put(fmt.Sprint("stalled/", s.GetTime()), "value")))
+		s.RunFor(100 * time.Microsecond)
+		slow.PauseProcess()
+		for range 7 {
+			s.leader.SubmitRequests(NewRequest("", 0, Put(fmt.Sprint("leader/", s.GetTime()), "value")))
+			s.RunFor(100 * time.Millisecond)
+		}
+		slow.ResumeProcess()
+	}
+	s.runWritesOnEveryNode(200*time.Millisecond, func() {})
 	require.Contains(t, slow.GetStatus().Detail, "several times as long")
+	require.True(t, slow.GetStatus().IsServing(), "whether the slow node would wait for the last signature at its shutdown")
 	require.Equal(t, []ledger.NodeID{slow.ID}, s.leader.GetStatus().SlowPeerIDs)
-	delay.Remove()
 	s.runWritesOnEveryNode(14*time.Second, func() {})
 	require.True(t, slow.IsReady())
+	s.CheckInvariants()
+}
+
+func TestFollowerBehindASlowLinkStaysReady(t *testing.T) {
+	t.Parallel()
+	s := startLeaderScript(t, Config{})
+	delay := s.HoldMessages(From(s.successor), OfKind(cluster.RequestsMessage, cluster.RelayMessage))
+	s.runWritesOnEveryNode(10*time.Second, delay.ReleaseMessages)
+	require.NotContains(t, s.successor.GetStatus().Detail, "several times as long")
+	require.Empty(t, s.leader.GetStatus().SlowPeerIDs)
+	delay.Remove()
 	s.CheckInvariants()
 }
 
