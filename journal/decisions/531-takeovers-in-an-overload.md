@@ -10,7 +10,7 @@ The late uploader also stored 47 to 53 MB of a sealed chunk as an increment, bes
 | Take over only if this node's own disk is fast | Rejected. It does not see a slow archive, and a busy member may be the only one that works |
 | Check the location during an upload | Tried, and dropped before any run. It takes about eight round trips under a lock, which would halve the throughput to a remote archive |
 | **End an upload once its records are archived** | Chosen. A goroutine asks for the chunk's size twice per poll interval, and the upload also uses what the node's other tasks have seen. The takeovers stay as they are |
-| **Leave more than half of a sealed chunk to its upload** | Chosen, from 8 MiB on. An increment is also read back and shares the bandwidth, so it would not appear earlier |
+| Leave more than half of a sealed chunk to its upload | Chosen at first, from 8 MiB on, and undone in [533](533-increments-do-not-wait-for-a-chunk.md). The figures below include it |
 
 An upload also releases each page of its buffer once it is sent, so that the next one can fill it.
 

@@ -15,11 +15,7 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-const (
-	frameBatchBytes = 256 << 10
-	// The rest of a sealed chunk is always stored as an increment if it is below minLeftoverBytes.
-	minLeftoverBytes = 8 << 20
-)
+const frameBatchBytes = 256 << 10
 
 // incrementWriter bounds the archive's lag: it uploads the records that no
 // archived chunk holds, through the newest checkpoint record.
@@ -62,11 +58,7 @@ func (w *incrementWriter) archiveNewRecords(ctx context.Context) (hasMore bool, 
 func (w *incrementWriter) isLeftToUploader(next ledger.Version) bool {
 	name, isReady := w.findSignedChunk(next)
 	_, hasSuccessor := w.Chunks.FindSealedChunk(name.LastVersion + 1)
-	if !isReady || name.FirstVersion == next || hasSuccessor {
-		return isReady
-	}
-	// An increment is also read back, and shares the bandwidth with the chunk, so half of a chunk would appear no earlier.
-	return w.Chunks.CountBytesAfterBlock(next) >= max(w.options.Genesis.ChunkSizeBytes/2, minLeftoverBytes)
+	return isReady && (name.FirstVersion == next || hasSuccessor)
 }
 
 // measureChain returns the uncompressed size of chain, which a reader holds in memory.

@@ -64,10 +64,11 @@ func TestUploadEndsOnceAnotherMemberHasStoredItsChunk(t *testing.T) {
 					require.Equal(t, bytesAtTrigger, transferredBytes, "the redundant upload has continued")
 
 					require.NoError(t, second.archiveRecordsAtLag(testMaxLag))
-					first.archiveAndPrune()
-					second.archiveAndPrune()
-					require.Empty(t, second.GetStatus().Alarms)
-					c.requireAllFrames(second)
+					for _, node := range c.nodes {
+						node.archiveAndPrune()
+						require.Empty(t, node.GetStatus().Alarms)
+						c.requireAllFrames(node)
+					}
 					c.requireArchiveComplete()
 				})
 			})
@@ -98,24 +99,18 @@ func TestUploadThatNoOtherMemberRepeatsIsCompleted(t *testing.T) {
 	})
 }
 
-func TestMostOfASealedChunkIsNotStoredAsAnIncrement(t *testing.T) {
+// No upload of the chunk runs here, as if the archive refused each one.
+func TestIncrementsPassASealedChunkThatIsNotUploaded(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it writes a chunk of 16 MiB on three nodes")
 	}
-	c := newTestCluster(t, 2*minLeftoverBytes, 32<<10)
+	c := newTestCluster(t, 16<<20, 32<<10)
 	node := c.nodes[0]
 	c.commitSigned(1)
 	require.NoError(t, node.archiveRecordsAtLag(testMaxLag))
 	c.commitUntilSealed()
+	c.commitSigned(1)
 	require.NoError(t, node.archiveRecordsAtLag(testMaxLag))
-	require.Len(t, c.listIncrements(), 1, "an increment repeats the upload of the chunk")
-	writer, last := newIncrementWriter(t.Context(), node.session), node.Chunks.GetLastSealedVersion()
-	require.True(t, writer.isLeftToUploader(last/4))
-	require.False(t, writer.isLeftToUploader(last/4*3))
-	require.False(t, writer.isLeftToUploader(last))
-
-	_, err := node.uploader.uploadChunks(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, node.archiveRecordsAtLag(testMaxLag))
+	require.EqualValues(t, len(c.frames), node.lag.getArchivedVersion(), "the increments wait for the upload of the chunk")
 	c.requireArchiveComplete()
 }

@@ -57,25 +57,6 @@ func (s *Store) readFramesThrough(buffer []byte, first, last ledger.Version, max
 	return frames, nil
 }
 
-// CountBytesAfterBlock returns the size of the frames that follow the block of version in its local chunk.
-// It is an estimate for scheduling, and 0 after any error.
-func (s *Store) CountBytesAfterBlock(version ledger.Version) int64 {
-	view, err := s.openLocalView(version)
-	if err != nil {
-		return 0
-	}
-	defer closeReadOnly(view.file)
-	next := getBlockLastVersion(version) + 1
-	if next > view.lastVersion {
-		return 0
-	}
-	block, err := view.readBlock(next)
-	if err != nil {
-		return 0
-	}
-	return view.framesEnd - int64(block.Offset)
-}
-
 // GetRootHash returns the authenticated Merkle root over versions 1 through version.
 // For the last version it reads no file, and for the last pruned one no archived file.
 func (s *Store) GetRootHash(version ledger.Version) (ledger.Hash, error) {

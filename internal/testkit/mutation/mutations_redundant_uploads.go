@@ -13,4 +13,6 @@ func init() {
 		"redundant_upload.go", "if isRedundant {", "if false {")
 	register("abort-without-a-stored-chunk", "TestUploadThatNoOtherMemberRepeatsIsCompleted", "Received unexpected error",
 		"redundant_upload.go", "c.hasFoundChunk.Store(err == nil)", "c.hasFoundChunk.Store(err != nil)")
+	register("increments-wait-for-a-partly-archived-chunk", "TestIncrementsPassASealedChunkThatIsNotUploaded", "the increments wait for the upload of the chunk",
+		"increment_writer.go", "name.FirstVersion == next || hasSuccessor", "name.FirstVersion <= next || hasSuccessor")
 }
