@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"hubbard.example/ledgerkv/internal/base/pacing"
 	"hubbard.example/ledgerkv/internal/storage/chunkstore"
@@ -141,31 +142,53 @@ func (s *session) deferOldChunks(ctx context.Context) error {
 // CopyDeferredChunk copies the newest deferred chunk of chunks, which may be in use.
 // It returns ErrNoSource if neither a peer nor a detached file has an authentic copy. The peer that has one moves to the front of peers.
 func CopyDeferredChunk(ctx context.Context, chunks *chunkstore.Store, peers []Peer, throttle pacing.Throttle) error {
-	triedCount := 0
+	// brokenOffsets has, for each of peers, the offset at which its stream broke, or 0.
+	brokenOffsets, index := make([]int64, len(peers)), -1
 	err := tryPeers(ctx, peers, func(peer Peer) error {
-		triedCount++
-		header, err := readChunkRange(ctx, peer, chunks.GetLastDeferredVersion(), 0, nil)
-		if err != nil {
-			return err
-		}
-		stream, err := peer.OpenChunk(ctx, header.Name.FirstVersion)
-		if err != nil {
-			return newPeerError("%v", err)
-		}
-		defer stream.Close()
-		if err = chunks.PrependChunk(header.Name, peerStream{&resumingChunkStream{ReadCloser: stream, ctx: ctx, peer: peer, header: header}, throttle}); err == nil {
-			peers[0], peers[triedCount-1] = peer, peers[0]
-		}
-		if _, isLocalDamage := errors.AsType[*chunkstore.DamageError](err); isLocalDamage {
-			return err
-		}
-		return attributeInvalidData(err, chunkstore.ErrInvalidCopy)
+		index++
+		startTime := time.Now()
+		return copyDeferredChunkFrom(ctx, chunks, peer, throttle, func(offset int64) bool {
+			// Another peer may send the whole chunk sooner than a slow one sends the rest.
+			if _, isClient := peer.(Client); len(peers) == 1 || isClient && float64(offset) >= slowSourceBytesPerSecond*time.Since(startTime).Seconds() {
+				return true
+			}
+			brokenOffsets[index] = offset
+			return false
+		})
 	})
+	// If none does, the peers whose streams broke may resume, beginning with the one that sent most.
+	for errors.Is(err, ErrNoSource) && len(peers) > 0 && slices.Max(brokenOffsets) > 0 {
+		index = slices.Index(brokenOffsets, slices.Max(brokenOffsets))
+		brokenOffsets[index] = 0
+		err = tryPeers(ctx, peers[index:index+1], func(peer Peer) error {
+			return copyDeferredChunkFrom(ctx, chunks, peer, throttle, func(int64) bool { return true })
+		})
+	}
+	if err == nil {
+		peers[0], peers[index] = peers[index], peers[0]
+	}
 	// The deferral may have detached the last copy. The next call repeats a failed attempt.
 	if errors.Is(err, ErrNoSource) && chunks.PrependDetachedChunk() == nil {
 		return nil
 	}
 	return err
+}
+
+func copyDeferredChunkFrom(ctx context.Context, chunks *chunkstore.Store, peer Peer, throttle pacing.Throttle, shouldResume func(offset int64) bool) error {
+	header, err := readChunkRange(ctx, peer, chunks.GetLastDeferredVersion(), 0, nil)
+	if err != nil {
+		return err
+	}
+	stream, err := peer.OpenChunk(ctx, header.Name.FirstVersion)
+	if err != nil {
+		return newPeerError("%v", err)
+	}
+	defer stream.Close()
+	err = chunks.PrependChunk(header.Name, peerStream{&resumingChunkStream{ReadCloser: stream, ctx: ctx, peer: peer, header: header, shouldResume: shouldResume}, throttle})
+	if _, isLocalDamage := errors.AsType[*chunkstore.DamageError](err); isLocalDamage {
+		return err
+	}
+	return attributeInvalidData(err, chunkstore.ErrInvalidCopy)
 }
 
 // PeerChunks reads deferred chunks from peers. It implements chunkstore.Archive, whose caller authenticates them.

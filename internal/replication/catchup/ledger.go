@@ -93,7 +93,7 @@ func (s *session) fetchFramesOverAnyLink(ctx context.Context, last ledger.Versio
 
 // fetchFrames appends through the chunk store, which makes the files equal to the peer's.
 func (s *session) fetchFrames(ctx context.Context, peer Peer, first, last ledger.Version) error {
-	stream, err := s.meter.openStream(func() (io.ReadCloser, error) { return peer.OpenFrames(ctx, first, last) })
+	stream, err := s.meter.openStream(false, func() (io.ReadCloser, error) { return peer.OpenFrames(ctx, first, last) })
 	if err != nil {
 		return newPeerError("%v", err)
 	}

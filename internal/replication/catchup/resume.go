@@ -38,14 +38,23 @@ func (r *receiver) orderPeers(ctx context.Context) []Peer {
 // copyStateWithRetries stays with a failing peer for as long as Options.WaitForPeer allows.
 func (s *session) copyStateWithRetries(ctx context.Context) error {
 	defer s.stopPeerLeases()
+	defer s.watchSourceRate(ctx)()
 	for failureCount := 1; ; failureCount++ {
 		stagedBytes, interruptionCount := s.stagedBytes.Load(), s.meter.interruptionCount.Load()
 		err := s.copyState(ctx)
-		if s.stagedBytes.Load() > stagedBytes || s.meter.interruptionCount.Load() > interruptionCount {
+		if s.stagedBytes.Load() > stagedBytes || s.meter.interruptionCount.Load() > interruptionCount && !s.hasInvalidSource.Load() {
 			failureCount = 1
 		}
-		if !isPeerError(err) || s.fasterPeer.Load() != nil || s.WaitForPeer == nil || !s.WaitForPeer(s.stagedBytes.Load(), s.meter.getDuration(), failureCount) {
+		if !isPeerError(err) || s.fasterPeer.Load() != nil || s.WaitForPeer == nil || !s.waitForRetry(failureCount) {
 			return err
 		}
 	}
+}
+
+// waitForRetry counts the delay after a broken connection against the source's rate. WaitForPeer alone judges a longer outage.
+func (s *session) waitForRetry(failureCount int) bool {
+	if failureCount == 1 {
+		defer s.meter.startWait()()
+	}
+	return s.WaitForPeer(s.stagedBytes.Load(), s.meter.getDuration(), failureCount)
 }

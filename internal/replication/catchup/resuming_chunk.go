@@ -15,6 +15,8 @@ type resumingChunkStream struct {
 	ctx    context.Context
 	peer   Peer
 	header rangeHeader
+	// shouldResume is called when the stream breaks after offset bytes.
+	shouldResume func(offset int64) bool
 
 	// failedOffset is the offset of the last failure, or 0 while the stream is in use.
 	offset, failedOffset int64
@@ -24,7 +26,7 @@ type resumingChunkStream struct {
 func (s *resumingChunkStream) Read(buffer []byte) (count int, err error) {
 	if s.failedOffset == 0 {
 		count, err = s.ReadCloser.Read(buffer)
-		if s.offset += int64(count); err == nil || err == io.EOF || s.offset == 0 {
+		if s.offset += int64(count); err == nil || err == io.EOF || s.offset == 0 || !s.shouldResume(s.offset) {
 			return count, err
 		}
 		if s.failedOffset, s.buffer = s.offset, make([]byte, resumedRangeBytes); count > 0 {

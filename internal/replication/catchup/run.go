@@ -67,7 +67,7 @@ type Options struct {
 	// VerificationThrottle, unless nil, receives the bytes that the verification of a base reads.
 	VerificationThrottle pacing.Throttle
 	// WaitForPeer, unless nil, is called after each failure of a peer, with the
-	// verified bytes that another peer would have to send again, the time that the downloads have taken,
+	// verified bytes that another peer would have to send again, the time that those downloads have taken,
 	// and the number of failures since the last progress. It returns true to try that peer again.
 	WaitForPeer func(stagedBytes int64, copyDuration time.Duration, failureCount int) bool
 	// SelectLedgerPeer, unless nil, returns a peer that can send records while source sends deltas, over another link, or nil.
@@ -101,8 +101,9 @@ type receiver struct {
 	hasDeclared     bool
 	// startedWithNewStore is set if the store had no flush point when the Run began.
 	startedWithNewStore bool
-	// failedPeerIDs were faster than a source, but could not replace it.
-	failedPeerIDs []ledger.NodeID
+	// sustainedRates has the bytes per second at which each slow source was left, and 0 for a faster peer that could not replace one.
+	// While watchSourceRate runs, nothing else uses it.
+	sustainedRates map[ledger.NodeID]float64
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -111,7 +112,7 @@ type receiver struct {
 
 func newReceiver(options Options) *receiver {
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
-	return &receiver{Options: options, staging: newStagingArea(options.Store), downloadSlots: make(chan struct{}, downloadCount)}
+	return &receiver{Options: options, staging: newStagingArea(options.Store), downloadSlots: make(chan struct{}, downloadCount), sustainedRates: map[ledger.NodeID]float64{}}
 }
 
 // Run brings the ledger and the store of a closed replica near enough to a peer
@@ -256,6 +257,9 @@ type session struct {
 	fasterPeer atomic.Pointer[Client]
 	// verifiedPaths holds the downloads that a retry need not verify again.
 	verifiedPaths sync.Map
+	// invalidPaths holds the downloads that have failed a verification. A second failure of one sets hasInvalidSource.
+	invalidPaths     sync.Map
+	hasInvalidSource atomic.Bool
 	// prefetchedFiles are deltas after newestDelta that may be among the downloads.
 	prefetchedFiles []File
 	// checkProgress, unless nil, can end a transfer or a verification.
@@ -267,14 +271,16 @@ type session struct {
 // copyState runs rounds until the store is current. A round copies what the peer
 // wrote during the previous one.
 func (s *session) copyState(ctx context.Context) error {
-	defer s.watchSourceRate(ctx)()
 	for {
+		stopWait := s.meter.startWait()
 		inventory, err := s.getInventory(ctx)
-		if err != nil {
+		if stopWait(); err != nil {
 			return err
 		}
 		isCurrent, err := s.runRound(ctx, inventory)
 		if errors.Is(err, store.ErrDamaged) && s.committed != nil {
+			// The damage may be in a download that was verified long ago.
+			s.verifiedPaths.Clear()
 			err = s.closeStore()
 		}
 		if err != nil {

@@ -13,8 +13,8 @@ import (
 	"hubbard.example/ledgerkv/ledger"
 )
 
-// A receiver leaves a slow source only for a peer that has just sent several times as fast. If its own
-// link or disk is the limit, no peer does, and so it never discards its downloads without a gain.
+// A receiver leaves a slow source only for a peer that has just sent several times as fast. If its own link or disk is the limit,
+// no peer does. A burst can pass a probe, so a former source is also judged by its sustained rate, which excludes a cycle of changes.
 const (
 	// A source is slow below half of the rate to which its own pacing may reduce it.
 	slowSourceBytesPerSecond = pacing.MinRebuildBytesPerSecond / 2
@@ -24,6 +24,8 @@ const (
 	waitSampleInterval = 100 * time.Millisecond
 	minWaitShare       = 0.8
 
+	// A peer must pass probeCount probes in a row. The first failure ends them, so a narrow link carries only one.
+	probeCount    = 5
 	probeDuration = time.Second
 	minProbeBytes = 256 << 10
 	minSpeedup    = 4
@@ -39,12 +41,11 @@ type transferMeter struct {
 
 	mutex      sync.Mutex
 	receivedAt time.Time
-	// duration is the time spent receiving since the last resetDuration.
+	// duration is the time spent receiving snapshot files since the last resetDuration. Records are kept across sources, so they add nothing.
 	duration time.Duration
 }
 
-func (m *transferMeter) recordBytes(bytes int) {
-	m.receivedBytes.Add(int64(bytes))
+func (m *transferMeter) extendDuration() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// A longer gap is other work, or an outage.
@@ -68,24 +69,31 @@ func (m *transferMeter) resetDuration() {
 	m.duration = 0
 }
 
-// openStream counts the wait for open, and for each read of its result.
-func (m *transferMeter) openStream(open func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+// startWait counts the time until stop as a wait for a peer.
+func (m *transferMeter) startWait() (stop func()) {
 	m.waitingCount.Add(1)
-	defer m.waitingCount.Add(-1)
+	return func() { m.waitingCount.Add(-1) }
+}
+
+// openStream counts the wait for open, and for each read of its result.
+func (m *transferMeter) openStream(isSnapshotFile bool, open func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+	defer m.startWait()()
 	stream, err := open()
-	return meteredStream{stream, m}, err
+	return meteredStream{stream, m, isSnapshotFile}, err
 }
 
 type meteredStream struct {
 	io.ReadCloser
-	meter *transferMeter
+	meter          *transferMeter
+	isSnapshotFile bool
 }
 
 func (s meteredStream) Read(buffer []byte) (int, error) {
 	s.meter.waitingCount.Add(1)
 	count, err := s.ReadCloser.Read(buffer)
-	if s.meter.waitingCount.Add(-1); count > 0 {
-		s.meter.recordBytes(count)
+	s.meter.waitingCount.Add(-1)
+	if s.meter.receivedBytes.Add(int64(count)); count > 0 && s.isSnapshotFile {
+		s.meter.extendDuration()
 	}
 	return count, err
 }
@@ -116,7 +124,7 @@ func (r *receiver) copyStateFromFastest(ctx context.Context, peer Peer) error {
 		if err = r.copyStateFromFastest(ctx, *faster); !isPeerError(err) || ctx.Err() != nil {
 			return err
 		}
-		r.failedPeerIDs = append(r.failedPeerIDs, faster.PeerID)
+		r.sustainedRates[faster.PeerID] = 0
 	}
 }
 
@@ -128,7 +136,7 @@ func (s *session) watchSourceRate(ctx context.Context) (stop func()) {
 	hasLedgerPeer := s.SelectLedgerPeer != nil && s.SelectLedgerPeer(s.peer) != nil
 	var candidates []Client
 	for _, peer := range s.Peers {
-		if client, isClient := peer.(Client); isClient && (client.PeerID != s.getSourceID() || hasLedgerPeer) && !slices.Contains(s.failedPeerIDs, client.PeerID) {
+		if client, isClient := peer.(Client); isClient && (client.PeerID != s.getSourceID() || hasLedgerPeer) {
 			candidates = append(candidates, client)
 		}
 	}
@@ -157,9 +165,13 @@ func (s *session) findFasterPeer(ctx context.Context, candidates []Client, isUsa
 		speedup := max(minSpeedup, 2*plannedBytes/max(plannedBytes-float64(s.stagedBytes.Load()), 1))
 		probeBytes := max(int64(speedup*sourceRate*probeDuration.Seconds()), minProbeBytes)
 		for _, candidate := range candidates {
+			if formerRate, isKnown := s.sustainedRates[candidate.PeerID]; isKnown && formerRate <= speedup*sourceRate {
+				continue
+			}
 			startBytes := s.meter.receivedBytes.Load()
 			// A source that has recovered meanwhile is kept.
-			if probeBytes <= MaxBytesPerSecond && probePeer(ctx, candidate, s.NodeID, probeBytes, isUsable) && minSpeedup*(s.meter.receivedBytes.Load()-startBytes) <= probeBytes {
+			if probeBytes <= MaxBytesPerSecond && probePeer(ctx, candidate, s.NodeID, probeBytes, isUsable) && minSpeedup*(s.meter.receivedBytes.Load()-startBytes) <= probeCount*probeBytes {
+				s.sustainedRates[s.getSourceID()] = sourceRate
 				return &candidate
 			}
 		}
@@ -168,7 +180,7 @@ func (s *session) findFasterPeer(ctx context.Context, candidates []Client, isUsa
 	return nil
 }
 
-// probePeer reports whether peer sends sizeBytes of its snapshot files within probeDuration.
+// probePeer reports whether peer sends sizeBytes of its snapshot files within probeDuration, probeCount times.
 func probePeer(ctx context.Context, peer Client, receiverID ledger.NodeID, sizeBytes int64, isUsable func(Inventory) bool) bool {
 	inventory, err := peer.GetInventory(ctx, receiverID)
 	if err != nil || !isUsable(inventory) || len(inventory.Deltas) == 0 {
@@ -177,6 +189,15 @@ func probePeer(ctx context.Context, peer Client, receiverID ledger.NodeID, sizeB
 	files := inventory.listFiles(inventory.Deltas)
 	// The largest files need the fewest round trips.
 	slices.SortFunc(files, func(left, right File) int { return int(right.SizeBytes - left.SizeBytes) })
+	for range probeCount {
+		if !probeFiles(ctx, peer, receiverID, files, sizeBytes) {
+			return false
+		}
+	}
+	return true
+}
+
+func probeFiles(ctx context.Context, peer Client, receiverID ledger.NodeID, files []File, sizeBytes int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeDuration)
 	defer cancel()
 	for index := 0; sizeBytes > 0; index++ {

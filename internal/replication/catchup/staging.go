@@ -130,6 +130,9 @@ func (s *session) attemptDownload(ctx context.Context, file File, verify func(pa
 	if err := s.staging.fs.Remove(target); err != nil {
 		return "", err
 	}
+	if _, wasInvalid := s.invalidPaths.Swap(target, true); wasInvalid {
+		s.hasInvalidSource.Store(true)
+	}
 	if _, isStreaming := s.peer.(streamingPeer); !isRepeated && (offset > 0 || isStreaming) {
 		return s.attemptDownload(ctx, file, verify, true)
 	}
@@ -140,7 +143,7 @@ func (s *session) attemptDownload(ctx context.Context, file File, verify func(pa
 func (s *session) appendToDownload(ctx context.Context, file File, target string, offset int64, isRepeated bool) (err error) {
 	s.downloadSlots <- struct{}{}
 	defer func() { <-s.downloadSlots }()
-	stream, err := s.meter.openStream(func() (io.ReadCloser, error) { return s.openFile(ctx, file.Name, offset, isRepeated) })
+	stream, err := s.meter.openStream(true, func() (io.ReadCloser, error) { return s.openFile(ctx, file.Name, offset, isRepeated) })
 	if err != nil {
 		return newPeerError("%v", err)
 	}

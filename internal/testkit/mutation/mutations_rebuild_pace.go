@@ -16,14 +16,24 @@ func init() {
 	register("confirmed-copy-excuses-other-rows", replaceText("server/scrub/progress.go", "= unconfirmedTime, time.Time{}", "= unconfirmedTime, p.comparedAtBeforeCopy"),
 		scrub, "TestConfirmedCopyLeavesOtherReasonsForAComparison", "due after another reason")
 	const catchup, slowSource = "./internal/replication/catchup", "TestCopyLeavesASlowSourceOnlyForAFasterOne"
-	register("slow-source-is-kept", replaceText("replication/catchup/run.go", "defer s.watchSourceRate(ctx)()", ""),
+	register("slow-source-is-kept", replaceText("replication/catchup/resume.go", "defer s.watchSourceRate(ctx)()", ""),
 		catchup, slowSource, "slow source: the second peer has sent more")
 	register("slow-receiver-changes-its-source", replaceText("replication/catchup/slow_source.go", "waitCount >= minWaitShare*sampleCount", "waitCount >= 0"),
 		catchup, slowSource, "slow receiver: the second peer has sent more")
 	register("interrupted-file-is-no-progress", replaceText("replication/catchup/resume.go", "Load() > interruptionCount", "Load() < interruptionCount"),
 		catchup, "TestCopyKeepsItsProgressAcrossBrokenConnections", "no peer can supply")
-	register("broken-chunk-starts-again", replaceText("replication/catchup/resuming_chunk.go", "s.offset == 0 {", "s.offset >= 0 {"),
+	register("broken-chunk-starts-again", replaceText("replication/catchup/resuming_chunk.go", "s.offset == 0 ||", "s.offset >= 0 ||"),
 		catchup, "TestDeferredChunkResumesAfterABrokenConnection", "one attempt without progress")
+	register("retry-delay-is-no-wait", replaceText("replication/catchup/resume.go", "defer s.meter.startWait()()", ""),
+		catchup, "TestCopyLeavesASlowSourceWithConnectionResets", "the fast peer has sent more")
+	register("former-source-is-forgotten", replaceText("replication/catchup/slow_source.go", "s.sustainedRates[s.getSourceID()] = sourceRate", ""),
+		catchup, "TestNoBurstMakesACopyAlternateBetweenEqualLinks", "a return to an equal source")
+	register("records-extend-the-wait", replaceText("replication/catchup/ledger.go", "openStream(false,", "openStream(true,"),
+		catchup, "TestRecordsAddNothingToTheWaitForASource", "after a broken stream of frames")
+	register("invalid-file-is-progress", replaceText("replication/catchup/staging.go", "s.hasInvalidSource.Store(true)", ""),
+		catchup, "TestInvalidFileEndsTheRetriesAcrossBrokenConnections", "attempts with an invalid file")
+	register("slow-peer-resumes-a-chunk", replaceText("replication/catchup/deferred.go", "len(peers) == 1 ||", "len(peers) >= 1 ||"),
+		catchup, "TestDeferredChunkResumesOnlyIfNoPeerSendsItWhole", "only for the header")
 	register("prefetched-delta-needs-no-majority", replaceText("replication/cosign/confirm.go", "error { return ErrNoMajority }", "error { return nil }"),
 		"./internal/replication/cosign", "TestReturningVotersJudgeTheHashesOfEveryCopiedFile", "in chain but got nil")
 	register("pending-base-is-not-compared", replaceText("replication/cosign/pending_files.go", "append(deltas, bases...)", "deltas"),
