@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"hubbard.example/ledgerkv/internal/base/pacing"
+	"hubbard.example/ledgerkv/internal/server/config"
+	"hubbard.example/ledgerkv/internal/server/volume"
 )
 
 func TestScrubRateRisesWithALargeStoreOrLedger(t *testing.T) {
@@ -57,4 +61,18 @@ func TestPausedPassReleasesItsTablesWhenCanceled(t *testing.T) {
 		scrubber.waitWhilePaused(t.Context())
 		require.InDelta(t, time.Hour, time.Since(startTime), float64(loadSampleInterval))
 	})
+}
+
+func TestScrubKeepsTheConfiguredRateUnlessItNeedsMore(t *testing.T) {
+	const configuredRate = 2 << 20
+	for expectedRate, inputs := range map[float64]paceInputs{configuredRate: {storeBytes: 1 << 20}, 8 << 20: {storeBytes: 180e9}} {
+		synctest.Test(t, func(t *testing.T) {
+			governor := pacing.NewGovernor(func() float64 { return 0 })
+			scrubber := New(Options{Config: &config.Config{ScrubBytesPerSecond: configuredRate}, Disk: &volume.Disk{Governor: governor}})
+			scrubber.applyPace(inputs)
+			startTime := time.Now()
+			require.NoError(t, scrubber.Limiter.WaitN(t.Context(), int(100*expectedRate)))
+			require.InEpsilon(t, 100, time.Since(startTime).Seconds(), 0.05, "%+v", inputs)
+		})
+	}
 }

@@ -34,6 +34,10 @@ func init() {
 		catchup, "TestInvalidFileEndsTheRetriesAcrossBrokenConnections", "attempts with an invalid file")
 	register("slow-peer-resumes-a-chunk", replaceText("replication/catchup/deferred.go", "len(peers) == 1 ||", "len(peers) >= 1 ||"),
 		catchup, "TestDeferredChunkResumesOnlyIfNoPeerSendsItWhole", "only for the header")
+	register("damaged-download-stays-verified", replaceText("replication/catchup/run.go", "s.verifiedPaths.Clear()", ""),
+		catchup, "TestDownloadThatIsDamagedAfterItsVerificationIsCopiedAgain", "unexpected error")
+	register("scrub-ignores-the-configured-rate", replaceText("server/scrub/rate.go", "max(s.Config.ScrubBytesPerSecond, int64(bytesPerSecond))", "int64(bytesPerSecond)"),
+		scrub, "TestScrubKeepsTheConfiguredRateUnlessItNeedsMore", "Relative error is too high")
 	register("prefetched-delta-needs-no-majority", replaceText("replication/cosign/confirm.go", "error { return ErrNoMajority }", "error { return nil }"),
 		"./internal/replication/cosign", "TestReturningVotersJudgeTheHashesOfEveryCopiedFile", "in chain but got nil")
 	register("pending-base-is-not-compared", replaceText("replication/cosign/pending_files.go", "append(deltas, bases...)", "deltas"),
