@@ -16,6 +16,8 @@ Only the chosen options were built and run.
 | A broken chunk | Continue it with another peer's ranges | No peer verifies a range, so one damaged copy would spoil every attempt |
 | | Change the peer after the chunk | A large chunk would take minutes over the slow link first |
 | | **Ask the other peers, and then resume with the one that sent most** | Chosen. It needs no state between chunks |
+| A slow read of missing records | Ask the next peer after each | Between slow peers every long read would mix both copies, so damage in either would fail it |
+| | **Ask the next peer unless its remembered rate is about as low** | Chosen |
 
 Two of the tester's leads are fixed too. A file that is invalid twice ends the renewal of the wait by partial downloads. Damage that the store finds in a delta voids the earlier verifications of the downloads.
 
@@ -26,6 +28,6 @@ Two of the tester's leads are fixed too. A file that is invalid twice ends the r
 | A commit after the death of a source of records | 31 to 42 s | 6 s |
 | A slow source with resets | Over 45 s | 6 s |
 | Links with bursts | Over 75 s | 25 s |
-| Old chunks from a slow peer with resets | Over 40 s | 17 to 25 s |
+| Old chunks from a slow peer with resets | Over 40 s | 9 s |
 
 **Cost.** A change of the source follows five times as many probed bytes. Each bug's file has its limits.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -197,6 +198,8 @@ type PeerChunks struct {
 	listPeers func() []Peer
 	// firstIndex rotates the peers, so that a read asks the one that answered last, or another after a failed authentication.
 	firstIndex atomic.Uint32
+	// slowRates maps a peer's ID to the bytes per second of its last slow read, or to 0 after a failed one.
+	slowRates sync.Map
 }
 
 // NewPeerChunks returns a PeerChunks whose calls fail once ctx ends.
@@ -256,6 +259,29 @@ func (p *PeerChunks) ReportDamage(ledger.ChunkName, error) {
 	p.firstIndex.Add(1)
 }
 
+// shouldLeavePeer records a read of sizeBytes from peer. After a slow one it prefers next, unless that has been about as slow, or has failed.
+func (p *PeerChunks) shouldLeavePeer(peer, next Peer, sizeBytes int, duration time.Duration, readErr error) bool {
+	// The round trip decides the duration of a smaller read.
+	const minMeasuredBytes = 64 << 10
+	client, isClient := peer.(Client)
+	if readErr != nil {
+		p.slowRates.Store(client.PeerID, 0.0)
+		return true
+	}
+	if !isClient || sizeBytes < minMeasuredBytes {
+		return false
+	}
+	bytesPerSecond := float64(sizeBytes) / duration.Seconds()
+	if duration < probeDuration || bytesPerSecond >= slowSourceBytesPerSecond {
+		p.slowRates.Delete(client.PeerID)
+		return false
+	}
+	p.slowRates.Store(client.PeerID, bytesPerSecond)
+	nextClient, _ := next.(Client)
+	nextRate, isKnown := p.slowRates.Load(nextClient.PeerID)
+	return !isKnown || nextRate.(float64) > minSpeedup*bytesPerSecond
+}
+
 // peerChunk is the chunk that holds version. All peers have the same bytes.
 type peerChunk struct {
 	*PeerChunks
@@ -274,7 +300,9 @@ func (c peerChunk) readRange(buffer []byte, offset int64) (header rangeHeader, e
 	index := c.firstIndex.Load()
 	first := int(index) % max(len(peers), 1)
 	if err := tryPeers(c.ctx, slices.Concat(peers[first:], peers[:first]), func(peer Peer) (err error) {
-		if header, err = readChunkRange(c.ctx, peer, c.version, offset, buffer); err != nil {
+		startTime := time.Now()
+		header, err = readChunkRange(c.ctx, peer, c.version, offset, buffer)
+		if c.shouldLeavePeer(peer, peers[int(index+1)%len(peers)], len(buffer), time.Since(startTime), err) {
 			c.firstIndex.CompareAndSwap(index, index+1)
 			index++
 		}

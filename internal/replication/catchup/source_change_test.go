@@ -185,3 +185,21 @@ func TestDeferredChunkResumesOnlyIfNoPeerSendsItWhole(t *testing.T) {
 	require.NoError(t, CopyDeferredChunk(t.Context(), node.chunks, peers, nil))
 	require.IsType(t, breaking, peers[0])
 }
+
+func TestDeferredReadsLeaveASlowPeerOnceAndKeepAnEqualOne(t *testing.T) {
+	const slowRate, rangeBytes, readCount = 50 << 10, 128 << 10, 10
+	h := generateHistory(t, 5, 3, 4*rangeBytes, 10, 100<<10)
+	for _, otherRate := range []rate.Limit{slowRate, 100 << 20} {
+		runWithSimulatedClock(t, func(t *testing.T) {
+			peer, slowLink, otherLink := h.newNode(t, 3).openSource(), newSimulatedLink(slowRate), newSimulatedLink(otherRate)
+			peers := []Peer{slowLink.newClient(1, peer), otherLink.newClient(2, peer)}
+			_, reader, err := NewPeerChunks(t.Context(), func() []Peer { return peers }).OpenChunk(2)
+			require.NoError(t, err)
+			for range readCount {
+				_, err := reader.ReadAt(make([]byte, rangeBytes), 0)
+				require.NoError(t, err)
+			}
+			require.EqualValues(t, 1, slowLink.sentBytes.Load()/rangeBytes, "reads from the first peer, with otherRate=%v", otherRate)
+		})
+	}
+}

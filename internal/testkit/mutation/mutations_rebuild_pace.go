@@ -38,6 +38,8 @@ func init() {
 		catchup, "TestDownloadThatIsDamagedAfterItsVerificationIsCopiedAgain", "unexpected error")
 	register("scrub-ignores-the-configured-rate", replaceText("server/scrub/rate.go", "max(s.Config.ScrubBytesPerSecond, int64(bytesPerSecond))", "int64(bytesPerSecond)"),
 		scrub, "TestScrubKeepsTheConfiguredRateUnlessItNeedsMore", "Relative error is too high")
+	register("deferred-reads-keep-a-slow-peer", replaceText("replication/catchup/deferred.go", "return !isKnown ||", "return isKnown &&"),
+		catchup, "TestDeferredReadsLeaveASlowPeerOnceAndKeepAnEqualOne", "reads from the first peer")
 	register("prefetched-delta-needs-no-majority", replaceText("replication/cosign/confirm.go", "error { return ErrNoMajority }", "error { return nil }"),
 		"./internal/replication/cosign", "TestReturningVotersJudgeTheHashesOfEveryCopiedFile", "in chain but got nil")
 	register("pending-base-is-not-compared", replaceText("replication/cosign/pending_files.go", "append(deltas, bases...)", "deltas"),
