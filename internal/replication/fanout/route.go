@@ -32,12 +32,13 @@ func (s *Sender) selectRoute(follower *stream) route {
 		// What a peer gets through a relay of its own may arrive after the order, or never. If two
 		// followers relied on each other for such entries, each would restart without end.
 		lastIndex := peer.matchIndex
-		isDirect := peer.relay == nil && !peer.hasRelayedParts() && peer.isConfirmed()
+		// Nor does a follower wait for entries on a narrower link, to which a brief pause would otherwise return the route.
+		isDirect := peer.relay == nil && !peer.hasRelayedParts() && peer.isConfirmed() && (!s.hasNarrowLink(peer) || s.hasNarrowLink(follower))
 		if isDirect {
 			lastIndex = max(lastIndex, peer.getSentIndex())
 		}
 		// Of two followers that lack the same entry, one waits. The other must not wait in turn.
-		isNextInLine := isDirect && lastIndex == sentIndex && peer.hasUnsentEntries() && (follower.relay != nil || peer.isPreferredTo(follower)) && s.isReachable(peer, follower)
+		isNextInLine := isDirect && lastIndex == sentIndex && peer.hasUnsentEntries() && (follower.relay != nil || s.isPreferred(peer, follower)) && s.isReachable(peer, follower)
 		switch {
 		case lastIndex <= sentIndex && !isNextInLine:
 		case !s.mayRelay(peer, follower):
@@ -54,14 +55,32 @@ func (s *Sender) selectRoute(follower *stream) route {
 	return best
 }
 
-// isPreferredTo is a total order, so followers cannot wait for each other in a cycle.
+// isPreferred is a total order, so followers cannot wait for each other in a cycle.
+func (s *Sender) isPreferred(peer, other *stream) bool {
+	if s.hasNarrowLink(peer) != s.hasNarrowLink(other) {
+		return s.hasNarrowLink(other)
+	}
+	return peer.isPreferredTo(other)
+}
+
 func (s *stream) isPreferredTo(other *stream) bool {
 	return cmp.Or(s.barredUntil.Compare(other.barredUntil), cmp.Compare(s.id, other.id)) < 0
 }
 
+func (s *Sender) hasNarrowLink(follower *stream) bool {
+	return s.round.Now.Before(follower.narrowUntil)
+}
+
 // isReachable reports whether the leader reaches peer about as well as follower. The link of the present relay is judged by checkDelay.
 func (s *Sender) isReachable(peer, follower *stream) bool {
-	return s.isAnswering(peer, follower) && (peer == follower.relay || !isLinkSlower(s.options.GetLinkEstimate(peer.id), s.options.GetLinkEstimate(follower.id)))
+	return s.isAnswering(peer, follower) && (peer == follower.relay || !isLinkSlower(s.options.GetLinkEstimate(peer.id), s.options.GetLinkEstimate(follower.id)) && !s.isProbeAhead(peer, follower))
+}
+
+// isProbeAhead reports whether the probed direct route has overtaken the saturated link to peer without becoming saturated itself.
+// It then continues beyond the backoff, since the queue of that link may hold seconds of the log.
+func (s *Sender) isProbeAhead(peer, follower *stream) bool {
+	return s.round.Now.Sub(peer.probedAt) < probeInterval && follower.receivedIndex > peer.receivedIndex &&
+		s.options.GetLinkEstimate(peer.id).MaxPendingBytes > 0 && s.options.GetLinkEstimate(follower.id).MaxPendingBytes == 0
 }
 
 // isAnswering reports whether peer has answered about as recently as follower.

@@ -28,6 +28,14 @@ const (
 	// privateQueueTimeout lets the queue of a burst drain. Commits continue meanwhile.
 	privateQueueTimeout = 2 * time.Second
 
+	// Behind fair queueing, no round trip shows whether a bottleneck is the relay's or the site's. The direct route is therefore
+	// probed if the relay lags by a deficitPeriod on a saturated link, whose queue grows beyond maxHopDelay or which delivers less
+	// than minDeliveredShare of the committed entries. On a link of the whole site, a probe wastes bandwidth,
+	// so it is repeated only after probeInterval, or after the other route has kept up.
+	deficitPeriod     = 1500 * time.Millisecond
+	minDeliveredShare = 0.9
+	probeInterval     = 30 * time.Second
+
 	// A failed relay is not used for the same follower for a time, which doubles while its route is slow or stalls within minWorkingDuration.
 	minRelayBackoff    = time.Second
 	maxRelayBackoff    = 30 * time.Second
@@ -45,6 +53,13 @@ type relayCheck struct {
 	// Each of these is the first of the consecutive answers at which its condition held, or zero.
 	slowSince, queuedSince time.Time
 	sample                 lagSample
+}
+
+// deficitSample holds the commit index, the end of the relay's log and the queue of its link at the start of a deficitPeriod.
+type deficitSample struct {
+	startedAt                  time.Time
+	commitIndex, receivedIndex cluster.LogIndex
+	pendingBytes               int
 }
 
 // lagSample times one part at a time on its way from the relay to the follower.
@@ -78,7 +93,40 @@ func (s *Sender) recordContact(follower *stream, receivedIndex cluster.LogIndex)
 		s.failRelay(follower, check.progressAt.Sub(check.startedAt) < minWorkingDuration+s.round.CommitLatency)
 	case s.checkDelay(follower):
 		s.failRelay(follower, true)
+	case s.checkDeficit(follower):
+		follower.relay.probedAt = now
+		s.failRelay(follower, true)
 	}
+}
+
+// checkDeficit reports whether a probe of the direct route is due, because the relay falls behind the commits on a saturated link.
+func (s *Sender) checkDeficit(follower *stream) bool {
+	now, relay := s.round.Now, follower.relay
+	previous := relay.deficit
+	if now.Sub(previous.startedAt) < deficitPeriod {
+		return false
+	}
+	link := s.options.GetLinkEstimate(relay.id)
+	relay.deficit = deficitSample{startedAt: now, commitIndex: s.round.CommitIndex, receivedIndex: relay.receivedIndex, pendingBytes: link.PendingBytes}
+	if now.Sub(previous.startedAt) > 2*deficitPeriod {
+		return false
+	}
+	if relay.receivedIndex >= previous.commitIndex {
+		follower.probedAt = time.Time{}
+		if isLinkNarrower(s.options.GetLinkEstimate(follower.id), link) {
+			follower.narrowUntil, relay.narrowUntil = now.Add(probeInterval), time.Time{}
+		}
+		return false
+	}
+	deliveredCount := max(relay.receivedIndex, previous.receivedIndex) - previous.receivedIndex
+	hasDeficit := link.QueueDelay > maxHopDelay && link.PendingBytes > previous.pendingBytes ||
+		float64(deliveredCount) < minDeliveredShare*float64(s.round.CommitIndex-previous.commitIndex)
+	return hasDeficit && link.MaxPendingBytes > 0 && now.Sub(relay.probedAt) >= probeInterval
+}
+
+// isLinkNarrower reports whether link was recently saturated at less than half of a rate that did not saturate other.
+func isLinkNarrower(link, other linkmeter.Estimate) bool {
+	return link.MaxPendingBytes > 0 && other.MaxPendingBytes == 0 && 2*link.BytesPerSecond < other.BytesPerSecond
 }
 
 // checkStall counts an answer of follower, and reports whether its route has stalled.

@@ -57,6 +57,11 @@ type stream struct {
 	failures map[ledger.NodeID]relayFailure
 	// barredUntil is the latest retryAt of this follower's own failures as a relay.
 	barredUntil time.Time
+	// deficit outlasts a brief failure of the routes through this follower, and probedAt is the last time at which it ended one.
+	deficit  deficitSample
+	probedAt time.Time
+	// Until narrowUntil, this follower's link counts as narrower than that of a site peer.
+	narrowUntil time.Time
 }
 
 // part is an append in flight.
