@@ -70,6 +70,7 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		}
 	case raftpb.MsgApp:
 		n.stepDeferredAppends(message)
+		n.trimCommittedEntries(message)
 	case raftpb.MsgSnap:
 		if mayStep, err := n.checkSnapshotNotice(message); !mayStep {
 			return err
@@ -104,6 +105,19 @@ func (n *Node) HandleEnvelope(peerID ledger.NodeID, envelope *Envelope) error {
 		n.applied.recordLeaderIndex(term, envelope.hints.appliedIndex)
 	}
 	return nil
+}
+
+// trimCommittedEntries makes an append start at the commit index. Raft ignores one that starts earlier, with its new entries, and
+// then rejects all that follow. That happens after a change of the route, when the old one still delivers the same entries.
+// The result is a run of the leader's entries with its true predecessor, so Raft's check of the log applies as to any append.
+func (n *Node) trimCommittedEntries(message *raftpb.Message) {
+	previousIndex, commitIndex := message.GetIndex(), uint64(n.state.CommitIndex)
+	if previousIndex >= commitIndex || commitIndex-previousIndex >= uint64(len(message.Entries)) {
+		return
+	}
+	count := commitIndex - previousIndex
+	previous := message.Entries[count-1]
+	message.Index, message.LogTerm, message.Entries = new(previous.GetIndex()), new(previous.GetTerm()), message.Entries[count:]
 }
 
 // HandleDisconnect reports that a peer's connection has closed.

@@ -1,6 +1,6 @@
 package main
 
-// These mutations keep a relay behind a narrow link with fair queueing, or return to it.
+// These mutations keep a relay behind a narrow link with fair queueing, return to it, or lose entries at the change of a route.
 func init() {
 	const packagePath, checkPath, routePath = "./internal/replication/fanout", "replication/fanout/route_check.go", "replication/fanout/route.go"
 	const probeTest = "TestDirectRouteIsProbedWhileTheRelayFallsBehindOnASaturatedLink"
@@ -11,5 +11,7 @@ func init() {
 			replaceText(routePath, " && !s.isProbeAhead(peer, follower)", "")),
 		newElectionUnitMutation("route-probes/narrow-link-relays-again", packagePath, "TestBriefFailureDoesNotReturnTheRouteToANarrowerLink", "own_bytes_per_second=100000",
 			replaceText(routePath, " && (!s.hasNarrowLink(peer) || s.hasNarrowLink(follower))", "")),
+		newElectionUnitMutation("route-probes/repeated-append-is-ignored", "./internal/replication/consensus", "TestAppendThatRepeatsCommittedEntriesLeavesNoGapInTheLog", "the end of the log",
+			replaceText("replication/consensus/inbound.go", "n.trimCommittedEntries(message)", "")),
 	)
 }
