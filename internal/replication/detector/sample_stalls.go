@@ -86,7 +86,7 @@ func (d *Detector) checkLeaderSample(sample WriteSample, elapsed time.Duration, 
 	}
 	// Only under a load with keep-alives do the followers sample their delays.
 	isUndelayed := func(member *peer) bool {
-		return d.pacer.needsKeepAlives() && member.flags&FlagDelayed == 0 && d.IsConnected(member.id)
+		return d.pacer.needsKeepAlives() && member.flags&FlagDelayed == 0 && !member.writes.hasLateLoop && d.IsConnected(member.id)
 	}
 	return baseline.latency > 0 && cores <= maxLeaderUsageFactor*baseline.cores && d.isMajority(false, isUndelayed) &&
 		sample.getMean() > leaderLatencyFactor*baseline.latency

@@ -18,7 +18,7 @@ import (
 //   - A node is compared with the upper median of its peers, in which a slow peer counts as infinitely slow. So at most a minority
 //     stays slow, and neither an overload nor a stall of all nodes makes one slow.
 //   - A follower is slow only while some peer that is not slow serves writes. sample_stalls.go has a second comparison for a leader.
-//   - A node whose localDelay is at most minExcessLatency, plus its distance to the leader, sends no message.
+//   - A node whose localDelay is at most minExcessLatency, plus its distance to the leader, sends no message, unless it is a busy leader with a late loop.
 const (
 	// writeSampleDuration is the shortest duration of a sample. A sample is judged when the next one ends, by when the peers have answered.
 	writeSampleDuration = time.Second
@@ -47,6 +47,8 @@ const (
 
 	// slowPeerLatency is the latency that stands for a slow peer.
 	slowPeerLatency = time.Duration(math.MaxInt64)
+	// lateLoopBit replaces the lowest bit of the latency in a LatencyAnswer, and is the sender's hasLateLoop.
+	lateLoopBit = 1
 )
 
 // WriteSample sums the times for which a node has held small writes.
@@ -87,6 +89,9 @@ type writeMonitor struct {
 	leaderBaseline leaderBaseline
 	score          int
 
+	// hasLateLoop is set if the loop was late for more than maxHealthyShare of the last sample. Unlike FlagDelayed, it includes delays below the commit latency.
+	hasLateLoop bool
+
 	// slowSince is zero unless this node is slow. lastSlowAt and holdDuration outlast that.
 	slowSince, lastSlowAt, holdUntil, recoveredAt time.Time
 	holdDuration                                  time.Duration
@@ -102,6 +107,7 @@ type peerWrites struct {
 	// latency is 0 if the peer serves too few writes.
 	latency                time.Duration
 	answeredAt, slowSeenAt time.Time
+	hasLateLoop            bool
 	// distance is the round trip to the peer without queues. It does not rise in a stalled sample, whose round trips include this node's own stalls.
 	distance time.Duration
 }
@@ -151,9 +157,11 @@ func (d *Detector) AdvanceWriteSamples() (hasEnded bool) {
 	isStalledLeader, judgedDelay := d.checkLeaderSample(ended, elapsed, cores), m.lastDelay
 	m.lastDelay, m.reads, m.sampleStartCPUTime = d.computeLocalDelay(ended, elapsed, cores), WriteSample{}, cpuTime
 	m.probesStalls = ended.exceedsReference(0, 1, d.getLeaderDistance()) || judged.exceedsReference(0, 1, d.getLeaderDistance())
+	m.hasLateLoop = float64(m.stalls.totalDuration) > maxHealthyShare*float64(elapsed)
+	isLateLeader := d.isLeading() && m.hasLateLoop && d.pacer.needsKeepAlives()
 	m.samples, m.sampleStartAt, m.stalls = [3]WriteSample{{}, ended, judged}, now, sampleStalls{lastRoundAt: now}
 	d.judgeWriteSample(judgedDelay, isStalledLeader)
-	if d.HasSlowWrites() || m.lastDelay.withReads.exceedsReference(0, 1, d.getLeaderDistance()) {
+	if d.HasSlowWrites() || isLateLeader || m.lastDelay.withReads.exceedsReference(0, 1, d.getLeaderDistance()) {
 		query := Message{Type: LatencyQuery}
 		if d.HasSlowWrites() {
 			query.Type = SlowLatencyQuery
@@ -243,20 +251,23 @@ func (d *Detector) handleLatencyQuery(member *peer, isSenderSlow bool) {
 	var latency time.Duration
 	writeCount := 0
 	for _, sample := range d.writes.samples {
-		latency, writeCount = max(latency, sample.getMean(), 1), writeCount+sample.Count
+		latency, writeCount = max(latency, sample.getMean(), time.Microsecond), writeCount+sample.Count
 	}
 	if d.HasSlowWrites() {
 		latency = slowPeerLatency
 	} else if writeCount < minReferenceWriteCount {
 		latency = 0
 	}
+	if latency &^= lateLoopBit; d.writes.hasLateLoop {
+		latency |= lateLoopBit
+	}
 	d.sendMessage(member.id, cluster.ControlStream, Message{Type: LatencyAnswer, Term: ledger.Term(latency)}.Encode())
 }
 
 func (d *Detector) handleLatencyAnswer(member *peer, nanoseconds uint64) {
 	member.writes.latency, member.writes.answeredAt = slowPeerLatency, d.round.now
-	if nanoseconds < uint64(time.Hour) {
-		member.writes.latency = time.Duration(nanoseconds)
+	if member.writes.hasLateLoop = nanoseconds&lateLoopBit != 0; nanoseconds < uint64(time.Hour) {
+		member.writes.latency = time.Duration(nanoseconds &^ lateLoopBit)
 	}
 }
 

@@ -291,6 +291,20 @@ func TestStallsOfAFollowerCountTowardsItsWrites(t *testing.T) {
 	require.False(t, stalled.HasSlowWrites())
 }
 
+// The followers' delays are below the commit latency, so they do not report FlagDelayed.
+func TestLeaderOnABusyHostIsNotSlow(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newWriteModel(t, 5, seed)
+		m.runFor(10 * time.Second)
+		for _, node := range m.nodes {
+			node.latency, node.roundDelay = 30*time.Millisecond, writeModelStep/5
+		}
+		m.nodes[0].roundDelay = writeModelStep / 2
+		m.runFor(30 * time.Second)
+		m.requireNoNodeWasSlow(seed)
+	}
+}
+
 // A leader's stalls delay the writes of all nodes alike.
 func TestStalledLeaderIsComparedWithItsEarlierSamples(t *testing.T) {
 	for _, test := range []struct {

@@ -32,6 +32,8 @@ func init() {
 			replaceText(monitor, "!m.stalls.isStalled(elapsed)", "true")),
 		newMutation("overload-moves-leadership", "replication/detector", "TestStalledLeaderIsComparedWithItsEarlierSamples", "overload: whether the leader",
 			replaceText("replication/detector/sample_stalls.go", "maxLeaderUsageFactor = 1.1", "maxLeaderUsageFactor = 100")),
+		newMutation("busy-host-moves-leadership", "replication/detector", "TestLeaderOnABusyHostIsNotSlow", "counts as slow",
+			replaceText("replication/detector/sample_stalls.go", " && !member.writes.hasLateLoop", "")),
 		newMutation("only-node-refuses", "server/admission", "TestClientWithoutAnotherNodeIsServedDuringShedding", "two refusals in a row",
 			replaceText(shedder, "c.wasLastWriteShed || ", "")),
 		newMutation("writers-do-not-return", "server/httpapi", "TestRebalancerReturnsTheWritersOfASlowMember", "the connections that return",
