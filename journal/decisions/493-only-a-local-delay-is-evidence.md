@@ -16,6 +16,7 @@ The rejected options were judged by reading, and not built.
 | A follower's lookups | No evidence | They are long only while the leader's reads are as slow ([491](491-each-key-is-read-once.md)), so no move would help |
 | Stalls from the node's own load | No evidence above 60% of its processors. A process that is stopped for half of the time cannot reach that | A comparison with its earlier usage misses a load that rises slowly |
 | Who sheds | Only a node whose stalls alone exceed the limits | A leader's slow reads end with its transfer, and the stalls that delay all nodes alike are not avoided by a move |
+| The followers of a late leader | Each says in its answer whether its loop was late for a tenth of the sample | Their `FlagDelayed` ignores delays below the commit latency. On a busy host they so looked punctual, and a leader without a fault transferred. To change that flag would also change starvation and succession |
 | The duration | Five more slow samples than others, and an excess of 10 ms | Three samples, or one in three over a longer time, and 3 ms, are within the noise of a busy host |
 | The stalls of a lightly loaded node | A round every 20 ms while its writes take long | Its other timers can be further apart than a stall is long. A permanent timer would cost an idle fleet |
 
@@ -25,6 +26,8 @@ The tester's three cases failed before, and passed five of five runs after, as d
 
 **The figures of 490 at 30,000 handoffs a second were not confirmed.** On that machine the calm p99 was 0.6 to 1.1 s. A follower with stops of 50 ms was no slower than its peers, and was not judged slow. A leader with stops of 5 ms transferred.
 At 5,000 a second, the detector of starvation moved that follower's terminals first, in one run of each build.
+At 20,000 a second, with a calm p99 of 12 ms, that follower shed after 12 s, which **misses the target of 10 s**. In two more runs at 30,000 on the overloaded machine, with stops of 50 and 200 ms, it did not shed.
+With the followers' answers, a leader with stops of 5 ms transferred after 5 s at 22,000 a second. One run without a fault had no transfer, but the machine was less busy than when the false one occurred.
 
 ## Cost
 

@@ -27,7 +27,7 @@ const (
 	// LatencyQuery asks for a LatencyAnswer. SlowLatencyQuery also says that its sender is slow. Releases up to 0.3.0 ignore all three.
 	LatencyQuery
 	SlowLatencyQuery
-	// LatencyAnswer has the mean time of its sender's small writes in Term, in nanoseconds, or 0 if it serves too few.
+	// LatencyAnswer has the mean time of its sender's small writes in Term, in nanoseconds, or 0 if it serves too few, plus lateLoopBit.
 	LatencyAnswer
 )
 
