@@ -127,6 +127,7 @@ A new entry takes the next free number, and gets a row here.
 | [520](decisions/520-a-daily-scrub.md) | How fast should a large store be scrubbed? | In a day, with pauses until the pass is overdue | Computed: 8 to 17 MB/s instead of 55 at 200 GB |
 | [521](decisions/521-a-deadline-for-a-rebuild.md) | What bounds a rebuild under load? | A minimum rate that follows the store's size, and deltas copied during the hashes | 25 s instead of 88 at a fortieth of the size, with the governor at its minimum |
 | [522](decisions/522-keeping-and-leaving-a-source.md) | When does a copy change its source? | After a probe of a faster peer, and not after a reset | Two copies that never ended take 22 and 9 s |
+| [523](decisions/523-judging-a-source-by-its-progress.md) | How does a copy judge its source? | By its sustained rate across resets, which it remembers, and by the downloads that it would lose | Four stalls of 31 s to over 75 s take 6 to 25 s |
 
 ## Failure detection and overload
 
@@ -218,6 +219,7 @@ A new entry takes the next free number, and gets a row here.
 | [510](decisions/510-judging-a-route.md) | When has a relay failed? | When a hop of its route is slower than the follower's own link. A silent relay is not barred, and the roles swap | A site with pauses returns in 37 and 40 s, instead of 47 and over 77 |
 | [511](decisions/511-compressing-once.md) | When does a leader compress? | Once per entry, and on a short link with spare bandwidth only for a large saving | An entry for four peers takes 16 µs instead of 44 at 2 ms, and 21 instead of 39 at 10 ms |
 | [512](decisions/512-appends-behind-a-shared-queue.md) | Why did commits still pause behind a shared queue? | Followers defer the appends of a leader that asks for an election, and a long queue limits every link | No gap above 13 s in 100 runs |
+| [513](decisions/513-probing-the-direct-route.md) | Is a bottleneck the relay's or its site's, if the round trips are equal? | Probe the direct route while the relay falls behind the commits | The case passes 8 of 8 runs instead of 1 of 4 |
 
 ## Archive
 
@@ -237,6 +239,7 @@ A new entry takes the next free number, and gets a row here.
 | [530](decisions/530-every-byte-of-a-handoff.md) | Who reads each byte of a handoff, and which passes can go? | Keep every check; cache pruned indexes and proof hashes, and pass readahead between steps | Compaction reads 1.55 bytes per written byte instead of 1.81; a pruned receipt takes 104 KB instead of 161 in a model. One disk is still overloaded |
 | [531](decisions/531-takeovers-in-an-overload.md) | How do takeovers of uploads stop feeding an overload? | An upload ends once its records are archived | 237 bytes of chunk uploads per handoff and replica instead of 323, in one overloaded run each |
 | [532](decisions/532-pruning-after-a-restart.md) | How does a restarted node know that the archived chunk equals its own? | It authenticates the object against its Merkle tree, and compares the header | No unpaced read of 64 MiB per chunk; by calculation, not timed |
+| [533](decisions/533-increments-do-not-wait-for-a-chunk.md) | May increments wait for the upload of a partly archived chunk? | No; that part of 531 is undone | With a refused chunk, the archive holds all 711 versions instead of 165 |
 
 ## Backup, restore and recovery
 
