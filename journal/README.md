@@ -157,6 +157,7 @@ A new entry takes the next free number, and gets a row here.
 | [491](decisions/491-each-key-is-read-once.md) | When does an entry node abandon a lookup? | Only if the leader answers requests without findings sooner | 1.04 instead of 1.12 reads per write while all disks are slow |
 | [492](decisions/492-who-sustains-the-retry-storm.md) | Who sustains the retry storm? | The generator, where the nodes have enough cores; no change | None |
 | [500](decisions/500-one-exclusion-list.md) | How does evidence against a voter outlast a leadership? | One list with reasons and expiry times, carried by heartbeats | 291 instead of 36 writes/s beside a slow site; 595 instead of 48 handoffs/s beside a slow preferred node |
+| [493](decisions/493-only-a-local-delay-is-evidence.md) | What is evidence that a node is slow? | Only its stalls and a leader's time per read, over five samples | Three false verdicts ended; a verdict takes 6 s instead of 4 s |
 
 ## Latency and CPU time
 
