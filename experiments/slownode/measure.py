@@ -17,6 +17,7 @@ import sys
 import tempfile
 import threading
 import time
+from typing import Any
 
 WARMUP_SECONDS, CALM_SECONDS, SETTLE_SECONDS, SLOW_SECONDS, AFTER_SECONDS = 3, 7, 10, 6, int(os.environ.get("AFTER_SECONDS", "0"))
 FAULT_END_SECONDS = CALM_SECONDS + SETTLE_SECONDS + SLOW_SECONDS
@@ -52,7 +53,7 @@ def pause_nodes(process_ids: list[int], stopped_seconds: float) -> None:
         os.kill(process_id, signal.SIGCONT)
 
 
-def print_phase(name: str, intervals: list[dict], start_seconds: float, end_seconds: float) -> None:
+def print_phase(name: str, intervals: list[dict[str, Any]], start_seconds: float, end_seconds: float) -> None:
     if selected := [interval for interval in intervals if start_seconds <= interval["start_seconds"] < end_seconds]:
         p50s, p99s = ([interval["latency"][key] for interval in selected] for key in ("p50_ms", "p99_ms"))
         print(f"{name}: {statistics.mean(interval['success_per_second'] for interval in selected):.0f}/s; median interval p50 {statistics.median(p50s):.1f} ms, "
