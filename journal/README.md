@@ -460,3 +460,4 @@ A new entry takes the next free number, and gets a row here.
 | [484](decisions/484-test-of-outcomes-scans-and-backlog.md) | Packed outcomes, paged scans and the retention backlog | One incomplete fix |
 | [485](decisions/485-test-of-relays-and-commit-path.md) | Relays and the commit path | One incomplete fix |
 | [486](decisions/486-test-of-archive-traffic-changes.md) | Pruning, uploads, pruned reads and compaction | One older bug |
+| [487](decisions/487-test-of-second-fixes-of-slow-nodes.md) | The second round of those fixes | One regression, and one older bug |

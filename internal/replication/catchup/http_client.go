@@ -44,7 +44,11 @@ func (c Client) GetInventory(ctx context.Context, receiverID ledger.NodeID) (Inv
 	if err != nil {
 		return Inventory{}, fmt.Errorf("read an inventory of at most %d bytes: %w", maxInventoryBytes, err)
 	}
-	return parseInventory(encoding)
+	inventory, err := parseInventory(encoding)
+	for index := range inventory.BaseFiles {
+		inventory.BaseFiles[index].peerID = c.PeerID
+	}
+	return inventory, err
 }
 
 // ReleaseLease implements Peer.

@@ -30,9 +30,11 @@ type Inventory struct {
 type File struct {
 	Name      string `json:"name"`
 	SizeBytes int64  `json:"size_bytes"`
-	// ModifiedAt, in Unix nanoseconds, distinguishes different peers' files of
+	// ModifiedAt, in Unix nanoseconds, distinguishes a peer's files of
 	// one name. It is equal in all bases of one peer that share the file.
 	ModifiedAt int64 `json:"modified_at"`
+	// peerID is set for the files of a base, in which two peers can have different bytes under one name, size and time.
+	peerID ledger.NodeID
 }
 
 // Delta leads from the flush point at PreviousIndex to the one at Index.

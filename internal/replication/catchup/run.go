@@ -101,9 +101,9 @@ type receiver struct {
 	hasDeclared     bool
 	// startedWithNewStore is set if the store had no flush point when the Run began.
 	startedWithNewStore bool
-	// sustainedRates has the bytes per second at which each slow source was left, and 0 for a faster peer that could not replace one.
+	// formerSources has each slow source that was left, and each faster peer that could not replace one.
 	// While watchSourceRate runs, nothing else uses it.
-	sustainedRates map[ledger.NodeID]float64
+	formerSources map[ledger.NodeID]formerSource
 
 	// mutex guards progress and the lease fields of a session, and serializes the callbacks of Options.
 	mutex    sync.Mutex
@@ -112,7 +112,7 @@ type receiver struct {
 
 func newReceiver(options Options) *receiver {
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
-	return &receiver{Options: options, staging: newStagingArea(options.Store), downloadSlots: make(chan struct{}, downloadCount), sustainedRates: map[ledger.NodeID]float64{}}
+	return &receiver{Options: options, staging: newStagingArea(options.Store), downloadSlots: make(chan struct{}, downloadCount), formerSources: map[ledger.NodeID]formerSource{}}
 }
 
 // Run brings the ledger and the store of a closed replica near enough to a peer

@@ -31,6 +31,21 @@ const (
 	minSpeedup    = 4
 )
 
+// formerSource has the sustained rate at which a peer was left.
+type formerSource struct {
+	// hasFailed is set for a faster peer that could not complete the copy. Another attempt would again discard the downloads.
+	hasFailed      bool
+	bytesPerSecond float64
+	departureCount int
+	// The time until expiresAt doubles with each departure, so it ends up exceeding that of any copy.
+	expiresAt time.Time
+}
+
+func (r *receiver) recordFormerSource(peerID ledger.NodeID, bytesPerSecond float64) {
+	count := r.formerSources[peerID].departureCount
+	r.formerSources[peerID] = formerSource{bytesPerSecond: bytesPerSecond, departureCount: count + 1, expiresAt: time.Now().Add(maxRateWindow << count)}
+}
+
 // transferMeter measures the transfers of one session. It is safe for concurrent use.
 type transferMeter struct {
 	receivedBytes atomic.Int64
@@ -124,7 +139,7 @@ func (r *receiver) copyStateFromFastest(ctx context.Context, peer Peer) error {
 		if err = r.copyStateFromFastest(ctx, *faster); !isPeerError(err) || ctx.Err() != nil {
 			return err
 		}
-		r.sustainedRates[faster.PeerID] = 0
+		r.formerSources[faster.PeerID] = formerSource{hasFailed: true}
 	}
 }
 
@@ -163,15 +178,20 @@ func (s *session) findFasterPeer(ctx context.Context, candidates []Client, isUsa
 		// The other peer must send everything in half of the time that the source needs for the rest.
 		plannedBytes := float64(s.plannedBytes.Load())
 		speedup := max(minSpeedup, 2*plannedBytes/max(plannedBytes-float64(s.stagedBytes.Load()), 1))
-		probeBytes := max(int64(speedup*sourceRate*probeDuration.Seconds()), minProbeBytes)
 		for _, candidate := range candidates {
-			if formerRate, isKnown := s.sustainedRates[candidate.PeerID]; isKnown && formerRate <= speedup*sourceRate {
-				continue
+			requiredRate := speedup * sourceRate
+			if former := s.formerSources[candidate.PeerID]; former.hasFailed || time.Now().Before(former.expiresAt) && former.bytesPerSecond <= requiredRate {
+				if former.hasFailed || former.departureCount > 1 {
+					continue
+				}
+				// Its congestion may have been brief, so it may return once if it is no longer slow at all.
+				requiredRate = max(requiredRate, slowSourceBytesPerSecond)
 			}
+			probeBytes := max(int64(requiredRate*probeDuration.Seconds()), minProbeBytes)
 			startBytes := s.meter.receivedBytes.Load()
 			// A source that has recovered meanwhile is kept.
 			if probeBytes <= MaxBytesPerSecond && probePeer(ctx, candidate, s.NodeID, probeBytes, isUsable) && minSpeedup*(s.meter.receivedBytes.Load()-startBytes) <= probeCount*probeBytes {
-				s.sustainedRates[s.getSourceID()] = sourceRate
+				s.recordFormerSource(s.getSourceID(), sourceRate)
 				return &candidate
 			}
 		}

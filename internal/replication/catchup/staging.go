@@ -45,7 +45,7 @@ func (a stagingArea) getDownloadPath(name string) string {
 // formatDownloadName omits the base's name, so that a later base of the same
 // peer reuses the tables that it shares with an interrupted one.
 func formatDownloadName(file File) string {
-	return fmt.Sprintf("%d-%d-%s", file.ModifiedAt, file.SizeBytes, path.Base(file.Name))
+	return fmt.Sprintf("%d-%d-%d-%s", file.peerID, file.ModifiedAt, file.SizeBytes, path.Base(file.Name))
 }
 
 func isBaseDownload(name string) bool {

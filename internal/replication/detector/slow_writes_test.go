@@ -332,3 +332,12 @@ func TestStalledLeaderIsComparedWithItsEarlierSamples(t *testing.T) {
 		require.False(t, leader.HasShedWriters(), "%s: whether the leader sheds writers that no peer would serve sooner", test.name)
 	}
 }
+
+func TestStalledLeaderShedsOnlyAfterItCouldTransfer(t *testing.T) {
+	m := newWriteModel(t, 5, 1)
+	m.runFor(10 * time.Second)
+	leader := m.nodes[0]
+	leader.roundDelay = writeModelStep / 2
+	m.measureTimeUntil(leader.HasSlowWrites)
+	require.InDelta(t, leaderSheddingDelay, m.measureTimeUntil(leader.IsSheddingWriters), float64(writeSampleDuration), "the time from the verdict to the shedding")
+}

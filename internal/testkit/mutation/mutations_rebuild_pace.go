@@ -26,8 +26,12 @@ func init() {
 		catchup, "TestDeferredChunkResumesAfterABrokenConnection", "one attempt without progress")
 	register("retry-delay-is-no-wait", replaceText("replication/catchup/resume.go", "defer s.meter.startWait()()", ""),
 		catchup, "TestCopyLeavesASlowSourceWithConnectionResets", "the fast peer has sent more")
-	register("former-source-is-forgotten", replaceText("replication/catchup/slow_source.go", "s.sustainedRates[s.getSourceID()] = sourceRate", ""),
+	register("former-source-is-forgotten", replaceText("replication/catchup/slow_source.go", "s.recordFormerSource(s.getSourceID(), sourceRate)", ""),
 		catchup, "TestNoBurstMakesACopyAlternateBetweenEqualLinks", "a return to an equal source")
+	register("recovered-source-never-returns", replaceText("replication/catchup/slow_source.go", "former.departureCount > 1", "former.departureCount > 0"),
+		catchup, "TestCopyReturnsToASourceThatHasRecovered", "a return after the first departure")
+	register("peers-share-base-downloads", replaceText("replication/catchup/http_client.go", ".peerID = c.PeerID", ".peerID = 0"),
+		catchup, "TestTwoPeersShareNoDownloadOfABase", "Should not be")
 	register("records-extend-the-wait", replaceText("replication/catchup/ledger.go", "openStream(false,", "openStream(true,"),
 		catchup, "TestRecordsAddNothingToTheWaitForASource", "after a broken stream of frames")
 	register("invalid-file-is-progress", replaceText("replication/catchup/staging.go", "s.hasInvalidSource.Store(true)", ""),
