@@ -413,6 +413,7 @@ A new entry takes the next free number, and gets a row here.
 | [322](decisions/322-where-the-time-goes-in-release-0.3.0.md) | Where the time goes in release 0.3.0 | Calm, the median is 1.6 times the limit and the p99 3.5 to 7. With a rebuild and one slow machine, the rate was not kept. A wiped node served after 15 minutes |
 | [480](decisions/480-the-cost-of-the-fixes-for-the-main-job.md) | The main job before and after the fixes since 0.3.0, with a small state | No difference beyond the spread of three pairs |
 | [481](decisions/481-where-the-time-goes-before-the-headroom-work.md) | Where the time goes before the headroom work | No cause has over a fifth of a node's CPU time; all runs were invalid |
+| [488](decisions/488-where-the-time-goes-after-the-headroom-work.md) | Where the time goes after the headroom work | A valid ten-minute run, with a p99 of 12.5 ms; waits and CPU time are unchanged |
 
 ## Reviews and independent checks
 
