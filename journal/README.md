@@ -414,6 +414,7 @@ A new entry takes the next free number, and gets a row here.
 | [480](decisions/480-the-cost-of-the-fixes-for-the-main-job.md) | The main job before and after the fixes since 0.3.0, with a small state | No difference beyond the spread of three pairs |
 | [481](decisions/481-where-the-time-goes-before-the-headroom-work.md) | Where the time goes before the headroom work | No cause has over a fifth of a node's CPU time; all runs were invalid |
 | [488](decisions/488-where-the-time-goes-after-the-headroom-work.md) | Where the time goes after the headroom work | A valid ten-minute run, with a p99 of 12.5 ms; waits and CPU time are unchanged |
+| [570](decisions/570-rebuild-and-highest-rate-at-full-size.md) | Does a wiped node serve in 20 minutes under load, and does the full size sustain 60,000/s? | Measured on five machines each | Both missed: about 46,000/s against 41,000 for 0.3.0; the slower voter's hash would take over 30 minutes |
 
 ## Reviews and independent checks
 
