@@ -1,6 +1,6 @@
 # 541. The CPU time and the tail of the commit path
 
-**The targets of issue 42 for the p99, the p99.9 and the CPU time are all still missed.** One change shortens the waits beside a document by 0.9 ms. The CPU time is unchanged.
+**The targets for the p99, the p99.9 and the CPU time are all still missed.** One change shortens the waits beside a document by 0.9 ms. The CPU time is unchanged.
 
 ## The first profile of the full-size run
 
