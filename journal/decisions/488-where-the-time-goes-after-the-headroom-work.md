@@ -45,6 +45,27 @@ The first run's waits are those of its steal time, and are no evidence of a gain
 The pairs measure all changes together. Each change's own figures, in its entry, come from shorter runs, mostly on a busy machine.
 An independent run of 0.3.0 on a faster host had 2.5 / 7.1. No host of this series was that fast, with either build.
 
+## The other profiles
+
+Release 0.3.0 alternated with commit d8397452 on a third idle machine. A cell has the runs in order, with the steal time where it exceeded 1%. [performance.md](../../docs/performance.md) has the commands.
+
+| Measure | Release 0.3.0 | New |
+|---|---|---|
+| Small state: p99 | 6.7, 5.9, 5.1 | 5.5, 5.4, 5.3 |
+| Its CPU time, µs | 291, 263, 262 | 268, 263, 257 |
+| Saturation, thousand a second | 140 (1.6%), 153, 112 (18%) | 159, 113 (19%), 155 |
+| **A follower stopped for half of the time:** p99 of the median interval after 10 s | 53.8, 53.2, 54.3 | **5.0, 4.7, 5.1** |
+| **The leader stopped for half of the time** | 24.7, 21.8, 20.0 | **9.9, 10.8, 10.3** |
+| The calm p99 of those runs | 4.3 to 5.0 | 4.4 to 5.0 |
+| Leader kills at full size, invalid: p99 | 160 (1.8%) | 197 (6.5%) |
+| One disk for 180 s, invalid: handoffs a second; longest gap | 25,316 (2.8%); 75 | 23,840 (1.5%); **1,741** |
+| Its bytes read and written per handoff | 19,474; 12,303 | 18,159; 10,967 |
+| Rule and retention for 60 s, valid: p50 / p99 / p99.9; CPU | Not run | 3.4 / 9.2 / 71; 425 |
+
+The stalling node is the one large gain, and it is that of [490](490-a-slow-node-by-its-result.md) and [493](493-only-a-local-delay-is-evidence.md). The leader's case just misses twice the calm p99.
+On one disk the new build was the worse one. A single overloaded pair cannot show whether that is a regression, and its gap of 1.7 s was not examined.
+With retention the state stayed at 7.8 million keys, under a cache limit for 12 million, so the ratio to the plain p99 is not established.
+
 ## What stands in the way
 
 | Target | Result | Obstacle, and its measurement |
