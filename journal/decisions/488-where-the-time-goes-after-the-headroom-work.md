@@ -76,7 +76,7 @@ With retention the state stayed at 7.8 million keys, under a cache limit for 12 
 | One disk with a p99 of 30 | Overloaded | Five nodes read 20 KB and write 13 KB per handoff there. That is within about a tenth of what the formats and the checks need (530) |
 | Leader kills with a p99 of 20 | Missed | Three quarters of the slow requests start within 200 ms of a kill, while handshakes fill the shared host ([552](552-where-a-leader-kill-costs-time.md)) |
 | 60,000 a second, and a rebuild in 20 minutes, on 8 cores | 46,000; not reached | The leader's and the hashing voters' processors ([570](570-rebuild-and-highest-rate-at-full-size.md)) |
-| A site's return after three minutes | Not measured | The full rate across sites needs an idle host, which was in use. At a tenth of the load it met the guide ([510](510-judging-a-route.md)) |
+| A site's return after three minutes | Not measured; one minute meets the guide | The host lacks the space for that run. After an outage of 60 s at the full rate on 150 Mbit/s, d8397452 was current in 143 s and release 0.3.0 in 144, in one valid run each, against the guide's 150. So a calm host does not show the slow return, which needed a stalling relay ([510](510-judging-a-route.md)) |
 
 ## Wrong guesses
 
